@@ -162,6 +162,12 @@ class Domains:
     def size(self, host: str, server_id: str) -> Shape | None:
         return self.shapes[server_id] if self.has_qemu(host, server_id) else None
 
+    def defined_for(self, _host: str) -> list[str]:
+        return list(self.powers)
+
+    def foreign_size(self, _hosts: list[str], _own: set[str]) -> Shape:
+        return Shape()
+
     def cut_power(self, host: str, server_id: str) -> None:
         if self.has_qemu(host, server_id):
             self.powers[server_id] = "stopped"

@@ -32,6 +32,14 @@ VERBS = {
     "ERROR": ("hard", "hard", "hard", "os-stop"),
 }
 FAILURES = ({"start": 1.0}, {"start": 0.5}, {"record": 0.5}, {"disk": 0.5}, {"record": 1.0})
+# No machine fetches it.
+REAL_IMAGE = {
+    "visibility": "public",
+    "disk_format": "raw",
+    "container_format": "bare",
+    "skerry_location": "http://127.0.0.1:1/image",
+    "skerry_sha256": "0" * 64,
+}
 TASK, HOST = "OS-EXT-STS:task_state", "OS-EXT-SRV-ATTR:host"
 
 
@@ -52,7 +60,8 @@ class DisksScenario:
     def run(self) -> Counter[str]:
         fleet = self._fleet.start()
         self._hosts = HostAdmin(fleet.operator.program)
-        self._servers = [fleet.admin.boot(1, SITE) for _ in range(2)]
+        image = fleet.admin.post("/image/v2/images", REAL_IMAGE).expect(201).json["id"]
+        self._servers = [fleet.admin.boot(1, SITE, imageRef=image) for _ in range(2)]
         self._writes = Writes(self._machines, self._servers)
         weights = {
             self._act: 8,

@@ -14,6 +14,7 @@ from simulation.checks.disks import Disks
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.client import IMAGE_ID, flavor_id
 from simulation.fleet.desk import Desk
+from simulation.scenarios.disks import REAL_IMAGE
 from simulation.world import World
 from skerry.agent.fake import Faults
 from skerry.compute.host_admin import HostAdmin
@@ -57,7 +58,8 @@ class GuestsScenario:
         self._world, self._chance = world, world.random_for("scenario")
         self._fleet = fleet = Fleet(world, Layout(sites=2, hosts=3, host_vcpus=8))
         self._hypervisor = fleet.hypervisors[SITE]
-        if self._chance.random() < 0.3:
+        self._is_real, self._image_id = self._chance.random() < 0.3, IMAGE_ID
+        if self._is_real:
             real = {"real_guests": True, "hypervisor": Hypervisor(True, True, address="fake:1")}
             self._hypervisor.hosts = [replace(spec, **real) for spec in self._hypervisor.hosts]
         self._specs = list(self._hypervisor.hosts)
@@ -82,7 +84,11 @@ class GuestsScenario:
         )
         self._configure(network="192.0.2.0/29", confirm_resize_after_s=self._chance.choice((0, 15)))
         self._hypervisor.faults = PACE
-        self._servers += (self._tenant.boot(2, SITE, networks="auto") for _ in range(2))
+        if self._is_real:
+            made = fleet.admin.post("/image/v2/images", REAL_IMAGE).expect(201)
+            self._image_id = made.json["id"]
+        self._fields = {"networks": "auto", "imageRef": self._image_id}
+        self._servers += (self._tenant.boot(2, SITE, **self._fields) for _ in range(2))
         for server_id in self._servers:
             self._disks.seen_built(server_id)
 
@@ -178,7 +184,7 @@ class GuestsScenario:
             "soft": ("reboot", {"type": "SOFT"}),
             "hard": ("reboot", {"type": "HARD"}),
             "resize": ("resize", {"flavorRef": flavor_id(chance.choice((1, 2, 4, 8)))}),
-            "rebuild": ("rebuild", {"imageRef": IMAGE_ID}),
+            "rebuild": ("rebuild", {"imageRef": self._image_id}),
             "evacuate": ("evacuate", {}),
             "os-resetState": ("os-resetState", {"state": "active"}),
         }.get(verb, (verb, None))
@@ -191,7 +197,7 @@ class GuestsScenario:
         return server_id, shown["status"], host, action, status
 
     def _launch(self) -> object:
-        reply = self._tenant.launch(self._chance.choice((1, 2, 4)), SITE, networks="auto")
+        reply = self._tenant.launch(self._chance.choice((1, 2, 4)), SITE, **self._fields)
         if reply.status == 202:
             self._servers.append(reply.id)
         return reply.status == 202 and reply.id
@@ -304,6 +310,7 @@ class GuestsScenario:
 
     def _wipe(self) -> object:
         if host := self._host_that_is_off():
+            self._run(self._hosts.accept_disk(None, self._host(host)))
             self._disks.wipe(host)
         return host
 

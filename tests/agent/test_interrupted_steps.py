@@ -1,6 +1,7 @@
 """A step that a kill interrupted may never come again, as a fence writes it off."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import subprocess
@@ -144,8 +145,43 @@ def test_a_guest_whose_directory_is_lost_does_not_run_on_unlisted(host):
     lost, other = host.apply(host.new()), host.apply(host.new())
     shutil.rmtree(files_of(host, lost).directory)
     host.restart()
+    assert (host.driver.unrecorded("h"), len(host.running())) == ([lost.server_id], 2)
+    watch_briefly(host)  # Which an agent does once its site has believed it.
     assert (host.driver.guests("h"), host.running()) == ([other], [other.server_id])
     host.do(lost, "delete")
+
+
+def watch_briefly(host):
+    with contextlib.suppress(TimeoutError):
+        host.run(asyncio.wait_for(host.driver.watch(), 3))
+
+
+@pytest.mark.parametrize("power", ["running", "stopped"])
+def test_an_agent_whose_data_is_not_mounted_stops_no_guest_and_says_what_it_lacks(host, power):
+    guest = host.apply(host.new(power=power))
+    running, mounted = host.running(), host.directory / "guests"
+    away = mounted.rename(host.directory / "not mounted")
+    host.restart()
+    found = host.running(), host.driver.unrecorded("h")
+    away.rename(mounted)
+    host.restart()
+    assert found == (running, [guest.server_id])
+
+
+def test_a_domain_that_skerry_did_not_make_takes_room(host):
+    theirs = host.libvirt.defineXML(
+        "<domain type='qemu'><name>theirs</name><vcpu>2</vcpu><memory unit='MiB'>700</memory>"
+        "<os><type arch='x86_64'>hvm</type></os></domain>"
+    )
+    try:
+        watch_briefly(host)
+        assert host.driver.hosts[0].hypervisor.foreign == Shape(2, 700)
+        with pytest.raises(GuestFailure, match="does not fit"):
+            host.apply(host.new(shape=(2, 128, 1)))
+    finally:
+        theirs.undefine()
+    watch_briefly(host)
+    host.apply(host.new(shape=(2, 128, 1)))
 
 
 def test_the_disk_of_a_guest_that_runs_and_writes_is_vouched_for(host):
@@ -182,18 +218,7 @@ def test_a_disk_that_qemu_has_marked_corrupt_is_not_vouched_for(host):
         host.run(host.driver.check_disk("h", guest))
 
 
-@pytest.mark.parametrize(
-    "lost",
-    [
-        "clusters",
-        pytest.param(
-            "part of one",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="Its tables are still whole"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("lost", ["clusters", "part of one"])
 def test_a_disk_that_has_lost_its_end_is_not_vouched_for(host, lost):
     guest = host.apply(host.new(power="stopped"))
     disk = files_of(host, guest).disk

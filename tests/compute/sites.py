@@ -36,6 +36,8 @@ class Site:
         return self.run(self.hosts.find(None, name)).host
 
     def change(self, host: str, **change: bool) -> None:
+        """Its hosts share an agent, so a fence lets one be evacuated while that answers."""
+        change.setdefault("gives_up_disks", change.get("fenced", False))
         self.run(self.hosts.change(None, self.host(host), HostChange(**change)))
 
     def configure(self, **settings: Any) -> None:
@@ -95,10 +97,10 @@ class Site:
             assert host.used == self.hypervisor.used(host.name), host.name
         assert self.hypervisor.overcommit_attempts == []
 
-    def cores_that_fit(self, tenant: Client | None = None) -> int:
+    def cores_that_fit(self, tenant: Client | None = None, **fields: Any) -> int:
         """Launches one-core servers until the site or the quota refuses."""
-        count = 0
-        while (tenant or self.tenant).launch(1, self.name).expect(202, 403, 409).status == 202:
+        count, tenant = 0, tenant or self.tenant
+        while tenant.launch(1, self.name, **fields).expect(202, 403, 409).status == 202:
             count += 1
         return count
 

@@ -6,8 +6,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.agent.driver import GuestFailure
-from skerry.compute import claims, left_copies, sessions
-from skerry.compute.protocol import Welcome
+from skerry.compute import claims, left_copies
 from skerry.mapper import replace
 from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
@@ -67,48 +66,6 @@ def test_a_revert_that_an_older_leader_has_rewritten_is_still_one(site, server_i
     site.world.run_for(10)
     assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
     assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
-
-
-@pytest.mark.parametrize("ends_by", ["upgrade", "start"])
-def test_an_older_leader_is_not_told_that_a_revert_has_failed(
-    site, server_id, monkeypatch, ends_by
-):
-    migrate(site, server_id)
-    site.misbehave(change_fails_on=(HOST_1,))
-    with monkeypatch.context() as as_0_5_0:
-        as_0_5_0.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
-        site.findings()  # Every agent says hello again.
-        site.admin.act(server_id, "revertResize").expect(202)
-        site.world.run_for(30)
-    assert site.admin.show(server_id).server["status"] == "REVERT_RESIZE"
-    if ends_by == "upgrade":
-        site.fleet.leader(site.name).kill()
-        site.world.run_for(30)
-        assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
-    else:
-        site.misbehave()
-        site.admin.wait_for(server_id, "ACTIVE")
-        assert site.powers_of(server_id) == {HOST_1: "running"}
-
-
-def test_a_failure_that_a_newer_leader_never_heard_is_not_told_to_an_older_one(
-    site, server_id, monkeypatch
-):
-    migrate(site, server_id)
-    site.misbehave(change_ms=1000, change_fails_on=(HOST_1,))
-    site.admin.act(server_id, "revertResize").expect(202)
-    site.world.run_until(lambda: site.powers_of(server_id)[HOST_2] == "stopped")
-    site.world.run_for(0.5)
-    monkeypatch.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
-    for node in site.fleet.nodes(site.name):
-        node.kill()
-    site.world.run_for(2)
-    (report,) = site.agent.program._unsent.values()
-    assert report.error
-    for node in site.fleet.nodes(site.name):
-        node.start()
-    site.world.run_for(30)
-    assert site.admin.show(server_id).server["status"] == "REVERT_RESIZE"
 
 
 def lose_disk_on(site, lossy):

@@ -3,8 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from skerry.compute import sessions
-from skerry.compute.protocol import Welcome
 from skerry.compute.reconcile import CHANGED_IN_0_5_0
 from skerry.compute.stages import in_error
 from skerry.models.hosts import Host
@@ -24,13 +22,16 @@ def test_a_flavor_with_no_disk_is_refused_an_image_with_data(make_site):
     image, flavor = real_image(site), new_flavor(site.fleet, "none", disk=0)
     reply = site.tenant.launch(1, site.name, imageRef=image, flavorRef=flavor).expect(400)
     assert "no root disk" in reply.json["badRequest"]["message"]
+    set_drivers(site, None, None)
     server_id = site.tenant.boot(1, site.name, flavorRef=flavor)
+    set_drivers(site, SOUND, SOUND)
     site.tenant.act(server_id, "rebuild", {"imageRef": image}).expect(400)
 
 
 def test_the_disk_that_such_a_flavor_once_gave_is_claimed_and_is_no_error(make_site):
-    site = real_site(make_site)
+    site = make_site(sites=3)
     server_id = site.tenant.boot(1, site.name, flavorRef=new_flavor(site.fleet, "none", disk=0))
+    set_drivers(site, SOUND, SOUND)
     ((host, guest),) = site.guests_of(server_id).items()
     site.hypervisor._place(host, replace(guest, shape=replace(guest.shape, disk_gb=3)))
     set_drivers(site, SOUND, SOUND)
@@ -38,56 +39,14 @@ def test_the_disk_that_such_a_flavor_once_gave_is_claimed_and_is_no_error(make_s
     assert site.tenant.show(server_id).server["status"] == "ACTIVE"
 
 
-def test_an_older_leader_is_not_told_the_size_of_such_a_disk(make_site, monkeypatch):
-    site = real_site(make_site)
-    server_id = site.tenant.boot(1, site.name, flavorRef=new_flavor(site.fleet, "none", disk=0))
-    ((host, guest),) = site.guests_of(server_id).items()
-    site.hypervisor._place(host, replace(guest, shape=replace(guest.shape, disk_gb=3)))
-    site.hypervisor.sized_by_image = lambda _: [server_id]
-    with monkeypatch.context() as as_0_5_0:
-        as_0_5_0.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
-        set_drivers(site, SOUND, SOUND)
-        assert site.host(host).used.disk_gb == 0
-    site.findings()  # Every agent says hello again.
-    assert site.host(host).used.disk_gb == 3
-
-
-@pytest.mark.parametrize("agent_restarts", [False, True])
-def test_an_older_leader_that_returns_is_told_only_the_sizes_that_its_site_has(
-    make_site, monkeypatch, agent_restarts
-):
-    def boot():
-        server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", flavorRef=flavor)
-        guest = site.hypervisor.guest(HOST_1, server_id)
-        site.hypervisor._place(HOST_1, replace(guest, shape=replace(guest.shape, disk_gb=3)))
-        by_image.add(server_id)
-        booted.append(server_id)
-        site.world.run_for(sessions.ROUND_S)
-        site.findings()  # Every agent says hello again.
-
-    site, by_image, booted = real_site(make_site), set(), []
-    flavor = new_flavor(site.fleet, "none", disk=0)
-    site.hypervisor.sized_by_image = lambda _: sorted(by_image)
-    site.hypervisor.keep_sizes = lambda host, told: (
-        host == HOST_1 and by_image.difference_update(told)
-    )
-    boot()
-    monkeypatch.setattr(sessions, "Welcome", lambda *fields, **_: Welcome(*fields))
-    if agent_restarts:
-        site.agent.kill()
-        site.agent.start()
-    boot()
-    assert [site.store.get(Server, each).flavor.disk_gb for each in booted] == [3, 0]
-    assert [site.admin.show(each).server["status"] for each in booted] == ["ACTIVE"] * 2
-
-
 @pytest.mark.parametrize(("ram_mb", "status"), [(512, "ACTIVE"), (1024, "ERROR")])
 def test_a_change_that_an_older_leader_found_is_judged_again(make_site, ram_mb, status):
     def fail_as_0_5_0(tx):
         tx.put(in_error(tx, tx.get(Server, server_id), CHANGED_IN_0_5_0))
 
-    site = real_site(make_site)
+    site = make_site(sites=3)
     server_id = site.tenant.boot(1, site.name, flavorRef=new_flavor(site.fleet, "none", disk=0))
+    set_drivers(site, SOUND, SOUND)
     ((host, guest),) = site.guests_of(server_id).items()
     site.hypervisor._place(host, replace(guest, shape=Shape(1, ram_mb, 3)))
 

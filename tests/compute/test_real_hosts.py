@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.agent.driver import GuestFailure
 from skerry.models.hosts import Hypervisor
+from skerry.models.servers import Shape
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, new_flavor
 
 SOUND = Hypervisor(has_kvm=True, has_network=True, address="127.0.0.1:1")
@@ -21,10 +23,10 @@ def set_drivers(site, *machines):
     site.world.run_for(5)
 
 
-def real_image(site):
+def real_image(site, **properties):
     image = {"visibility": "public", "disk_format": "raw", "container_format": "bare"}
     image |= {"skerry_location": "http://127.0.0.1:1/image", "skerry_sha256": "0" * 64}
-    return site.admin.post("/image/v2/images", image).expect(201).json["id"]
+    return site.admin.post("/image/v2/images", image | properties).expect(201).json["id"]
 
 
 @pytest.fixture
@@ -100,9 +102,10 @@ def test_a_host_is_down_while_its_hypervisor_is_in_trouble(site):
     set_drivers(site, replace(SOUND, trouble="Its daemon is dead"), SOUND)
     assert not site.host(HOST_1).up
     assert site.findings()[0].message.startswith("Its daemon is dead")
-    assert site.cores_that_fit() == 16
+    image = real_image(site)
+    assert site.cores_that_fit(imageRef=image) == 16
     set_drivers(site, SOUND, SOUND)
-    assert site.cores_that_fit() == 16
+    assert site.cores_that_fit(imageRef=image) == 16
 
 
 @pytest.mark.parametrize("fault", ["failure", "fence"])
@@ -126,9 +129,9 @@ def test_a_server_shows_the_image_that_its_disk_has_after_a_rebuild_fails(site, 
 
 def test_nothing_takes_a_guest_away_from_a_disk_that_its_agent_cannot_send(site):
     set_drivers(site, *[replace(SOUND, address=None)] * 2)
-    server_id = site.tenant.boot(4, site.name)
+    server_id = site.tenant.boot(4, site.name, imageRef=real_image(site))
     host = site.host_of(server_id)
-    site.admin.boot(8, f"{site.name}:{host}")
+    site.admin.boot(8, f"{site.name}:{host}", imageRef=real_image(site))
     assert "lose the disk" in refusal(site.tenant.resize(server_id, 16))
     assert "lose the disk" in refusal(site.admin.act(server_id, "migrate"))
     small = {"flavorRef": new_flavor(site.fleet, "small")}
@@ -138,7 +141,7 @@ def test_nothing_takes_a_guest_away_from_a_disk_that_its_agent_cannot_send(site)
 
 def test_a_resize_that_fails_on_such_a_host_is_not_tried_on_another(site):
     set_drivers(site, *[replace(SOUND, address=None)] * 2)
-    server_id = site.tenant.boot(1, site.name)
+    server_id = site.tenant.boot(1, site.name, imageRef=real_image(site))
     before = site.guests_of(server_id)
     plain_apply = site.hypervisor.apply
 
@@ -160,7 +163,8 @@ def test_a_console_is_read_from_any_site_by_its_own_project_alone(site):
         return client.act(server_id, "os-getConsoleOutput", argument)
 
     site.hypervisor.console = console
-    server_id, far = site.tenant.boot(1, site.name), site.tenant.at("site-002")
+    server_id = site.tenant.boot(1, site.name, imageRef=real_image(site))
+    far = site.tenant.at("site-002")
     assert read(far).expect(200).json["output"] == f"one\n[2Jtwo\ufffd\n{server_id}"
     assert [read(far, length=n).json["output"] for n in (0, "1")] == ["", server_id]
     read(far, length=-2).expect(400)
@@ -173,7 +177,7 @@ def test_a_console_is_read_from_any_site_by_its_own_project_alone(site):
 
 
 def test_a_guest_that_stops_during_an_unconfirmed_resize_is_shown_once_that_ends(site):
-    server_id = site.tenant.boot(1, site.name)
+    server_id = site.tenant.boot(1, site.name, imageRef=real_image(site))
     site.tenant.resize(server_id, 2).expect(202)
     site.tenant.wait_for(server_id, "VERIFY_RESIZE")
     ((host, guest),) = site.guests_of(server_id).items()
@@ -183,3 +187,36 @@ def test_a_guest_that_stops_during_an_unconfirmed_resize_is_shown_once_that_ends
     site.world.run_for(5)
     site.tenant.act(server_id, "confirmResize").expect(204)
     site.tenant.wait_for(server_id, "SHUTOFF")
+
+
+def test_what_no_real_host_can_boot_is_refused_at_once(site):
+    def flavor(name, specs=None, **more):
+        fields = {"id": name, "name": name, "vcpus": 1, "ram": 512, "disk": 100} | more
+        site.admin.post(f"{COMPUTE}/flavors", {"flavor": fields}).expect(200)
+        if specs:
+            path = f"{COMPUTE}/flavors/{name}/os-extra_specs"
+            site.admin.post(path, {"extra_specs": specs}).expect(200)
+        return name
+
+    image, tenant = real_image(site), site.tenant
+    server_id = tenant.boot(1, site.name, imageRef=image)
+    assert "no location" in refusal(tenant.launch(1, site.name))
+    assert "no location" in refusal(tenant.act(server_id, "rebuild", {"imageRef": IMAGE_ID}))
+    for lack, name in (
+        ("swap", flavor("swaps", swap=512)),
+        ("hw:cpu_sockets", flavor("tuned", {"hw:cpu_sockets": "1"})),
+    ):
+        assert lack in refusal(tenant.launch(1, site.name, imageRef=image, flavorRef=name))
+        assert lack in refusal(tenant.act(server_id, "resize", {"flavorRef": name}))
+    uefi = real_image(site, hw_firmware_type="uefi")
+    tenant.launch(1, site.name, imageRef=uefi).expect(400)
+    tenant.act(server_id, "rebuild", {"imageRef": uefi}).expect(400)
+
+
+def test_room_that_foreign_guests_hold_is_not_sold(site):
+    shared, image = replace(SOUND, foreign=Shape(10, 1024)), real_image(site)
+    set_drivers(site, shared, shared)
+    site.configure(ram_ratio=2)
+    assert site.cores_that_fit(imageRef=image) == 12
+    set_drivers(site, shared, SOUND)
+    assert site.cores_that_fit(imageRef=image) == 10

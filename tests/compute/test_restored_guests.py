@@ -11,7 +11,7 @@ from skerry.models.servers import Shape
 from skerry.runtime.errors import Conflict, Unavailable
 from skerry.store.operations import VOUCH, Vouch
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, Site, new_flavor
-from tests.compute.test_real_hosts import SOUND, set_drivers
+from tests.compute.test_real_hosts import SOUND, real_image, set_drivers
 from tests.compute.test_restore import back_up, kinds, restore
 
 
@@ -256,7 +256,7 @@ def test_a_fence_in_the_backup_lets_no_affinity_group_part(site):
 
 def test_a_real_disk_that_grew_after_the_backup_stays_counted_and_shown(site):
     set_drivers(site, SOUND, SOUND, SOUND)
-    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", imageRef=real_image(site))
     backup = back_up(site)
     do(site, server_id, "resize", {"flavorRef": "c2"}, "VERIFY_RESIZE")
     do(site, server_id, "confirmResize")

@@ -45,7 +45,8 @@ class Installed:
         self.skerry("fleet", "create", "inventory.csv")
         self.start("serve", "fleet", "serve")
         for name, token in json.loads(self.skerry("fleet", "token", "--all", "--json")).items():
-            eventually(lambda name=name, token=token: self.skerry("enrol", name, typed=token))
+            command = "enrol", name, "--driver", "fake"
+            eventually(lambda command=command, token=token: self.skerry(*command, typed=token))
             if "/" in name:
                 config = load_config(self.path / name / "skerry.toml", NodeConfig)
                 self._stack.callback(boot_memory_path(config).unlink)

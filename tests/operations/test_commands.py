@@ -233,6 +233,8 @@ def test_an_evacuated_guest_is_removed_from_a_host_that_returns(make_desk):
     (dead,) = [row["name"] for row in desk.run("host", "list") if row["guests"]]
     assert desk.run("host", "disable", dead, "--reason", "fan")[0]["reason"] == "fan"
     desk.run("host", "fence", dead, "--yes")
+    assert "drain" in desk.refusal("host", "evacuate", dead, "--yes")
+    desk.run("host", "fence", dead, "--yes", "--give-up-disks")
     assert "local disks" in desk.refusal("host", "evacuate", dead)
     assert desk.run("host", "evacuate", dead, "--yes")["moved"] == [server]
     tenant.wait_for("site-001", server, "ACTIVE")

@@ -169,7 +169,7 @@ def test_a_host_is_evacuated_although_the_leader_dies_after_the_first_batch(desk
     def repair():
         host = max(desk.run("host", "list", SITE), key=lambda row: row["guests"])["name"]
         evacuate = ("host", "evacuate", host, "--yes")
-        desk.run("host", "fence", host, "--yes")
+        desk.run("host", "fence", host, "--yes", "--give-up-disks")
         with held_after(desk, "store.write", *evacuate):
             desk.lab.kill(leader := desk.fleet.leader(SITE), f"{SITE}/agent")
         desk.lab.start(leader, f"{SITE}/agent")

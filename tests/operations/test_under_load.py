@@ -90,7 +90,7 @@ def test_hosts_are_drained_and_evacuated(desk):
         eventually(lambda: moved_by("drain", planned))
         assert desk.run("host", "enable", planned)[0]["state"] == "up"
         assert "fence" in desk.refusal("host", "evacuate", dead, "--yes").lower()
-        desk.run("host", "fence", dead, "--yes")
+        desk.run("host", "fence", dead, "--yes", "--give-up-disks")
         eventually(lambda: moved_by("evacuate", dead, "--yes"))
         desk.run("host", "unfence", dead)
 

@@ -38,6 +38,9 @@ class Driver(Protocol):
     def unfinished(self, host: str) -> list[str]:
         """The servers whose guests may yet appear or grow, even if their calls were cancelled."""
 
+    def unrecorded(self, host: str) -> list[str]:
+        """The servers with a guest but no record. They keep their power until `watch`."""
+
     def sized_by_image(self, host: str) -> list[str]:
         """The servers whose last instruction gave no size for their disks."""
 
@@ -52,7 +55,8 @@ class Driver(Protocol):
 
     async def watch(self) -> None:
         """Return once a guest or `hosts` has changed unasked. It also starts the guests that a
-        restart stopped, so it runs only while the site knows of them and can have them removed."""
+        restart stopped, and stops those with no record, so it runs only once the site has believed
+        the host's list."""
 
     async def check_disk(self, host: str, wanted: Guest) -> None:
         """Fail that instruction as `apply` would, unless the guest's disk is there and opens."""

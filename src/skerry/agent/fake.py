@@ -65,6 +65,9 @@ class FakeHypervisor:
     def unfinished(self, host: str) -> list[str]:
         return []
 
+    def unrecorded(self, host: str) -> list[str]:
+        return []
+
     def sized_by_image(self, host: str) -> list[str]:
         return []
 

@@ -31,7 +31,12 @@ def read_token() -> Token:
     type=click.Path(file_okay=False, path_type=Path),
     help="Where its replica or its guests' records go.  [default: DIRECTORY/data]",
 )
-def enrol(directory: Path, data_dir: Path | None) -> None:
+@click.option(
+    "--driver",
+    type=click.Choice(["libvirt", "fake"]),
+    help="For a host. The fake one runs no guest, and is only for trials.  [default: libvirt]",
+)
+def enrol(directory: Path, data_dir: Path | None, driver: str | None) -> None:
     """Make this machine's keys in DIRECTORY, and join it to a fleet.
 
     The token from `skerry fleet token` is read from standard input, because every user can see a
@@ -53,13 +58,17 @@ def enrol(directory: Path, data_dir: Path | None) -> None:
 
     keys = MachineKeys()
     welcome = apply(token, keys.application(token.secret))
-    config = asyncio.run(install(welcome.grant, keys, directory, data_dir))
+    chosen = {"driver": driver} if driver and welcome.grant.machine.role == "agent" else {}
+    config = asyncio.run(install(welcome.grant, keys, directory, data_dir, **chosen))
     save_fleet_map(config.fleet_map, welcome.fleet_map)
     name = welcome.grant.machine.name
     unit = write_unit(name, config_path, config)
     command = "agent" if isinstance(config, AgentConfig) else "node"
+    first = ""
+    if isinstance(config, AgentConfig) and config.driver == "libvirt":
+        first = f"Add its `libvirt` table to {config_path}, as docs/guests.md says.\n"
     click.echo(
-        f"Enrolled {name}. Start it, as root, with:\n"
+        f"Enrolled {name}. {first}Start it, as root, with:\n"
         f"  cp {shlex.quote(str(unit))} /etc/systemd/system/\n"
         f"  systemctl enable --now {unit.name}\n"
         "or in the foreground, as the user who enrolled it, with:\n"

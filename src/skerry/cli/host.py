@@ -77,14 +77,21 @@ def enable(fleet_dir: Path, as_json: bool, name: str) -> None:
 @json_option
 @yes_option
 @host_argument
-def fence(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
+# This lets a lab, whose hosts share an agent, try an evacuation. It is off because it erases disks
+# that a drain would keep. Give it only if nobody needs them (journal/design/host-identity.md).
+@click.option(
+    "--give-up-disks",
+    is_flag=True,
+    help="Allow an evacuation even while its agent answers. That erases disks that are in use.",
+)
+def fence(fleet_dir: Path, as_json: bool, yes: bool, name: str, give_up_disks: bool) -> None:
     """Declare that HOST is off, so that its guests may start elsewhere.
 
-    Skerry cannot turn it off. If it still runs, an evacuated guest runs twice until the host's
-    agent reaches its site again.
+    Skerry cannot turn it off. It refuses to evacuate a host whose agent answers. But if the host
+    runs and is only cut off, an evacuated guest runs twice until the agent reaches its site again.
     """
     confirm(yes, f"Is {name} powered off, or cut off from storage and the network?")
-    _change(fleet_dir, as_json, name, HostChange(fenced=True))
+    _change(fleet_dir, as_json, name, HostChange(fenced=True, gives_up_disks=give_up_disks))
 
 
 @host.command()
@@ -135,6 +142,22 @@ def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
     confirm(yes, f"Remove {name} for good?")
     with_crew(fleet_dir, lambda crew: removal.remove_host(crew, name))
     finish(as_json, f"Removed {name}.", removed=name)
+
+
+@host.command("accept-disk")
+@fleet_option
+@json_option
+@yes_option
+@host_argument
+def accept_disk(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
+    """Believe the data directory that HOST has now, after its disk was replaced or restored.
+
+    Each server whose guest is not in that directory goes to ERROR, and can be rebuilt. If the
+    disk is only not mounted, mount it and restart the agent instead.
+    """
+    confirm(yes, f"Are the guests that the data directory of {name} lacks gone for good?")
+    _on_host(fleet_dir, name, lambda _, admin, found: admin.accept_disk(None, found))
+    finish(as_json, f"The next agent of {name} to reach its site will be believed.", accepted=name)
 
 
 @host.command("remove-guest")

@@ -28,7 +28,7 @@ def site() -> None:
 @click.option("--cpu-ratio", type=float, help="How far a host's cores may be overcommitted.")
 @click.option("--ram-ratio", type=float, help="How far its memory may.")
 @click.option("--disk-ratio", type=float, help="How far its disk may.")
-@click.option("--confirm-resize-after-s", type=int, help="0 leaves each resize to its tenant.")
+@click.option("--confirm-resize-after-s", type=int, help="0, the default, leaves it to tenants.")
 @click.option("--network", metavar="CIDR", help="Guests' addresses. In use, it can only grow.")
 def settings(fleet_dir: Path, as_json: bool, name: str, **given: Any) -> None:
     """Show the settings of SITE, after changing those that are given.
@@ -45,6 +45,7 @@ def settings(fleet_dir: Path, as_json: bool, name: str, **given: Any) -> None:
             await admin.configure(None, name, change)
         found = await admin.settings(name)
         values = {key: getattr(found, key) for key in SettingsChange.__struct_fields__}
+        values["confirm_resize_after_s"] = found.confirm_timer_s
         return values | {"network": (await admin.network(name)).cidr}
 
     values = with_crew(fleet_dir, work)

@@ -70,7 +70,9 @@ def _host(reader: Reader, host: Host, now_ms: int) -> Steps:
         yield Finding("host_books", name, f"It records {recorded}; its claims make {counted}.")
     if not host.capacity.covers(host.used):
         yield Finding("overcommit", name, f"{host.used} is claimed of {host.capacity}.")
-    if host.fenced and host.guests:
+    if host.refusal:
+        yield Finding(host.refusal, name, f"{host.trouble}. It holds {host.guests} guests.")
+    elif host.fenced and host.guests:
         yield Finding("fenced", name, f"It is fenced with {host.guests} guests. Evacuate it.")
     elif not host.up and not host.fenced:
         cause = host.trouble or "Its agent is silent"

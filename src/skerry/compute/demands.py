@@ -31,6 +31,7 @@ _DEMANDS = tuple(
         ("hw_(mem_encryption|locked_memory|pmem)", "special memory", _NO),
         ("hw_(tpm_version|ephemeral_encryption)", "a TPM or encrypted disks", _NO),
         ("hw_maxphysaddr_bits", "a physical address width", ()),
+        ("hw_firmware_type", "UEFI", ("bios",)),
         ("os_secure_boot", "secure boot", ("disabled", "optional")),
         ("(hw_|hw_emulation_)?architecture", "another processor", ("x86_64", "amd64", "i686")),
         ("img_hv_type|hypervisor_type", "another hypervisor", ("kvm", "qemu")),

@@ -1,28 +1,45 @@
-"""Which kind of host a guest needs, so that no real image or disk meets the fake driver."""
+"""Which kind of host a guest needs.
 
+No real image or disk may meet the fake driver, and no real host is sent what it cannot boot.
+"""
+
+from collections.abc import Iterable
 from typing import Literal
 
 from skerry.mapper import Reader
 from skerry.models.directory import Image
 from skerry.models.hosts import Host
-from skerry.models.servers import Server
+from skerry.models.servers import Server, ServerFlavor
 
-# The empty one is any host.
+# The empty one is for an image with no location, which only the fake driver can pretend to boot.
 RunsOn = Literal["", "fake", "real", "networked"]
 
 DESCRIPTIONS: dict[RunsOn, str] = {
+    "": "the fake driver, which alone takes an image with no location",
     "fake": "the fake driver",
     "real": "the libvirt driver",
     "networked": "the libvirt driver and a `bridge`",
 }
+# Extra specs that would tune a guest or limit it.
+_TUNING_SPECS = ("hw:", "hw_", "quota:")
+
+
+def beyond_libvirt(specs: Iterable[str], rxtx_factor: float, has_more_disks: bool) -> list[str]:
+    """What the libvirt driver cannot honour of a flavor."""
+    lacking = [name for name in specs if name.startswith(_TUNING_SPECS)]
+    lacking += ["rxtx_factor"] * (rxtx_factor != 1)
+    return lacking + ["ephemeral or swap disk"] * has_more_disks
+
+
+def unreal_parts(flavor: ServerFlavor) -> list[str]:
+    has_more_disks = bool(flavor.ephemeral_gb or flavor.swap_mb)
+    return beyond_libvirt(flavor.extra_specs, flavor.rxtx_factor or 1, has_more_disks)
 
 
 def can_run(host: Host, runs_on: RunsOn) -> bool:
-    if not runs_on:
-        return True
     if runs_on == "networked" and host.hypervisor and not host.hypervisor.has_network:
         return False
-    return host.real_guests != (runs_on == "fake")
+    return host.real_guests != (runs_on in ("", "fake"))
 
 
 def for_real_guest(has_address: bool) -> RunsOn:

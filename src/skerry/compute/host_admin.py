@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 
-from skerry.compute import addresses, cross_check, emptying, hosts, settings
+from skerry.compute import addresses, cross_check, emptying, host_identity, hosts, settings
 from skerry.compute.admin_calls import (
     AdminCalls,
     AdminGate,
@@ -53,6 +53,7 @@ EVACUATE: Procedure[Signed[EmptyingOrder], Emptied] = admin_procedure(
 OUTCOME: Procedure[Signed[tuple[str, tuple[str, ...]]], Outcome] = admin_procedure(
     "hosts.outcome", tuple[str, tuple[str, ...]], Outcome
 )
+ACCEPT_DISK: Procedure[Signed[str], Host] = admin_procedure("hosts.accept_disk", str, Host)
 REMOVE: Procedure[Signed[str], None] = admin_procedure("hosts.remove", str, None)
 REMOVE_UNKNOWN: Procedure[Signed[tuple[str, str]], None] = admin_procedure(
     "hosts.remove_unknown_guest", tuple[str, str], None
@@ -71,10 +72,23 @@ def serve_host_admin(
     homes: Homes, gate: AdminGate, progress: Progress, quota: SiteQuota, sessions: Sessions
 ) -> None:
     def change(tx: Transaction, body: tuple[str, HostChange]) -> Host:
-        host = hosts.change(tx, progress, *body)
+        name, wanted = body
+        if wanted.fenced and not wanted.gives_up_disks:
+            sessions.check_liveness(tx, name)
+        host = hosts.change(tx, progress, name, wanted)
         if not host.up:
             sessions.reattach(host.name)
         return host
+
+    def evacuate(tx: Transaction, order: EmptyingOrder) -> Emptied:
+        host = hosts.existing(tx, order.host)
+        if host.fenced and not host.gives_up_disks:
+            sessions.check_liveness(tx, host.name)
+        return emptying.evacuate(tx, progress, order)
+
+    def accept_disk(tx: Transaction, name: str) -> Host:
+        sessions.check_liveness(tx, name)
+        return host_identity.accept_disk(tx, name)
 
     async def check(peer: Identity, ask: Signed[None]) -> list[Finding]:
         gate.admit(Reader(homes.replica.view, peer), ask)
@@ -91,7 +105,8 @@ def serve_host_admin(
     gate.read(FIND, hosts.detail)
     gate.write(CHANGE, change)
     gate.write(DRAIN, lambda tx, body: emptying.drain(tx, progress, body))
-    gate.write(EVACUATE, lambda tx, body: emptying.evacuate(tx, progress, body))
+    gate.write(EVACUATE, evacuate)
+    gate.write(ACCEPT_DISK, accept_disk)
     gate.read(OUTCOME, lambda view, body: emptying.outcome(view, *body))
     gate.write(REMOVE, hosts.remove)
     gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, progress, *body))
@@ -167,6 +182,9 @@ class HostAdmin:
 
     async def evacuate(self, caller: Caller | None, host: Host) -> Emptied:
         return await self._empty(caller, host, EVACUATE)
+
+    async def accept_disk(self, caller: Caller | None, host: Host) -> Host:
+        return await self._calls.write(caller, host.site, ACCEPT_DISK, host.name)
 
     async def outcome(self, caller: Caller | None, host: Host, moving: tuple[str, ...]) -> Outcome:
         return await self._calls.read(caller, host.site, OUTCOME, (host.name, moving))

@@ -164,6 +164,8 @@ class HostChange(msgspec.Struct, frozen=True, kw_only=True):
     disabled_reason: str | None = None
     # True is the operator's word that the host is off and runs no guest.
     fenced: bool | None = None
+    # With a fence: the host may be evacuated even while its agent answers.
+    gives_up_disks: bool = False
 
 
 class HostDetail(msgspec.Struct, frozen=True):

@@ -34,7 +34,14 @@ class Need(NamedTuple):
 
 
 def suitable(reader: Reader, flavor: ServerFlavor) -> Callable[[Host], bool]:
-    """Whether a host is in service, and in the aggregates that the flavor asks for."""
+    """Whether a host is in service, can honour the flavor, and is in the aggregates it asks for."""
+    if drivers.unreal_parts(flavor):
+        is_in_aggregates = _in_aggregates(reader, flavor)
+        return lambda host: not host.real_guests and is_in_aggregates(host)
+    return _in_aggregates(reader, flavor)
+
+
+def _in_aggregates(reader: Reader, flavor: ServerFlavor) -> Callable[[Host], bool]:
     wanted = [
         (key.removeprefix(AGGREGATE_SCOPE), value)
         for key, value in flavor.extra_specs.items()
@@ -81,14 +88,14 @@ class Scheduler:
             if not self._round:
                 self._round = self._new_round(reader, need, shape)
             host = reader.get(Host, self._round.pop())
-            if host and host.has_room_for(shape) and suits(host):
+            if host and host.has_room_for(shape) and suits(host) and not host.real_guests:
                 return host
 
     def _new_round(self, reader: Reader, need: Need, shape: Shape) -> list[str]:
         """The better half of the next window that has room, with the best last."""
         suits, eligible = suitable(reader, need.flavor), 0
         for window in self._windows(reader, need, None, WINDOW):
-            hosts = [host for host in window if suits(host)]
+            hosts = [host for host in window if suits(host) and drivers.can_run(host, need.runs_on)]
             eligible += len(hosts)
             ranked = [
                 (h.capacity.vcpus - h.used.vcpus, h.capacity.ram_mb - h.used.ram_mb, h.name)
@@ -98,7 +105,7 @@ class Scheduler:
             if ranked:
                 ranked.sort(reverse=self._is_tight(hosts))
                 return [name for _, _, name in ranked[len(ranked) // 2 :]]
-        raise self._no_room(need, eligible, 0, 1)
+        raise self._no_room(reader, need, eligible, 0, 1)
 
     def plan(self, reader: Reader, need: Need, min_count: int, max_count: int) -> list[str]:
         """A host for each of as many guests as fit. Any prefix of the plan is valid too."""
@@ -129,7 +136,7 @@ class Scheduler:
                 if len(planned) == max_count:
                     break
         if len(planned) < min_count:
-            raise self._no_room(need, eligible, len(planned) or most_on_one, min_count)
+            raise self._no_room(reader, need, eligible, len(planned) or most_on_one, min_count)
         if len(planned) > 1:
             self._round = []  # It was ranked before these guests.
         return planned
@@ -158,7 +165,9 @@ class Scheduler:
                 self._last_read = window[-1].name
                 yield window
 
-    def _no_room(self, need: Need, eligible: int, fit: int, wanted: int) -> NoCapacity:
+    def _no_room(
+        self, reader: Reader, need: Need, eligible: int, fit: int, wanted: int
+    ) -> NoCapacity:
         shape = need.flavor.shape
         where = need.named_host or self._site
         if eligible or (need.group and need.group.policy == "affinity"):
@@ -169,14 +178,18 @@ class Scheduler:
             )
         else:
             cause = f"{where} has no host in service that may take flavor {need.flavor.name}"
-            if need.runs_on:
+            if need.runs_on or any(host.real_guests for host in reader.query(Host)):
                 cause += f" and has {drivers.DESCRIPTIONS[need.runs_on]}"
+            if need.runs_on in ("real", "networked") and (
+                parts := drivers.unreal_parts(need.flavor)
+            ):
+                cause += f". That driver cannot honour the flavor's {', '.join(parts)}"
         return NoCapacity(f"No valid host was found: {cause}. Nothing was done.")
 
 
 def _is_eligible(reader: Reader, host: Host, need: Need) -> bool:
     return (
-        (not need.runs_on or drivers.can_run(host, need.runs_on))
+        drivers.can_run(host, need.runs_on)
         and host.name not in need.avoid
         and not (need.server_id and reader.row(Claim, host.name, need.server_id))
     )

@@ -20,15 +20,24 @@ MAX_CONSOLE_BYTES = 100 << 10
 HOLD_S = 2.0
 
 
+class Greeting(HostSpec, frozen=True, omit_defaults=True):
+    """An agent of 0.6.0 gives neither of these."""
+
+    # The identity of the agent's data directory, and a number that only its process has.
+    directory: str = ""
+    run: int = 0
+
+
 class Welcome(msgspec.Struct, frozen=True):
     leader: str
     session: int
     # Attaching yields the instructions up to this revision, and exchanges those after it.
     revision: int
     ratios: Ratios
-    # A leader of 0.5.0 erases a copy if it hears that a revert has failed. And it puts a server in
-    # ERROR if it hears the size of a disk that the flavor leaves to the image.
-    is_after_0_5_0: bool = False
+    # An agent of 0.6.0 needs this, or it takes its leader for an older one.
+    is_after_0_5_0: bool = True
+    # There is no session, as another agent answers for a directory with the same identity.
+    is_copy: bool = False
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -41,6 +50,8 @@ class Inventory(msgspec.Struct, frozen=True):
     seen: int = 0
     # Servers with a step under way, whose guests may yet appear or grow.
     unfinished: tuple[str, ...] = ()
+    # Servers that the hypervisor knows, although the data directory has nothing of them.
+    unrecorded: tuple[str, ...] = ()
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -141,7 +152,7 @@ class ConsolePoll(msgspec.Struct, frozen=True):
     log: Annotated[bytes, msgspec.Meta(max_length=MAX_CONSOLE_BYTES)] = b""
 
 
-HELLO = Method[list[HostSpec], Welcome]("agent.hello", list[HostSpec], Welcome)
+HELLO = Method[list[Greeting], Welcome]("agent.hello", list[Greeting], Welcome)
 ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
 # Takes a host and a server's id, at any replica. User data is too bulky to ride on the feed.
 SETUP = Method[tuple[str, str], Setup | None]("agent.setup", tuple[str, str], Setup | None)

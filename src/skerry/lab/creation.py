@@ -17,11 +17,11 @@ from skerry.lab.plan import Plan, extend, region_sizes
 from skerry.lab.reservations import AddressBlock
 from skerry.lab.settings import Settings
 from skerry.node.config import NodeConfig, save_fleet_map
-from skerry.node.install.enrolment import issue_secret, redeem
+from skerry.node.install.enrolment import FAKE_LAB_MARK, issue_secret, redeem
 from skerry.node.install.inventory import Machine
 from skerry.node.install.machine import MachineKeys, install
 from skerry.node.install.register import Register
-from skerry.node.private_files import make_private_directory
+from skerry.node.private_files import make_private_directory, write_private
 from skerry.node.process import boot_memory_path
 from skerry.runtime.errors import Conflict
 
@@ -51,6 +51,8 @@ def create_lab(
     plan = Plan(settings, block, secrets.token_hex(16))
     extend(plan, dict(enumerate(region_sizes(settings), 1)), api_ports)
     with Register.create(folder.fleet, plan.inventory) as register:
+        if settings.driver == "fake":
+            write_private(register.path / FAKE_LAB_MARK, b"")
         enrol(folder, plan, register, plan.processes, tell)
     (folder.path / _UNFINISHED).unlink()
     return plan
@@ -77,7 +79,7 @@ def enrol(
                 )
                 settings |= {"driver": "libvirt", "libvirt": libvirt}
             elif machine.role == "agent":
-                settings["faults"] = Faults(boot_ms=plan.settings.boot_ms)
+                settings |= {"driver": "fake", "faults": Faults(boot_ms=plan.settings.boot_ms)}
             elif plan.relays:
                 settings["source_host"] = source_ips[machine.site]
             config = await install(

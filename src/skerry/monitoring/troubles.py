@@ -34,8 +34,13 @@ ADVICE = {
     "outdated_site": "Install this version there, and run `skerry restart`.",
     "unchecked": "Run the doctor again once it answers.",
     "down": "Start its agent and libvirt. If it is dead, `skerry host fence` and `evacuate`.",
+    "another_disk": "Mount its disk and restart its agent. If the disk was replaced, and its "
+    "guests are gone for good: `skerry host accept-disk`.",
+    "incomplete_disk": "Mount all of its data, or start the right machine, and restart its agent. "
+    "If what it lacks is gone for good: `skerry host accept-disk`.",
+    "second_agent": "Switch the copy off, and erase it. Enrol each machine as a host of its own.",
     "fake_host": "Give it the libvirt driver, as docs/guests.md says, or disable it.",
-    "fake_guest": "It has never run. Fence and evacuate its host, or delete it.",
+    "fake_guest": "It has never run. Stop its host's agent, fence and evacuate it, or delete it.",
     "fenced": "See `skerry host evacuate`.",
     "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",
     "missing_guest": "Rebuild or delete the server.",

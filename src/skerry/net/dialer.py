@@ -162,6 +162,9 @@ class Dialer:
         if link.peer.role in ("site", "region"):
             self._use(channel)
 
+    def links_from(self, name: str) -> int:
+        return sum(channel.peer.name == name for channel in self._channels)
+
     def close(self) -> None:
         for channel in list(self._channels):
             channel.close()

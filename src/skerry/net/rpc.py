@@ -127,6 +127,10 @@ class Rpc(Server):
     def is_connected(self, member: str) -> bool:
         return member == self.name or member in self._dialer.open
 
+    def links_from(self, caller: str) -> int:
+        """How many connections are open with that name's certificate, as an agent's may be."""
+        return self._dialer.links_from(caller)
+
     def is_down(self, member: str) -> bool:
         return self._dialer.health(member) is Health.DOWN
 

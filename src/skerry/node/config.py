@@ -80,8 +80,8 @@ class AgentConfig(ProcessConfig, frozen=True, kw_only=True):
     libvirt: LibvirtSettings | None = None
 
     def __post_init__(self) -> None:
-        if (self.driver == "libvirt") != (self.libvirt is not None):
-            raise ValueError('Give a `libvirt` table with `driver = "libvirt"`, and only with it')
+        if self.driver != "libvirt" and self.libvirt is not None:
+            raise ValueError('Give a `libvirt` table only with `driver = "libvirt"`')
         if self.driver != "fake" and self.faults != Faults():
             raise ValueError("Only the fake driver takes `faults`")
         if any(host.real_guests or host.hypervisor for host in self.hosts):

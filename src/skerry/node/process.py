@@ -25,6 +25,7 @@ from skerry.agent import witness
 from skerry.agent.agent import Agent
 from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
+from skerry.agent.identity import DirectoryIdentity
 from skerry.api.server import HttpServer
 from skerry.net.addresses import facing
 from skerry.net.certificates import key_from_pem
@@ -101,6 +102,11 @@ def _open_node(config_path: Path) -> tuple[NodeConfig, TlsNetwork]:
 
 def _open_agent(config_path: Path) -> tuple[AgentConfig, TlsNetwork]:
     config = load_config(config_path, AgentConfig)
+    if config.driver == "libvirt" and config.libvirt is None:
+        raise Invalid(
+            f"{config_path} has no `libvirt` table. Add one, as docs/guests.md says. For a trial "
+            'in which no guest really runs, set `driver = "fake"`.'
+        )
     if config.libvirt and not (find_spec("libvirt") and find_spec("pycdlib")):
         raise Invalid("The libvirt driver needs Skerry's `libvirt` extra. See docs/guests.md.")
     if config.driver == "fake" and any(config.data_dir.glob("guests/*/*")):
@@ -210,8 +216,10 @@ async def _agent(
     path: Path, config: AgentConfig, network: TlsNetwork, runtime: Runtime, topology: Topology
 ) -> AsyncIterator[Caretaker]:
     rpc = Rpc(runtime, network, topology)
-    driver = await _open_driver(config, rpc)
-    agent = Agent(rpc, driver, DirectoryDisk(config.data_dir / witness.DIRECTORY))
+    disk = DirectoryDisk(config.data_dir / witness.DIRECTORY)
+    identity = DirectoryIdentity(runtime, disk)
+    await identity.check()
+    agent = Agent(rpc, await _open_driver(config, rpc), disk, identity)
     caretaker = Caretaker(rpc, network, config, path)
     runtime.spawn(take_orders(rpc, caretaker), "take orders")
 

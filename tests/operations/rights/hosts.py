@@ -18,6 +18,7 @@ RIGHTS = {
     "hosts.drain": NODES | OPERATOR | ADMIN,
     "hosts.evacuate": NODES | OPERATOR | ADMIN,
     "hosts.outcome": NODES | OPERATOR | ADMIN,
+    "hosts.accept_disk": NODES | OPERATOR | ADMIN,
     "hosts.remove": NODES | OPERATOR | ADMIN,
     "hosts.remove_unknown_guest": NODES | OPERATOR | ADMIN,
     "hosts.configure": NODES | OPERATOR | ADMIN,

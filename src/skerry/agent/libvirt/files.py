@@ -150,6 +150,10 @@ class GuestFiles:
         # A cluster that a running QEMU adds during a check looks damaged, but to that check only.
         if (damage := _damage(self.disk)) and damage & _damage(self.disk):
             raise GuestFailure("The disk is damaged, or has been cut short.")
+        # A check passes a file that ends inside its last cluster. The size is read last, as a
+        # running QEMU writes a cluster before it enters it in the tables.
+        if _data_end(self.disk) > self.disk.stat().st_size:
+            raise GuestFailure("The disk has been cut short.")
         self.config_drive.stat()
 
     def image_sha256(self) -> str:
@@ -275,6 +279,13 @@ def _checked_info(path: Path, image_format: str, base: str | None) -> Any:
 def _info(path: Path, image_format: str = "qcow2") -> Any:
     """The format is never guessed: a raw disk may begin with any header."""
     return json.loads(_qemu_img("info", "--output=json", "--force-share", "-f", image_format, path))
+
+
+def _data_end(disk: Path) -> int:
+    """Where the last data that its tables name should end in the file."""
+    extents = json.loads(_qemu_img("map", "-U", "--output=json", "-f", "qcow2", disk))
+    own = (each for each in extents if each["depth"] == 0 and each["data"] and "offset" in each)
+    return max((each["offset"] + each["length"] for each in own), default=0)
 
 
 def _damage(disk: Path) -> set[str]:

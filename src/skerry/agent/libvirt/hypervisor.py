@@ -3,8 +3,9 @@
 A guest exists exactly when its record does, and the record is written after all else. So an
 instruction that a kill interrupted comes again, and each of its steps is safe to repeat. At the
 next start, whatever has no record loses its power, and is erased if it was half made or half
-removed. A guest has one job at a time, which is never cancelled, but fails where it would start a
-guest for an instruction that has been called off.
+removed. A domain with no directory at all runs on until the site has believed the host's list, as
+its disk may only be unmounted. A guest has one job at a time, which is never cancelled, but fails
+where it would start a guest for an instruction that has been called off.
 
 A failed step is undone only if its guest cannot have run since the step first began.
 """
@@ -22,6 +23,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt.census import defined_for, foreign_size
 from skerry.agent.libvirt.config_drive import config_drive
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
@@ -33,6 +35,7 @@ from skerry.agent.libvirt.records import Records
 from skerry.agent.libvirt.room import Room
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.staging import Staging
+from skerry.compute.drivers import beyond_libvirt
 from skerry.compute.lifecycle import ARRIVING, RETURNING, STEPS
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
@@ -46,8 +49,6 @@ from skerry.runtime.errors import Unavailable, cause_of
 Draft = Callable[[], None]
 
 LOOK_EVERY_S = 1.0
-# Extra specs that would tune a guest or limit it.
-UNSUPPORTED_SPECS = ("hw:", "hw_", "quota:")
 _REBUILD, _RESIZE, _REVERT = (STEPS[verb].task for verb in ("rebuild", "resize", "revert"))
 _STOP = STEPS["stop"].task
 _SHUTS_DOWN = (_STOP, STEPS["reboot"].task, _RESIZE, _REVERT)
@@ -82,6 +83,8 @@ class LibvirtHypervisor:
         self._unwanted: set[Key] = set()
         # Those that may have run since their latest step first began.
         self._may_have_run: set[Key] = set()
+        # Those that had a domain and no directory when the agent started.
+        self._unrecorded: set[Key] = set()
         self._awaiting_image: dict[str, int] = {}
         self._neighbours: Neighbours | None = None
         self._address: str | None = None
@@ -91,6 +94,7 @@ class LibvirtHypervisor:
     def hosts(self) -> list[HostSpec]:
         has_kvm, has_network = self._daemon.kind == "kvm", self._settings.has_network
         machine = Hypervisor(has_kvm, has_network, self._daemon.trouble, self._address)
+        machine = replace(machine, foreign=self._room.foreign)
         return [replace(spec, real_guests=True, hypervisor=machine) for spec in self._specs]
 
     async def open(self) -> None:
@@ -103,12 +107,15 @@ class LibvirtHypervisor:
             else:
                 log.warning("KVM does not work here, so guests are emulated, which is slow")
             for host in self._names:
-                for path in sorted((self._directory / "guests" / host).glob("*")):
+                folder = self._directory / "guests" / host
+                for path in sorted(folder.glob("*")):
                     await self._take_over((host, path.name))
-                for server_id in await self._daemon.call(Domains.with_qemu, host):
-                    if (host, server_id) not in self._guests:
-                        log.warning("%s has lost its directory, so its power is cut", server_id)
-                        await self._power.cut((host, server_id))
+                # With no folder at all, even a domain that is off shows that it is not mounted.
+                known = await self._daemon.call(
+                    Domains.with_qemu if folder.is_dir() else defined_for, host
+                )
+                self._unrecorded |= {(host, each) for each in known} - self._guests.keys()
+            await self._count_foreign()
         except GuestFailure as failure:
             raise Unavailable(f"Cannot use libvirt at {self._settings.socket}: {failure}") from None
 
@@ -162,6 +169,9 @@ class LibvirtHypervisor:
     def unfinished(self, host: str) -> list[str]:
         jobs = self._jobs.items()
         return [key[1] for key, (room, _) in jobs if key[0] == host and room != Shape()]
+
+    def unrecorded(self, host: str) -> list[str]:
+        return sorted(key[1] for key in self._unrecorded if key[0] == host)
 
     def sized_by_image(self, host: str) -> list[str]:
         return sorted(key[1] for key in self._records.sized_by_image if key[0] == host)
@@ -266,7 +276,11 @@ class LibvirtHypervisor:
 
     async def watch(self) -> None:
         while True:
+            await self._stop_unrecorded()
             await asyncio.sleep(LOOK_EVERY_S)
+            with suppress(GuestFailure, TimeoutError):
+                async with asyncio.timeout(LOOK_EVERY_S):
+                    await self._count_foreign()
             for key in list(self._guests) if await self._daemon.answers() else ():
                 if key in self._guests and key not in self._jobs:
                     try:
@@ -281,6 +295,22 @@ class LibvirtHypervisor:
             if self._has_news:
                 self._has_news = False
                 return
+
+    async def _stop_unrecorded(self) -> None:
+        for key in sorted(self._unrecorded - self._jobs.keys()):
+            with suppress(GuestFailure, TimeoutError):
+                if key not in self._guests and key not in self._jobs:
+                    log.warning("%s has lost its directory, so its power is cut", key[1])
+                    async with asyncio.timeout(LOOK_EVERY_S):
+                        await self._run(key, Shape(), self._power.cut(key))
+                if key not in self._jobs:
+                    self._unrecorded.discard(key)
+
+    async def _count_foreign(self) -> None:
+        own = {key[1] for key in self._guests}
+        foreign = await self._daemon.call(foreign_size, self._names, own)
+        self._has_news |= foreign != self._room.foreign
+        self._room.foreign = foreign
 
     def _note_news(self) -> None:
         self._has_news = True
@@ -539,10 +569,6 @@ def _gives_up(wanted: Guest) -> bool:
 
 def _check_supported(wanted: Guest, blueprint: Blueprint) -> None:
     options = wanted.options or GuestOptions()
-    lacking = [name for name, _ in options.extra_specs if name.startswith(UNSUPPORTED_SPECS)]
-    if options.rxtx_factor != 1:
-        lacking.append("rxtx_factor")
-    if blueprint.has_more_disks:
-        lacking.append("ephemeral or swap disk")
-    if lacking:
+    specs = dict(options.extra_specs)
+    if lacking := beyond_libvirt(specs, options.rxtx_factor, blueprint.has_more_disks):
         raise GuestFailure(f"The libvirt driver cannot honour the flavor's {', '.join(lacking)}.")

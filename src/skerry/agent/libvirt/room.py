@@ -25,6 +25,7 @@ class Room:
     ) -> None:
         """`needs` gives what each step that is under way may come to take."""
         self.ratios = Ratios()
+        self.foreign = Shape()
         self._cache, self._records, self._needs = cache, records, needs
         self._physical = {host.name: host.shape for host in hosts}
         offered = (sum(host.shape.disk_gb for host in hosts) << 30) + (cache_mb << 20)
@@ -35,7 +36,7 @@ class Room:
     def check(self, key: Key, wanted: Shape) -> None:
         held = {other: shape for other, shape in self._held().items() if other[0] == key[0]}
         own, capacity = held.get(key, Shape()), self.ratios.stretch(self._physical[key[0]])
-        if not fits(wanted, own, capacity - sum(held.values(), Shape())):
+        if not fits(wanted, own, capacity - sum(held.values(), self.foreign)):
             raise GuestFailure(_NO_ROOM)
         more_gb = wanted.disk_gb - own.disk_gb
         if more_gb > 0 and not self._cache.make_room(self._bytes_for(more_gb)):

@@ -31,6 +31,8 @@ def save(tx: Transaction, books: Books, server: Server) -> Server:
         server = _answer_for_fenced(tx, books, server, claim)
     if server.status == "DELETED":
         return delete.erase_records(tx, books, server)
+    if server.silent_host not in (None, server.host):
+        server = replace(server, silent_host=None)
     return tx.put(server, updated_at=tx.now_ms)
 
 

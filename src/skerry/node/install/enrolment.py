@@ -24,6 +24,8 @@ from skerry.runtime.errors import Conflict, Invalid, Unauthenticated, Unavailabl
 DEFAULT_TOKEN_MINUTES = 60
 MAX_TOKEN_MINUTES = 24 * 60
 SECRET_BYTES = 24
+# A file in the directory of a lab with the fake driver. A host that joins it gets that driver too.
+FAKE_LAB_MARK = "fake-lab"
 
 
 class Application(Struct, frozen=True):
@@ -43,6 +45,7 @@ class Grant(Struct, frozen=True):
     # The group's first members, if this machine is to found it. That is granted once: a machine
     # that enrols again may have voted before, and must learn the group's state from the others.
     founders: list[str]
+    is_for_fake_lab: bool = False
 
 
 def issue_secret(register: Register, name: str, minutes: float = DEFAULT_TOKEN_MINUTES) -> bytes:
@@ -111,4 +114,5 @@ def _grant(register: Register, machine: Machine, keys: Application, *, founds: b
     register.put_group(group)
     founders = register.founders(group.name) if founds else []
     authorities = register.tls.authorities.read_bytes()
-    return Grant(machine, authorities, certificate, api_certificate, founders)
+    is_for_fake_lab = (register.path / FAKE_LAB_MARK).exists()
+    return Grant(machine, authorities, certificate, api_certificate, founders, is_for_fake_lab)

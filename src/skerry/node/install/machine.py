@@ -66,7 +66,7 @@ async def install(
     }
     config: NodeConfig | AgentConfig
     if machine.role == "agent":
-        defaults["driver"] = "fake"
+        defaults["driver"] = "fake" if grant.is_for_fake_lab else "libvirt"
         config = AgentConfig(hosts=machine.hosts, **defaults | settings)
     else:
         defaults["listen"] = listen_address(machine.address)

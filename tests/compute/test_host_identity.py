@@ -1,0 +1,257 @@
+"""A site believes one agent for each host, and only with the directory that holds its guests."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from skerry.agent.agent import Agent
+from skerry.agent.fake import FakeHypervisor
+from skerry.agent.identity import FILE_NAME
+from skerry.agent.witness import SAVE_GAP_S
+from skerry.compute.orders import HostSpec
+from skerry.compute.sessions import ROUND_S
+from skerry.mapper import replace
+from skerry.models.hosts import Host, SiteSettings
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Identity, Topology
+from skerry.runtime.errors import Conflict
+from tests.compute.sites import HOST_1, HOST_2
+from tests.compute.test_erasing_last import migrate
+
+RACK = HostSpec("rack", 8, 65_536, 1000)
+
+
+class Files:
+    """An agent's own files, which a test can copy."""
+
+    def __init__(self, files=()):
+        self.files = dict(files)
+
+    async def names(self):
+        return list(self.files)
+
+    async def read(self, name):
+        return self.files[name]
+
+    async def replace(self, name, chunks):
+        self.files[name] = b"".join(chunks)
+
+
+class Machine:
+    """One with the certificate of RACK. It is a copy of `original`, or else empty."""
+
+    def __init__(self, site, name, original=None):
+        async def main(process):
+            rpc = Rpc(process.runtime, process.network, Topology(site.fleet.groups.values()))
+            return Agent(rpc, self.hypervisor, self.disk)
+
+        self.hypervisor, self.disk = FakeHypervisor([RACK]), Files()
+        if original:
+            self.disk = Files(original.disk.files)
+            for guest in original.hypervisor.guests(RACK.name):
+                self.hypervisor._place(RACK.name, guest)
+        # A world needs a name for each process, which its peers never see.
+        self.agent = site.world.add(Identity("agent", site.name, name), main)
+        self.agent.identity = Identity("agent", site.name, RACK.name)
+
+    def generations(self):
+        return [guest.generation for guest in self.hypervisor.guests(RACK.name)]
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(hosts=2)
+
+
+@pytest.fixture
+def machine(site):
+    machine = Machine(site, "first")
+    machine.agent.start()
+    site.world.run_for(3)
+    return machine
+
+
+def boot(site):
+    server_id = site.admin.boot(1, f"{site.name}:{RACK.name}")
+    site.world.run_for(2 * SAVE_GAP_S)
+    return server_id
+
+
+def status(site, server_id):
+    return site.admin.show(server_id).server["status"]
+
+
+def kinds(site):
+    return [found.kind for found in site.findings()]
+
+
+def accept_disk(site):
+    site.run(site.hosts.accept_disk(None, site.host(RACK.name)))
+
+
+def test_an_empty_directory_is_not_believed_and_gets_no_instruction(site, machine):
+    kept, deleted = boot(site), boot(site)
+    machine.agent.kill()
+    (blank := Machine(site, "blank")).agent.start()
+    site.world.run_for(2)
+    assert (site.host(RACK.name).up, kinds(site)) == (False, ["another_disk"])
+    site.admin.act(kept, "reboot", {"type": "HARD"}).expect(202)
+    site.admin.delete(f"{COMPUTE}/servers/{deleted}").expect(204)
+    site.world.run_for(60)
+    assert (status(site, deleted), blank.generations()) == ("ACTIVE", [])
+
+    blank.agent.kill()
+    machine.agent.start()
+    site.world.run_for(2)
+    assert (status(site, kept), site.admin.show(deleted).status) == ("ACTIVE", 404)
+    assert kinds(site) == []
+
+
+def test_nor_is_it_at_the_upgrade_before_any_identity_is_known(site, machine):
+    async def as_0_6_0():
+        await leader.program.homes.write_now(
+            lambda tx: tx.put(replace(tx.get(Host, RACK.name), directory=""))
+        )
+
+    server_id, leader = boot(site), site.fleet.leader(site.name)
+    machine.agent.kill()
+    leader.run(as_0_6_0())
+    (blank := Machine(site, "blank")).agent.start()
+    site.world.run_for(10)
+    assert (status(site, server_id), kinds(site)) == ("ACTIVE", ["incomplete_disk"])
+    blank.agent.kill()
+    machine.agent.start()
+    site.world.run_for(2)
+    assert kinds(site) == []
+
+
+def test_a_replaced_disk_is_believed_once_an_operator_accepts_it(site, machine):
+    server_id = boot(site)
+    with pytest.raises(Conflict, match="is up"):
+        accept_disk(site)
+    machine.agent.kill()
+    (blank := Machine(site, "blank")).agent.start()
+    accept_disk(site)
+    site.world.run_for(3)
+    assert (status(site, server_id), site.host(RACK.name).up) == ("ERROR", True)
+
+    blank.agent.kill()
+    machine.agent.start()
+    site.world.run_for(3)
+    assert "another_disk" in kinds(site)
+    accept_disk(site)
+    site.world.run_for(3)
+    assert (status(site, server_id), kinds(site)) == ("ACTIVE", [])
+
+
+def test_a_mount_under_a_running_agent_is_not_accepted_with_its_empty_list(site, machine):
+    server_id = boot(site)
+    machine.agent.kill()
+    (blank := Machine(site, "blank")).agent.start()
+    site.world.run_for(3)
+    blank.disk.files = dict(machine.disk.files)
+    site.world.run_for(3)
+    accept_disk(site)
+    site.world.run_for(10)
+    assert (status(site, server_id), site.host(RACK.name).up) == ("ACTIVE", False)
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_a_clone_is_named_and_changes_no_server(site, machine, leader_dies):
+    server_id = boot(site)
+    (clone := Machine(site, "clone", machine)).agent.start()
+    site.world.run_for(5)
+    if leader_dies:
+        site.fleet.leader(site.name).kill()
+        machine.agent.kill()
+        site.world.run_for(5)
+        machine.agent.start()
+        site.world.run_for(10)
+    assert (site.host(RACK.name).up, kinds(site)) == (False, ["second_agent"])
+    with pytest.raises(Conflict, match="Two machines"):
+        accept_disk(site)
+    site.admin.act(server_id, "reboot", {"type": "HARD"}).expect(202)
+    site.admin.wait_for(server_id, "ACTIVE")
+    assert machine.generations()[0] > clone.generations()[0]
+    assert clone.disk.files[FILE_NAME] != machine.disk.files[FILE_NAME]
+
+    clone.agent.kill()
+    site.world.run_for(25)
+    assert (site.host(RACK.name).up, kinds(site)) == (True, [])
+
+
+def test_an_old_copy_is_not_believed_while_the_original_is_away(site, machine):
+    clone = Machine(site, "clone", machine)
+    server_id = boot(site)
+    machine.agent.kill()
+    clone.agent.start()
+    site.world.run_for(30)
+    assert (status(site, server_id), kinds(site)) == ("ACTIVE", ["incomplete_disk"])
+
+
+def test_a_restart_is_no_second_agent_and_does_not_wait(site, machine):
+    server_id = boot(site)
+    machine.agent.kill()
+    machine.agent.start()
+    site.world.run_for(0.5)
+    assert machine.agent.program.attached.is_set()
+    assert (status(site, server_id), kinds(site)) == ("ACTIVE", [])
+
+
+def test_the_disk_that_a_server_moved_to_is_its_own_again_when_it_returns(site):
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    migrate(site, server_id)
+    newer = site.hypervisor.guest(HOST_2, server_id)
+    site.hypervisor._place(HOST_2, replace(newer, power="absent"))
+    site.findings()
+    assert (status(site, server_id), site.host_of(server_id)) == ("ERROR", HOST_1)
+    site.hypervisor._place(HOST_2, newer)
+    site.world.run_for(ROUND_S)  # No doctor makes agents list their guests more often.
+    (finding,) = site.findings()
+    assert (status(site, server_id), site.host_of(server_id)) == ("ACTIVE", HOST_2)
+    assert finding.message.startswith(f"{HOST_1} keeps an older copy")
+
+
+def test_a_host_whose_agent_answers_is_not_evacuated(site, machine):
+    server_id = boot(site)
+    site.change(RACK.name, fenced=True, gives_up_disks=False)
+    with pytest.raises(Conflict, match="drain"):
+        site.run(site.hosts.evacuate(None, site.host(RACK.name)))
+    site.admin.act(server_id, "evacuate", {}).expect(409)
+    assert len(machine.generations()) == 1
+
+    machine.agent.kill()
+    assert site.run(site.hosts.evacuate(None, site.host(RACK.name))).moving == (server_id,)
+
+
+def test_no_timer_confirms_a_move_unless_an_operator_has_set_it(site):
+    async def as_0_6_0():
+        await leader.program.homes.write_now(
+            lambda tx: tx.put(replace(tx.get(SiteSettings, site.name), confirm_resize_after_s=day))
+        )
+
+    def timer_s():
+        return site.run(site.hosts.settings(site.name)).confirm_timer_s
+
+    day, leader = 86_400, site.fleet.leader(site.name)
+    assert timer_s() == 0
+    leader.run(as_0_6_0())
+    site.configure(cpu_ratio=2)
+    assert timer_s() == 0
+    site.configure(confirm_resize_after_s=day)
+    assert timer_s() == day
+
+
+def test_a_tenant_is_told_that_nothing_is_known_of_a_guest_on_a_dead_host(site, machine):
+    def shown():
+        rows = site.tenant.get(f"{COMPUTE}/servers/detail").expect(200).json["servers"]
+        rows.append(site.tenant.show(server_id).server)
+        return {(row["OS-EXT-STS:power_state"], row.get("host_status")) for row in rows}
+
+    site.change(HOST_1, disabled=True), site.change(HOST_2, disabled=True)
+    server_id = site.tenant.boot(1, site.name)
+    machine.agent.kill()
+    site.world.run_for(25)
+    assert shown() == {(0, "UNKNOWN")}
+    machine.agent.start()
+    site.world.run_for(5)
+    assert shown() == {(1, None)}
