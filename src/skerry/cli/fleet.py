@@ -26,7 +26,9 @@ from skerry.node.repair import going_back, versions
 from skerry.node.repair.crew import Crew
 from skerry.runtime.errors import SkerryError
 
-MORE_COMMANDS: dict[str, tuple[str, str]] = {}
+MORE_COMMANDS: dict[str, tuple[str, str]] = {
+    "admin": ("skerry.cli.admin:admin", "Make an admin with a new password."),
+}
 PUBLISH_EVERY_S = 1.0
 
 fleet_option = click.option(

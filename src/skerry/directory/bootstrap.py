@@ -1,4 +1,4 @@
-"""A new fleet's first account."""
+"""A new fleet's first account, and the operator's way back in when no admin can log in."""
 
 from skerry.directory.accounts import Account, add_role
 from skerry.directory.editor import Editor
@@ -12,7 +12,11 @@ ADMIN = "admin"
 
 
 async def bootstrap(
-    homes: Homes, admin_password: str, password_cost: int = DEFAULT_COST, reset: bool = False
+    homes: Homes,
+    admin_password: str,
+    password_cost: int = DEFAULT_COST,
+    reset: bool = False,
+    name: str = ADMIN,
 ) -> None:
     """With an operator's certificate, make the admin user, project and role. Safe to repeat.
 
@@ -20,11 +24,8 @@ async def bootstrap(
     """
     editor = Editor(homes)
     password = await Passwords(homes.runtime, password_cost).hash(admin_password)
-    project = await _ensure(editor, Project(id=hex_id_beside(homes, ADMIN), name=ADMIN))
-    user = await _ensure(
-        editor, User(id=hex_id_beside(homes, ADMIN), name=ADMIN, password=password)
-    )
-    await add_role(editor, None, project.id, user.id, "admin")
+    project = await _ensure(editor, Project(id=hex_id_beside(homes, name), name=name))
+    user = await _ensure(editor, User(id=hex_id_beside(homes, name), name=name, password=password))
     if reset:
         await editor.update(
             None, Project, (project.id,), lambda p: replace(p, enabled=True), ("enabled",)
@@ -36,6 +37,8 @@ async def bootstrap(
             lambda u: replace(u, enabled=True, password=password),
             ("enabled",),
         )
+    # Last, so that the password which a reset replaces is never an admin's.
+    await add_role(editor, None, project.id, user.id, "admin")
 
 
 async def _ensure(editor: Editor, account: Account) -> Account:
