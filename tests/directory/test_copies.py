@@ -1,5 +1,7 @@
 """Changes reach every site's copy, whatever is down meanwhile."""
 
+from contextlib import suppress
+
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
@@ -7,6 +9,7 @@ from simulation.fleet.fleet import PASSWORD
 from skerry.directory import log
 from skerry.directory.bootstrap import bootstrap
 from skerry.directory.placement import home_of
+from skerry.directory.tokens import NotYetCopied
 from skerry.models.directory import Grant, KeyPair, Project, Revocation, User
 
 V3 = "/identity/v3"
@@ -141,9 +144,13 @@ def test_a_long_backlog_arrives_whole_and_voids_no_token_on_the_way(wide, monkey
         rows = (row for kind in (User, Project) for row in program.homes.local.query(kind))
         return [(row.id, row.sequence) for row in rows]
 
-    wide.world.run_until(
-        lambda: node.tokens.check(late.token) and contents(node) == contents(reference), 20
-    )
+    def has_arrived():
+        with suppress(NotYetCopied):
+            node.tokens.check(late.token)
+        return contents(node) == contents(reference)
+
+    wide.world.run_until(has_arrived, 20)
+    assert node.tokens.check(late.token)
 
 
 def test_deleting_a_user_removes_what_it_had_in_every_region(wide):

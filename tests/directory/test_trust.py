@@ -83,6 +83,7 @@ def test_a_voided_token_stays_void_when_the_right_comes_back(fleet):
 
 def test_a_cut_site_learns_of_a_revocation_when_it_heals(wide):
     tenant = wide.tenant
+    wide.world.run_for(BOUND_S)
     wide.cut("site-004")
     tenant.delete(f"{V3}/auth/tokens", {"X-Subject-Token": tenant.token}).expect(204)
     wide.world.run_for(BOUND_S)

@@ -1,15 +1,18 @@
-"""Wall clocks that are days ahead for a moment."""
+"""Wall clocks that are days wrong. Where a token must end by counted time, that time passes."""
 
 import pytest
 
 from simulation.fleet import COMPUTE, PASSWORD
 from skerry.api.identity.views import timestamp
-from skerry.directory import ageing
+from skerry.directory import sign_in, ticks
 from skerry.directory.sign_in import ELEVATED_TOKEN_LIFE_S, TOKEN_LIFE_S
 from skerry.models.directory import Revocation
+from tests.directory.test_stolen_keys import credential_login
+from tests.directory.test_trust import exchange
 
 FLAVORS = f"{COMPUTE}/flavors"
 DAY_S, SITE = 86_400, "site-004"
+LIFE_S, TICK_S = 120, 10
 
 
 def set_clocks(fleet, skew_s, groups=None):
@@ -35,6 +38,18 @@ def fleet(make_fleet):
     return fleet
 
 
+@pytest.fixture
+def brief(monkeypatch):
+    """Tokens last two minutes. Name it before `fleet`."""
+    for module in (sign_in, ticks):
+        monkeypatch.setattr(module, "TOKEN_LIFE_S", LIFE_S)
+    monkeypatch.setattr(ticks, "TICK_S", TICK_S)
+
+
+def statuses(fleet, *clients):
+    return {client.at(site).get(FLAVORS).status for client in clients for site in fleet.sites}
+
+
 def test_a_logout_under_a_wrong_date_brings_no_revoked_token_back(fleet):
     first = log_in_and_out(fleet)
     set_clocks(fleet, 2 * DAY_S)
@@ -45,28 +60,77 @@ def test_a_logout_under_a_wrong_date_brings_no_revoked_token_back(fleet):
         first.at(site).get(FLAVORS).expect(401)
 
 
-@pytest.mark.parametrize(("skew_s", "left"), [(0, 3), (2 * DAY_S, 2)])
-def test_a_revocation_goes_once_both_clocks_call_it_old(fleet, monkeypatch, skew_s, left):
-    monkeypatch.setattr(ageing, "AGE_S", 10)
+@pytest.mark.parametrize(
+    ("passed_s", "skew_s", "left"),
+    [
+        (LIFE_S + 3 * TICK_S, 0, 2),
+        (LIFE_S - TICK_S, 2 * DAY_S, 2),
+        (LIFE_S + 3 * TICK_S, 2 * DAY_S, 1),
+    ],
+)
+def test_a_revocation_goes_once_both_clocks_call_it_old(brief, fleet, passed_s, skew_s, left):
     log_in_and_out(fleet)
-    for skew in (0, skew_s):
-        fleet.world.run_for(11)
-        set_clocks(fleet, skew)
-        log_in_and_out(fleet)
+    fleet.world.run_for(passed_s)
+    set_clocks(fleet, skew_s)
+    log_in_and_out(fleet)
     fleet.world.run_for(1)
     assert fleet.leader("region-01").program.homes.local.query(Revocation).count() == left
 
 
-def test_a_token_signed_under_a_wrong_date_lasts_no_longer_than_others(fleet):
-    set_clocks(fleet, 2 * DAY_S)
+@pytest.mark.parametrize("later_s", [0, DAY_S, -3 * DAY_S])
+@pytest.mark.parametrize("fast", [["site-001"], ["region-01", "site-001"], None], ids=str)
+def test_a_token_lasts_its_life_whatever_any_clock_shows(brief, fleet, fast, later_s):
+    set_clocks(fleet, 2 * DAY_S, fast)
+    fleet.world.run_for(130)
     client = log_in(fleet)
-    set_clocks(fleet, DAY_S)
-    client.get(FLAVORS).expect(401)
+    job = credential_login(client)()
+    fleet.world.run_for(LIFE_S - TICK_S)
+    child = client.logged_in(exchange(client, "leaver").expect(201))
+    set_clocks(fleet, later_s)
+    assert statuses(fleet, client, child, job) == {200}
+    fleet.world.run_for(2 * TICK_S + 5)
+    assert statuses(fleet, client, child, job) == {401}
+
+
+def test_so_does_an_admins_that_a_fast_region_signed(brief, fleet, monkeypatch):
+    monkeypatch.setattr(sign_in, "ELEVATED_TOKEN_LIFE_S", LIFE_S // 2)
+    set_clocks(fleet, 2 * DAY_S, ["region-01"])
+    admin = fleet.anonymous.login("admin", PASSWORD, "admin")
+    fleet.world.run_for(LIFE_S / 2 - TICK_S)
+    assert statuses(fleet, admin) == {200}
+    fleet.world.run_for(2 * TICK_S + 5)
+    assert statuses(fleet, admin) == {401}
+
+
+def test_time_is_counted_though_no_leader_lasts_a_tick(brief, fleet):
+    set_clocks(fleet, 2 * DAY_S, ["site-001"])
+    client, ends_at = log_in(fleet), fleet.world.now + LIFE_S + 4 * TICK_S
+    set_clocks(fleet, 0)
+    while fleet.world.now < ends_at:
+        leader = fleet.leader("region-01")
+        assert leader.run(leader.program.homes.replica.hand_over())
+        fleet.world.run_for(TICK_S / 2)
+    assert statuses(fleet, client) == {401}
+
+
+def test_a_long_cut_ends_no_token_early_there_and_its_tokens_end_at_the_heal(brief, make_fleet):
+    fleet = make_fleet(sites=4, hosts=1)
+    fleet.new_tenant("leaver")
+    fleet.world.run_for(5)
+    fleet.cut(SITE)
+    fleet.world.run_for(2 * LIFE_S)
+    client = fleet.anonymous.at(SITE).login("leaver", PASSWORD, "leaver")
+    fleet.world.run_for(LIFE_S / 2)
+    client.get(FLAVORS).expect(200)
+    fleet.heal()
+    fleet.world.run_for(20)
+    assert statuses(fleet, client) == {401}
+    assert statuses(fleet, client.login("leaver", PASSWORD, "leaver")) == {200}
 
 
 @pytest.mark.parametrize("is_cut", [False, True])
 @pytest.mark.parametrize("skew_s", [3600, 2 * DAY_S])
-def test_a_site_that_is_ahead_serves_tokens_that_end_in_time(make_fleet, skew_s, is_cut):
+def test_a_site_that_is_ahead_serves_its_tokens_for_their_life(make_fleet, skew_s, is_cut):
     fleet = make_fleet(sites=4, hosts=1, workers=1)
     fleet.new_tenant("leaver").boot(1, SITE)
     fleet.world.run_for(10)
@@ -80,26 +144,13 @@ def test_a_site_that_is_ahead_serves_tokens_that_end_in_time(make_fleet, skew_s,
         for worker in fleet.workers(node):
             worker.call(worker.program.services.tokens.check, client.token)
     client.launch(1, SITE).expect(202)
-    for later_s, status in ((TOKEN_LIFE_S - 300, 200), (TOKEN_LIFE_S, 401), (2 * DAY_S, 401)):
-        set_clocks(fleet, later_s, ["site-001", "region-01"])
-        fleet.world.run_for(130)
-        client.at("site-001").get(FLAVORS).expect(status)
+    set_clocks(fleet, TOKEN_LIFE_S - 300, ["site-001", "region-01"])
+    client.at("site-001").get(FLAVORS).expect(200)
     set_clocks(fleet, skew_s + TOKEN_LIFE_S + 1, [SITE])
     client.get(FLAVORS).expect(401)
 
 
-@pytest.mark.parametrize(
-    "restarted",
-    [
-        2,
-        pytest.param(
-            3,
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bugs/fast-site-forgets-its-lead.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("restarted", [2, 3])
 def test_a_cut_site_that_is_ahead_accepts_its_tokens_after_a_restart(make_fleet, restarted):
     fleet = make_fleet(sites=4, hosts=1)
     fleet.new_tenant("leaver")
@@ -113,24 +164,6 @@ def test_a_cut_site_that_is_ahead_accepts_its_tokens_after_a_restart(make_fleet,
     fleet.world.run_for(30)
     for node in fleet.nodes(SITE):
         client.at(node).get(FLAVORS).expect(200)
-
-
-def test_any_regions_node_that_is_ahead_signs_an_admins_token_that_ends_in_time(fleet):
-    fleet.world.run_for(10)
-    for node in fleet.nodes("region-01"):
-        ends_by = node.runtime.clock.wall() + ELEVATED_TOKEN_LIFE_S + 5
-        node.wall_skew_s = 2 * DAY_S
-        caller = node.run(node.program.directory.sign_in.with_password("admin", PASSWORD, "admin"))
-        assert caller.claims.expires_at_s <= ends_by
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/revoked-token-returns-after-clock-jump.md")
-def test_nor_does_one_last_longer_once_the_witnesses_agree_on_the_wrong_date(fleet):
-    set_clocks(fleet, 2 * DAY_S)
-    fleet.world.run_for(130)
-    client = log_in(fleet)
-    set_clocks(fleet, DAY_S)
-    client.get(FLAVORS).expect(401)
 
 
 def test_a_site_whose_clocks_are_ahead_by_different_amounts_accepts_its_own_tokens(fleet):
@@ -190,35 +223,14 @@ def test_an_admin_logs_in_by_the_next_region_if_the_nearest_is_slow(make_fleet):
     client.at("site-002").get(FLAVORS).expect(200)
 
 
-def sign_ahead(fleet):
-    fleet.world.run_for(10)
+def test_a_revoked_token_that_was_signed_ahead_returns_under_no_later_date(brief, fleet):
     set_clocks(fleet, 3 * DAY_S, ["site-001"])
     client = log_in(fleet)
     set_clocks(fleet, 0)
-    return client
-
-
-def slow_the_witnesses(fleet, later_s):
-    set_clocks(fleet, later_s)
-    fleet.world.run_for(200)
-    set_clocks(fleet, later_s - 3 * DAY_S, ["region-01"])
-    fleet.world.run_for(200)
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/revoked-token-returns-after-clock-jump.md")
-def test_slow_witnesses_do_not_prolong_a_token_that_was_signed_ahead(fleet):
-    client = sign_ahead(fleet)
-    slow_the_witnesses(fleet, TOKEN_LIFE_S + 60)
-    client.at("site-002").get(FLAVORS).expect(401)
-
-
-def test_nor_do_they_bring_it_back_once_it_is_revoked(fleet, monkeypatch):
-    monkeypatch.setattr(ageing, "AGE_S", 10)
-    client = sign_ahead(fleet)
     client.delete("/identity/v3/auth/tokens", {"X-Subject-Token": client.token}).expect(204)
-    for later_s in (0, 2 * DAY_S):
-        fleet.world.run_for(11)
-        set_clocks(fleet, later_s)
+    for _ in range(4):
+        fleet.world.run_for(LIFE_S / 2)
+        set_clocks(fleet, 5 * DAY_S)
         log_in_and_out(fleet)
-    slow_the_witnesses(fleet, 2 * DAY_S)
-    client.at("site-002").get(FLAVORS).expect(401)
+        set_clocks(fleet, -DAY_S)
+        assert statuses(fleet, client) == {401}

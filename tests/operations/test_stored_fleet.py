@@ -167,7 +167,8 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
 
     servers = facts["servers"]
     tenant = fleet.anonymous.login(TENANT, PASSWORD, TENANT)
-    tenant = dataclasses.replace(tenant, token=facts.get("token", tenant.token))
+    if unsigned := facts.get("token"):
+        assert b"upgrade" in dataclasses.replace(tenant, token=unsigned).list().expect(401).body
     assert {row["id"] for row in tenant.list().expect(200).json["servers"]} == {*servers.values()}
     assert tenant.launch(1, SITE, key=LAUNCH_KEY).expect(202).id == servers["keyed"]
     tenant.act(servers["resized"], "confirmResize").expect(204)

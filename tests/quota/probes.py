@@ -12,7 +12,7 @@ SETTLE_S = 3.0
 
 def usage(tenant: Client, site: str = "site-004") -> Usage:
     process = tenant.fleet.endpoint(site)
-    caller = process.call(process.program.tokens.check, tenant.token)
+    caller = process.run(process.program.tokens.authenticate(tenant.token))
     inquirer = process.call(process.program.quota.inquirer, caller, tenant.project_id)
     return process.run(survey(inquirer, process.run(inquirer.ledger())))
 

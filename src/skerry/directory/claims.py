@@ -24,6 +24,21 @@ Sequence = Annotated[int, msgspec.Meta(ge=0)]
 Moment = Annotated[int, msgspec.Meta(ge=0, le=2**36)]
 
 
+class Proof(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
+    """The bounds of a login, signed with the key that its secret gives. An exchange inherits it."""
+
+    elevated: bool
+    ends_s: Moment
+    tick_id: Id
+    last_tick: Sequence
+    """It ends once that Tick has counted past this."""
+    home_sequence: Sequence
+    """How much of the log of the user's home the login saw. A revocation of it comes later."""
+    signature: Annotated[bytes, msgspec.Meta(max_length=SIGNATURE_BYTES)] = b""
+    voucher: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+    """Stands in for the signature while the directory lacks the secret's login key."""
+
+
 class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     signer: Annotated[str, msgspec.Meta(max_length=255)]
     user_id: Id
@@ -50,9 +65,19 @@ class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """The audit ids of the tokens that it descends from, other than the login's."""
     restored_at: Sequence = 0
     """The latest restore of its signer's group."""
-    ahead_s: Moment = 0
-    """The most that a checker may allow for being ahead of the fleet's time: its signer's lead, or
-    less if the token would then outlive its parent or its credential."""
+    unused: int = 0
+    """Version 0.6.0 reads a number of seconds here."""
+    proof: Proof | None = None
+    """None if version 0.6.0 signed it, or the token that it was exchanged from."""
+
+    @property
+    def is_elevated(self) -> bool:
+        return self.elevated or self.role == "admin"
+
+    @property
+    def needs_region(self) -> bool:
+        """Whether it may be good at other sites only if a region signed it."""
+        return self.is_elevated or bool(self.proof and self.proof.voucher)
 
 
 _DECODER = msgspec.msgpack.Decoder(Claims)
@@ -65,13 +90,15 @@ class Unverified(msgspec.Struct, frozen=True):
 
     def signing_key(self, public_keys: Iterable[bytes]) -> bytes | None:
         """Which of these keys made the signature, if any."""
-        for key in public_keys:
-            try:
-                Ed25519PublicKey.from_public_bytes(key).verify(self.signature, self.signed)
-            except (InvalidSignature, ValueError):
-                continue
-            return key
-        return None
+        return next((k for k in public_keys if is_signed_by(k, self.signature, self.signed)), None)
+
+
+def is_signed_by(public_key: bytes, signature: bytes, message: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
+    except (InvalidSignature, ValueError):
+        return False
+    return True
 
 
 def sign(claims: Claims, key: Ed25519PrivateKey) -> str:

@@ -11,7 +11,6 @@ from functools import partial
 import msgspec
 
 from skerry.directory import log, rules, set_aside, stamps
-from skerry.directory.ageing import Ageing
 from skerry.directory.editor import name_taken
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
@@ -41,8 +40,6 @@ class DirectoryHome:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._topology, self._tokens = homes.topology, tokens
         self._origin = homes.topology.group(homes.group).number
-        self._ageing = Ageing(homes.runtime.clock.monotonic)
-        homes.while_leading(self._ageing.last_one_term)
         homes.serve_read(FETCH, self._fetch, may_read)
         homes.serve_read(CLAIMANT, self._claimant, may_read)
         homes.serve_read(READ_LOG, self._read_log, may_read)
@@ -102,10 +99,11 @@ class DirectoryHome:
                     self._require_every_name(tx, kind.schema.name)
                 holder = Holder(key[0], context.sequence)
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
+        key = log.key_of(after) if after else key  # A revocation may have joined a share.
         body = log.append(
             tx, self._origin, kind, key, after, None if is_again else change.sets or ()
         )
-        for record in rules.casualties(context, before, after):
+        for record in rules.casualties(context, before, after)[: rules.MAX_CASUALTIES]:
             if self._is_home(log.key_of(record)[0]):
                 log.append(tx, self._origin, type(record), log.key_of(record), None)
         return body
@@ -143,7 +141,7 @@ class DirectoryHome:
             raise Forbidden("A site may change the directory only with a user's token.")
         caller = None if token is None else self._tokens.check(token)
         sequence = log.next_sequence(tx, self._origin)
-        return rules.Context(tx, self._topology, caller, sequence, self._ageing.old_below(sequence))
+        return rules.Context(tx, self._topology, caller, sequence)
 
     def _is_home(self, id_or_name: str) -> bool:
         return home_of(self._topology, id_or_name).number == self._origin

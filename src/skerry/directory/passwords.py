@@ -1,9 +1,16 @@
-"""Password hashing: off the event loop, a few at a time, and shed when too many wait."""
+"""Password hashing: off the event loop, a few at a time, and shed when too many wait.
+
+scrypt gives 64 bytes. The first 32 are the stored digest, and the rest are the private key that
+signs the secret's logins. Its last step is PBKDF2, which keys an HMAC with the secret and salts
+each half differently, so the digest tells nothing about the key (journal/design/signed-logins.md).
+"""
 
 import asyncio
 import hashlib
 import hmac
 from collections import Counter
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.models.directory import SecretHash
 from skerry.runtime import Runtime
@@ -29,29 +36,35 @@ class Passwords:
         self._running: dict[bytes, asyncio.Task[bytes | None]] = {}
         self._running_for: Counter[bytes] = Counter()
         # The stock client logs in for every command, so right answers are remembered, under a
-        # key that never leaves this process.
+        # key that never leaves this process. Each one's login key is masked by the password.
         self._memory_key = runtime.secret_bytes(32)
-        self._known_good: dict[bytes, None] = {}
+        self._known_good: dict[bytes, bytes] = {}
 
     async def hash(self, password: str, cost: int | None = None) -> SecretHash:
         if not 0 < len(password) <= MAX_PASSWORD_CHARS:
             raise Invalid(f"A password must have 1 to {MAX_PASSWORD_CHARS} characters.")
         salt, cost = self._runtime.secret_bytes(16), cost or self._cost
-        return SecretHash(cost, salt, await self._derive(salt, password, salt, cost))
+        derived = await self._derive(salt, password, salt, cost)
+        key = Ed25519PrivateKey.from_private_bytes(derived[32:])
+        return SecretHash(cost, salt, derived[:32], key.public_key().public_bytes_raw())
 
     async def matches(self, password: str, stored: SecretHash | None) -> bool:
+        return await self.login_key(password, stored) is not None
+
+    async def login_key(self, password: str, stored: SecretHash | None) -> Ed25519PrivateKey | None:
+        """None if the password is wrong."""
         if stored is None or len(password) > MAX_PASSWORD_CHARS:
-            return False
-        attempt = hmac.digest(self._memory_key, stored.digest + _utf8(password), "sha256")
-        if attempt in self._known_good:
-            return True
-        digest = await self._derive(attempt, password, stored.salt, stored.cost)
-        if not hmac.compare_digest(digest, stored.digest):
-            return False
-        if len(self._known_good) >= MAX_REMEMBERED:
-            del self._known_good[next(iter(self._known_good))]
-        self._known_good[attempt] = None
-        return True
+            return None
+        keyed = hmac.digest(self._memory_key, stored.digest + _utf8(password), "sha512")
+        attempt, mask = keyed[:32], keyed[32:]
+        if (masked := self._known_good.get(attempt)) is None:
+            derived = await self._derive(attempt, password, stored.salt, stored.cost)
+            if not hmac.compare_digest(derived[:32], stored.digest):
+                return None
+            if len(self._known_good) >= MAX_REMEMBERED:
+                del self._known_good[next(iter(self._known_good))]
+            masked = self._known_good[attempt] = _xor(derived[32:], mask)
+        return Ed25519PrivateKey.from_private_bytes(_xor(masked, mask))
 
     async def _derive(self, attempt: bytes, password: str, salt: bytes, cost: int) -> bytes:
         """Equal attempts share one hash. It runs to its end, so giving up frees no thread early."""
@@ -85,7 +98,11 @@ class Passwords:
 
 
 def _scrypt(password: bytes, salt: bytes, cost: int) -> bytes:
-    return hashlib.scrypt(password, salt=salt, n=1 << cost, r=8, p=1, maxmem=256 << 20, dklen=32)
+    return hashlib.scrypt(password, salt=salt, n=1 << cost, r=8, p=1, maxmem=256 << 20, dklen=64)
+
+
+def _xor(one: bytes, other: bytes) -> bytes:
+    return (int.from_bytes(one) ^ int.from_bytes(other)).to_bytes(len(one))
 
 
 def _utf8(text: str) -> bytes:

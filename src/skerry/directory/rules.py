@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from skerry.directory import stamps
+from skerry.directory import revocations, stamps
 from skerry.directory.caller import Caller
 from skerry.directory.log import key_of
 from skerry.directory.placement import home_of
@@ -26,6 +26,7 @@ from skerry.models.directory import (
     Revocation,
     Role,
     ServerGroup,
+    Tick,
     User,
 )
 from skerry.net.topology import Group, Topology, group_of
@@ -33,11 +34,10 @@ from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQu
 
 MAX_KEY_PAIRS_PER_USER = 100
 MAX_CREDENTIALS_PER_USER = 100
-MAX_REVOCATIONS_PER_USER = 1000
 MAX_SERVER_GROUPS_PER_PROJECT = 100
 MAX_IMAGES_PER_PROJECT = 200
-REVOCATION_GRACE_MS = 86_400_000
-"""A revocation outlives its token by a day, in case some site's clock is slow."""
+MAX_CASUALTIES = 5000
+"""More might not fit in a transaction, which would refuse the deletion. What is left is inert."""
 _KEPT_BY_THE_HOME = ("limit", "restored_at", "reserves", "reserves_era")
 
 
@@ -49,8 +49,6 @@ class Context:
     """None for a peer whose certificate carries an admin's rights."""
     sequence: int
     """The one that this change will get."""
-    old_below: int
-    """Changes before this one are older than any token, whatever the date is set to."""
 
     @property
     def is_admin(self) -> bool:
@@ -77,8 +75,15 @@ def vet(
                 rule(context, record, record is after and before is None)
         if isinstance(after, ApplicationCredential) and before is None and context.caller:
             return replace(after, project_sequence=context.caller.claims.project_sequence)
+        if isinstance(after, Revocation):
+            return revocations.as_stored(context.tx, context.topology, after, context.sequence)
         return after
     context.require("admin")
+    if isinstance(either, Tick) and context.caller:
+        raise Forbidden("Only a region counts time.")
+    held = before.password if isinstance(before, User) else None
+    if isinstance(after, User) and held and held.login_key and held.is_same(after.password):
+        after = replace(after, password=held)
     if isinstance(after, Project):
         # The site that makes it sends its copy of the class, so that it sees its own change of it.
         limit = logged_limit(context.tx) if after.limit is None else after.limit
@@ -124,12 +129,10 @@ def casualties(
     """The records to delete along with this change, wherever they are homed."""
     tx = context.tx
     if isinstance(after, Revocation):
-        revocations = tx.query(Revocation).where(user_id=after.user_id)
-        spent = [r for r in revocations if r.sequence < context.old_below and _has_lapsed(tx, r)]
-        return [*spent[:MAX_REVOCATIONS_PER_USER]]
+        return [*revocations.spent(tx, after)]
     owned: tuple[type[DirectoryRecord], ...]
     if after is None and isinstance(before, User):
-        owned = (Grant, KeyPair, ApplicationCredential, Revocation)
+        owned = (KeyPair, ApplicationCredential, Revocation, Grant)
         return [row for kind in owned for row in tx.query(kind).where(user_id=before.id)]
     if after is None and isinstance(before, Project):
         owned = (Grant, ServerGroup)
@@ -190,7 +193,9 @@ def _voids_tokens(before: Any, after: User | Project | Grant) -> bool:
     if isinstance(after, Grant):
         return not set(before.roles) <= set(after.roles)
     is_disabled = not (before.enabled and after.enabled)
-    return is_disabled or (isinstance(after, User) and after.password != before.password)
+    if not isinstance(after, User) or after.password == before.password:
+        return is_disabled
+    return is_disabled or not (after.password and after.password.is_same(before.password))
 
 
 def _check_group(topology: Topology, membership: Membership, before: Any) -> None:
@@ -264,7 +269,7 @@ def _credential(context: Context, credential: ApplicationCredential, is_new: boo
     stored = tx.get(ApplicationCredential, credential.id)
     if not is_new:
         # Otherwise a forged member's token could put its own secret on an admin's credential.
-        if credential != stored:
+        if credential != stored and (caller or not _gains_its_key(stored, credential)):
             raise Invalid("An application credential cannot be changed. Make a new one.")
         return
     if caller is None or caller.user_id != credential.user_id:
@@ -277,6 +282,12 @@ def _credential(context: Context, credential: ApplicationCredential, is_new: boo
     _check_room(held, MAX_CREDENTIALS_PER_USER, "application credentials for one user")
 
 
+def _gains_its_key(before: ApplicationCredential | None, after: ApplicationCredential) -> bool:
+    if before is None or before.secret.login_key or not before.secret.is_same(after.secret):
+        return False
+    return after == replace(before, secret=after.secret)
+
+
 def _check_name(tx: Transaction, credential: ApplicationCredential) -> None:
     held = tx.query(ApplicationCredential).where(user_id=credential.user_id)
     if any(other.name == credential.name and other.id != credential.id for other in held):
@@ -287,17 +298,6 @@ def _revocation(context: Context, revocation: Revocation, is_new: bool) -> None:
     context.require_user(revocation.user_id)
     if not is_new:
         raise NotFound("The token is already revoked.")
-    held = context.tx.query(Revocation).where(user_id=revocation.user_id)
-    live = held.keep(lambda old: not _has_lapsed(context.tx, old))
-    if live.count() >= MAX_REVOCATIONS_PER_USER:
-        raise OverQuota(
-            f"A user may have {MAX_REVOCATIONS_PER_USER} revoked tokens at a time. Nothing was "
-            "revoked. Change the password to void every token."
-        )
-
-
-def _has_lapsed(tx: Transaction, revocation: Revocation) -> bool:
-    return revocation.expires_at + REVOCATION_GRACE_MS < tx.now_ms
 
 
 def _check_beside(context: Context, record_id: str, owner_id: str) -> None:

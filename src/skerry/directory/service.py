@@ -12,8 +12,10 @@ from skerry.directory.opening import Opener, serve_openings
 from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.restore import Restorer
 from skerry.directory.sign_in import SignIn
+from skerry.directory.ticks import Ticker
 from skerry.directory.tokens import Tokens
 from skerry.directory.trimming import Trimmer
+from skerry.directory.upgrade import answer_about_upgrade
 from skerry.mapper import Homes
 
 
@@ -33,11 +35,13 @@ class Directory:
 
         keep_topology_current(homes)
         FeedReader(homes, copy)
+        answer_about_upgrade(homes)
         if homes.rpc.identity.role == "region":
             DirectoryHome(homes, tokens)
             FeedSource(homes)
             Restorer(homes, copy)
             Trimmer(homes)
+            Ticker(homes)
             migrate_region(homes)
             serve_openings(homes)
         else:

@@ -2,20 +2,26 @@
 
 A site signs ordinary tokens from its own copy of the directory, so login works while it is cut off.
 For an elevated token it passes the secret itself to a region, which repeats the whole check: what
-a site stores is a hash, and a hash is not accepted in place of a secret.
+a site stores is a hash, and a hash is not accepted in place of a secret. It does the same for a
+secret that has no login key yet, and the region then stores that key. So only somebody who knows a
+secret can give it one.
 """
 
 import base64
+from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from skerry.directory import log
+from skerry.directory import log, proofs, ticks
 from skerry.directory.caller import Caller, implied_roles, strongest
-from skerry.directory.claims import MAX_BETWEEN, Claims, Method, parse
+from skerry.directory.claims import MAX_BETWEEN, Claims, Method, Proof, parse
 from skerry.directory.editor import Editor
 from skerry.directory.passwords import Passwords
 from skerry.directory.placement import home_of
-from skerry.directory.tokens import REGIONS_TO_TRY, Tokens
+from skerry.directory.ticks import TOKEN_LIFE_S
+from skerry.directory.tokens import REGIONS_TO_TRY, NotYetCopied, Tokens
 from skerry.mapper import Homes, replace
 from skerry.models.directory import (
     ApplicationCredential,
@@ -24,14 +30,20 @@ from skerry.models.directory import (
     Revocation,
     Role,
     SecretHash,
+    Tick,
     User,
 )
 from skerry.net import rpc
 from skerry.net.topology import Identity
 from skerry.runtime.errands import TIMEOUT_S, time_left
-from skerry.runtime.errors import Conflict, OutcomeUnknown, Unauthenticated, Unavailable
+from skerry.runtime.errors import (
+    Conflict,
+    OutcomeUnknown,
+    SkerryError,
+    Unauthenticated,
+    Unavailable,
+)
 
-TOKEN_LIFE_S = 12 * 3600
 ELEVATED_TOKEN_LIFE_S = 4 * 3600
 REGIONS_TIMEOUT_S = 5.0
 """For all that are tried. A fleet's only region needs that long for an election."""
@@ -59,6 +71,12 @@ class _NewPassword(msgspec.Struct, frozen=True, array_like=True):
     user_id: str
     original: str
     new: SecretHash
+
+
+class _Proven(NamedTuple):
+    claims: Claims
+    secret: tuple[SecretHash, Ed25519PrivateKey] | None = None
+    """As it is stored, and its login key. None for an exchange."""
 
 
 _COUNTERSIGN = rpc.Method[_Countersign, str]("directory.countersign", _Countersign, str)
@@ -93,10 +111,15 @@ class SignIn:
     async def issue(self, login: Login) -> Caller:
         claims = await self._judge(login)
         token = None
-        if claims.elevated and not self._is_region:
+        if claims.needs_region and not self._is_region:
             token = await self._ask_a_region(_Countersign(login, claims))
         self._homes.runtime.counts["tokens_issued"] += 1
-        return await self._tokens.authenticate(token or self._tokens.sign(claims))
+        token = token or self._tokens.sign(claims)
+        if not self._copy.standing.is_level():
+            with suppress(NotYetCopied):
+                return self._tokens.check(token)
+            return await self._tokens.confirm(token)
+        return await self._tokens.authenticate(token)
 
     async def revoke(self, caller: Caller, subject: Caller) -> None:
         """Void the subject's token, and the tokens made from it."""
@@ -104,7 +127,8 @@ class SignIn:
         revocation = Revocation(
             user_id=subject.user_id,
             audit_id=subject.claims.audit_ids[0],
-            expires_at=(subject.claims.expires_at_s + subject.claims.ahead_s) * 1000,
+            expires_at=subject.claims.expires_at_s * 1000,
+            credential_id=subject.claims.credential_id or "",
         )
         make_visible = self._editor.before_change(Revocation, log.key_of(revocation))
         try:
@@ -125,11 +149,10 @@ class SignIn:
         await self._homes.rpc.call_group(
             home.name, _CHANGE_PASSWORD, request, TIMEOUT_S, has_effects=True
         )
-        await make_visible(lambda user: user is not None and user.password == request.new)
+        await make_visible(lambda user: user is not None and request.new.is_same(user.password))
 
     async def _judge(self, login: Login) -> Claims:
-        ahead_s = int(self._tokens.clock_ahead_s())
-        now_s = int(self._homes.runtime.clock.wall()) - ahead_s
+        now_s = int(self._homes.runtime.clock.wall())
         claims = Claims(
             signer=self._homes.rpc.name,
             user_id=login.subject_id,
@@ -143,31 +166,75 @@ class SignIn:
             audit_ids=(base64.urlsafe_b64encode(self._homes.runtime.secret_bytes(12)).decode(),),
             issued_at_s=now_s,
             expires_at_s=now_s + TOKEN_LIFE_S,
-            ahead_s=ahead_s,
         )
         if login.method == "password":
-            claims = await self._prove_password(claims, login)
+            claims, secret = await self._prove_password(claims, login)
         elif login.method == "token":
-            claims = await self._prove_token(claims, login)
+            claims, secret = await self._prove_token(claims, login)
         else:
-            claims = await self._prove_credential(claims, login)
+            claims, secret = await self._prove_credential(claims, login)
         claims = replace(await self._scope(claims), restored_at=self._homes.local.restored_at)
         if claims.elevated:
-            last_s = claims.expires_at_s + claims.ahead_s
-            claims = _capped(
-                replace(claims, ahead_s=ahead_s), now_s + ELEVATED_TOKEN_LIFE_S, last_s
-            )
-        return claims
+            claims = _capped(claims, now_s + ELEVATED_TOKEN_LIFE_S)
+        if secret is None:
+            return claims
+        stored, key = secret
+        if self._is_region and not stored.login_key:
+            self._homes.runtime.spawn(self._store_key(claims, stored, key), "store a login key")
+        return proofs.signed(claims, await self._bounds(claims), stored, key)
 
-    # Each proof names the user, and sets `elevated` if the secret is good enough for an admin.
+    async def _bounds(self, claims: Claims) -> Proof:
+        topology, local = self._homes.topology, self._homes.local
+        tick_id = ticks.tick_id_beside(topology, claims.user_id)
+        tick = local.get(Tick, tick_id) or Tick(id=tick_id)
+        if not self._copy.standing.is_level_for_errand():
+            with suppress(SkerryError):  # An old count only shortens the token's life.
+                tick = await self._copy.find(Tick, tick_id) or tick
+        copied = log.position(local, home_of(topology, tick_id).number).sequence
+        return Proof(
+            elevated=claims.elevated,
+            ends_s=claims.expires_at_s,
+            tick_id=tick_id,
+            last_tick=tick.count + ticks.ticks_in(claims.expires_at_s - claims.issued_at_s),
+            home_sequence=max(copied, tick.sequence),
+        )
 
-    async def _prove_password(self, claims: Claims, login: Login) -> Claims:
+    async def _store_key(self, claims: Claims, stored: SecretHash, key: Ed25519PrivateKey) -> None:
+        """The login does not wait for this. If it fails, the next login tries again."""
+        keyed = replace(stored, login_key=key.public_key().public_bytes_raw())
+
+        def unless_changed(current: SecretHash | None) -> SecretHash:
+            if current != stored:
+                raise Conflict("The secret has changed, or has its login key already.")
+            return keyed
+
+        with suppress(SkerryError):
+            if claims.credential_id is None:
+                await self._editor.update(
+                    None,
+                    User,
+                    (claims.user_id,),
+                    lambda user: replace(user, password=unless_changed(user.password)),
+                )
+            else:
+                await self._editor.update(
+                    None,
+                    ApplicationCredential,
+                    (claims.credential_id,),
+                    lambda made: replace(made, secret=unless_changed(made.secret)),
+                )
+
+    # Each of these names the user, and sets `elevated` if the secret is good enough for an admin.
+
+    async def _prove_password(self, claims: Claims, login: Login) -> _Proven:
         user = await self._enabled_user(login.subject_id)
-        if not await self._passwords.matches(login.secret, user.password):
+        key = await self._passwords.login_key(login.secret, user.password)
+        if not (key and user.password):
             raise wrong_credentials()
-        return replace(claims, user_sequence=user.sequence, elevated=True)
+        claims = replace(claims, user_sequence=user.sequence, elevated=True)
+        return _Proven(claims, (user.password, key))
 
-    async def _prove_token(self, claims: Claims, login: Login) -> Claims:
+    async def _prove_token(self, claims: Claims, login: Login) -> _Proven:
         parent = (await self._tokens.confirm(login.secret)).claims
         if parent.credential_id is not None:
             raise Unauthenticated("An application credential's token cannot be exchanged.")
@@ -175,26 +242,29 @@ class SignIn:
         if len(between) > MAX_BETWEEN:
             raise Unauthenticated("The token comes from too many exchanges in a row. Log in again.")
         await self._enabled_user(parent.user_id)
-        return replace(
-            _capped(claims, parent.expires_at_s, parent.expires_at_s + parent.ahead_s),
+        claims = replace(
+            _capped(claims, parent.expires_at_s),
             user_id=parent.user_id,
             user_sequence=parent.user_sequence,
             elevated=parent.elevated,
             audit_ids=(claims.audit_ids[0], parent.audit_ids[-1]),
             between=between,
+            proof=parent.proof,
         )
+        return _Proven(claims)
 
-    async def _prove_credential(self, claims: Claims, login: Login) -> Claims:
+    async def _prove_credential(self, claims: Claims, login: Login) -> _Proven:
         credential = await self._copy.find(ApplicationCredential, login.subject_id)
-        if not credential or not await self._passwords.matches(login.secret, credential.secret):
+        key = credential and await self._passwords.login_key(login.secret, credential.secret)
+        if not (credential and key):
             raise wrong_credentials()
         user = await self._enabled_user(credential.user_id)
         if credential.expires_at_us is not None:
             lapses_s = credential.expires_at_us // 1_000_000
-            if lapses_s <= claims.issued_at_s + claims.ahead_s:
+            if lapses_s <= claims.issued_at_s:
                 raise Unauthenticated("The application credential has expired.")
-            claims = _capped(claims, lapses_s, lapses_s)
-        return replace(
+            claims = _capped(claims, lapses_s)
+        claims = replace(
             claims,
             user_id=user.id,
             user_sequence=max(user.sequence, credential.sequence),
@@ -204,6 +274,7 @@ class SignIn:
             elevated=credential.role == "admin",
             credential_id=credential.id,
         )
+        return _Proven(claims, (credential.secret, key))
 
     async def _scope(self, claims: Claims) -> Claims:
         """Its `project_sequence` is a credential's, if any: no role may have been lost since."""
@@ -246,16 +317,16 @@ class SignIn:
                 )
             except (Unavailable, OutcomeUnknown):
                 continue
-            claims = parse(token).claims
-            if not self._tokens.has_expired(claims) or self._tokens.has_expired(request.seen):
+            claims, now_s = parse(token).claims, homes.runtime.clock.wall()
+            if claims.expires_at_s > now_s or request.seen.expires_at_s <= now_s:
                 return token
             behind = claims.signer
         if behind:
             raise Unavailable(
-                f"The clock of {behind} is hours behind that of {homes.rpc.name}, so an admin's "
+                f"The clock of {behind} is hours behind that of {homes.rpc.name}, so the "
                 "token would have expired already. Set the clocks right, or log in at another site."
             )
-        homes.runtime.counts["local_admin_tokens_issued"] += 1
+        homes.runtime.counts["local_tokens_issued"] += 1
         return None
 
     async def _countersign(self, peer: Identity, request: _Countersign) -> str:
@@ -275,20 +346,18 @@ class SignIn:
         user, _ = await self._editor.fetch(User, (request.user_id,))
         if user is None or not user.enabled:
             raise wrong_credentials()
-        if user.password == request.new:
+        if request.new.is_same(user.password):
             return  # An earlier attempt of this same request has landed.
         if not await self._passwords.matches(request.original, user.password):
             raise wrong_credentials()
 
         def change(current: User) -> User:
-            if current.password not in (user.password, request.new):
+            if not any(s and s.is_same(current.password) for s in (user.password, request.new)):
                 raise wrong_credentials()
             return replace(current, password=request.new)
 
         await self._editor.update(None, User, (user.id,), change)
 
 
-def _capped(claims: Claims, ends_s: int, last_s: int) -> Claims:
-    """Ends by `ends_s`, and by `last_s` even at a node that allows for all of its `ahead_s`."""
-    ends_s = min(claims.expires_at_s, ends_s)
-    return replace(claims, expires_at_s=ends_s, ahead_s=min(claims.ahead_s, last_s - ends_s))
+def _capped(claims: Claims, ends_s: int) -> Claims:
+    return replace(claims, expires_at_s=min(claims.expires_at_s, ends_s))

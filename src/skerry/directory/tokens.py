@@ -1,7 +1,8 @@
 """Signing tokens, and checking them against nothing but this node's copy of the directory.
 
-A token names the state of the directory that its signer saw. It is good unless the copy has later
-evidence against it, so a token from a site that is ahead of this one needs no call to anybody.
+A token needs its signer's signature and its user's own (`proofs.py`), and the copy must show the
+user, the project and the role. It names the state of the directory that its signer saw. A copy that
+is behind that, and lacks one of them, catches up before it decides.
 An elevated token, which is or can become an admin's, counts only if a region signed it, or at
 the one site that did.
 
@@ -11,34 +12,32 @@ of. Only the home of the signer's group can tell which, so it is refused only on
 A restored site has forgotten the evidence that came after its backup. Until a region has given it
 back, only the tokens that the site has signed since are good there.
 
-A token is dated by the fleet's time if its signer's clock is ahead of that, and ends by the clock
-of the node that checks it. A node that is about as far ahead allows for its own lead, up to the
-token's `ahead_s`, or it could accept none of its own tokens.
+A token ends by the checker's wall clock or by counted time (`ticks.py`), whichever is first.
 """
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.directory import claims as token_format
-from skerry.directory import log, sealing
-from skerry.directory.caller import Caller
+from skerry.directory import log, proofs, revocations, sealing, ticks
+from skerry.directory.caller import Caller, implied_roles, strongest
 from skerry.directory.claims import Claims, Unverified
 from skerry.directory.copy import Copy
 from skerry.directory.nearby import first_region, other_regions
 from skerry.directory.placement import home_of
 from skerry.directory.standing import is_rolled_back
-from skerry.mapper import Homes, Reader
+from skerry.mapper import Homes, Lagging, Reader
 from skerry.models.directory import (
     ApplicationCredential,
     Grant,
     LogPosition,
     Project,
-    Revocation,
     Rollback,
+    SecretHash,
     User,
 )
 from skerry.net.rpc import Method
@@ -52,8 +51,7 @@ REGIONS_TO_TRY = 2
 OUTLIVED_WITHIN_S = 1.0
 ASK_EVERY_S = 1.0
 """Anybody can send a token that fits no key, so a node asks each home about them this seldom."""
-AS_FAR_AHEAD_S = 12 * 3600.0
-"""A token's life. Of two clocks that are further apart, one refuses the other's tokens anyway."""
+BEFORE_THE_UPGRADE = "The token is from before the upgrade to 0.7.0. Log in again."
 
 _Basis = User | Project | Grant | ApplicationCredential
 _CHECK = Method[str, None]("directory.check_token", str, None)
@@ -63,7 +61,11 @@ class InDoubt(Unavailable):
     """`Tokens.confirm` may yet find the token good."""
 
 
-class UnknownSigner(InDoubt):
+class NotYetCopied(InDoubt, Lagging):
+    """The token rests on a record that this copy may be about to get. `homed_with` names it."""
+
+
+class UnknownSigner(NotYetCopied):
     """The signer may have joined the fleet, or been given its key, a moment ago."""
 
 
@@ -71,9 +73,12 @@ class UnknownSigner(InDoubt):
 class _Verified:
     caller: Caller
     public_key: bytes
-    good_only_at: str | None
-    generation: int
+    good_only_at: str | None = None
+    generation: int = -1
     """When it was last found to be unrevoked."""
+    proven_by: SecretHash | None = None
+    is_witnessed: bool = False
+    """A level node has found it good, for this one while it was not level."""
 
 
 @dataclass(slots=True)
@@ -91,7 +96,6 @@ class Tokens:
         self._homes, self._signing_key = homes, signing_key
         self._former_keys: list[Ed25519PrivateKey] = []
         self._wall = homes.runtime.clock.wall
-        self.clock_ahead_s: Callable[[], float] = lambda: 0.0
         self._verified: dict[str, _Verified] = {}
         self._doubted: dict[str, _Doubted] = {}
         self._pauses: dict[str, asyncio.Task[None]] = {}
@@ -107,22 +111,13 @@ class Tokens:
 
         It trusts the copy however old, so the node that a token first reaches must `confirm` it.
         """
-        entry = self._verified.get(token) or self._verify(token)
-        if entry.good_only_at and entry.good_only_at != (shown_at or self._homes.group):
-            raise Unauthenticated(
-                f"This admin token is good only at {entry.good_only_at}, which issued it while it "
-                "could reach no region. Log in again."
-            )
-        if self.has_expired(entry.caller.claims):
+        entry = self._verified.get(token) or self._verify(token, shown_at)
+        if entry.caller.claims.expires_at_s <= self._wall():
             raise _expired()
         if entry.generation != self._generation:
-            claims = entry.caller.claims
-            if entry.public_key not in self._keys_for(claims):
-                raise Unauthenticated("The token's signing key was withdrawn. Log in again.")
-            if reason := self._void_because(self._homes.local, claims):
-                raise Unauthenticated(f"The token is no longer valid: {reason}. Log in again.")
-            self._require_remembered(claims)
-            entry.generation = self._generation
+            self._check_afresh(entry, shown_at)
+        if entry.good_only_at and entry.good_only_at != (shown_at or self._homes.group):
+            raise _good_only_at(entry.good_only_at)
         return entry.caller
 
     async def confirm(self, token: str) -> Caller:
@@ -134,31 +129,43 @@ class Tokens:
             with suppress(InDoubt):
                 self.check(token)
             await standing.ask(_CHECK, token)
+            if entry := self._verified.get(token):
+                entry.is_witnessed = True
         return await self.authenticate(token)
 
     async def authenticate(self, token: str, shown_at: str = "") -> Caller:
-        """Like `check`, but asks about a signer or a key that this node has not heard of."""
-        try:
-            return self.check(token, shown_at)
-        except UnknownSigner as unknown:
-            await self._ask(home_of(self._homes.topology, unknown.details["group"]))
-        try:
-            return self.check(token, shown_at)
-        except UnknownSigner:
-            self._doubted[token].is_refused = True
-            raise _badly_signed() from None
+        """Like `check`, but catches up with each home that may know more about the token."""
+        asked: set[tuple[bool, str]] = set()
+        while True:
+            try:
+                return self.check(token, shown_at)
+            except NotYetCopied as doubt:
+                is_about_key = isinstance(doubt, UnknownSigner)
+                home = home_of(self._homes.topology, doubt.details["homed_with"])
+            if (is_about_key, home.name) in asked:
+                if doubted := self._doubted.get(token):
+                    doubted.is_refused = True
+                raise _badly_signed()
+            asked.add((is_about_key, home.name))
+            try:
+                await (self._ask(home) if is_about_key else self.copy.catch_up(home))
+            except Unavailable:
+                with suppress(NotYetCopied):  # Another region may have passed it on meanwhile.
+                    return self.check(token, shown_at)
+                raise
 
     def is_local(self, caller: Caller) -> bool:
-        """Whether it is an admin whose token this site signed, as it could reach no region."""
-        return caller.is_admin and group_of(caller.claims.signer) == self._homes.group
+        """Whether its token is good only at this site, which signed it as no region answered."""
+        entry = self._verified.get(caller.token)
+        return entry is not None and entry.good_only_at is not None
 
     async def refuse_if_outlived(self) -> None:
-        """For a local admin who lacks other sites: a new login helps, once a region answers."""
+        """For a local token that lacks other sites: a new login helps, once a region answers."""
         homes = self._homes
         with suppress(Unavailable):
             await first_region(homes, other_regions(homes)[:REGIONS_TO_TRY], [], OUTLIVED_WITHIN_S)
             raise Unauthenticated(
-                f"This admin token is good only at {homes.group}, which now reaches the fleet "
+                f"This token is good only at {homes.group}, which now reaches the fleet "
                 "again. Log in again."
             )
 
@@ -199,11 +206,70 @@ class Tokens:
         await self.copy.prepare_to_witness(peer, *filter(None, (claims.user_id, claims.project_id)))
         self.check(token, group_of(peer.name))
 
-    def has_expired(self, claims: Claims) -> bool:
-        now = self._wall()
-        if claims.ahead_s and (ahead_s := self.clock_ahead_s()) >= claims.ahead_s - AS_FAR_AHEAD_S:
-            now -= min(ahead_s, claims.ahead_s)
-        return claims.expires_at_s <= now
+    def _check_afresh(self, entry: _Verified, shown_at: str) -> None:
+        """Once for each change to the directory. No signature is verified a second time."""
+        local, claims = self._homes.local, entry.caller.claims
+        proof = claims.proof
+        if entry.public_key not in self._keys_for(claims):
+            raise Unauthenticated("The token's signing key was withdrawn. Log in again.")
+        if proof and ticks.count_of(local, proof.tick_id) > proof.last_tick:
+            raise _expired()
+        if reason := self._void_because(local, claims):
+            raise Unauthenticated(f"The token is no longer valid: {reason}. Log in again.")
+        self._require_remembered(claims)
+        needs_region, generation = claims.is_elevated, self._generation
+        try:
+            if ticks.has_begun(local):
+                needs_region |= not self._proving_secret(entry, shown_at).login_key
+                self._require_role(entry.caller, shown_at)
+        except NotYetCopied:
+            if not entry.is_witnessed or self.copy.standing.is_level():
+                raise
+            needs_region, generation = claims.needs_region, -1
+        signer = self._homes.topology.group(group_of(claims.signer))
+        entry.good_only_at = signer.name if needs_region and signer.kind != "region" else None
+        entry.generation = generation
+
+    def _proving_secret(self, entry: _Verified, shown_at: str) -> SecretHash:
+        local, claims = self._homes.local, entry.caller.claims
+        if claims.proof is None:
+            raise Unauthenticated(BEFORE_THE_UPGRADE)
+        user = local.get(User, claims.user_id)
+        secret = user.password if user else None
+        if claims.credential_id is not None:
+            made = local.get(ApplicationCredential, claims.credential_id)
+            scope = claims.user_id, claims.project_id, claims.role
+            is_its_scope = made and scope == (made.user_id, made.project_id, made.role)
+            secret = made.secret if made and is_its_scope else None
+        is_proven = secret and (
+            secret == entry.proven_by or proofs.is_proven(claims, claims.proof, secret)
+        )
+        if not (secret and is_proven and user and user.enabled):
+            raise self._unfounded(entry.caller, shown_at, claims.user_id, claims.user_sequence)
+        entry.proven_by = secret
+        return secret
+
+    def _require_role(self, caller: Caller, shown_at: str) -> None:
+        local, claims = self._homes.local, caller.claims
+        if claims.project_id is None:
+            if claims.role is not None:
+                raise _badly_signed()
+            return
+        project = local.get(Project, claims.project_id)
+        grant = local.get(Grant, claims.project_id, claims.user_id)
+        is_held = grant and claims.role in implied_roles(strongest(grant.roles))
+        if not (project and project.enabled and is_held):
+            raise self._unfounded(caller, shown_at, claims.project_id, claims.project_sequence)
+
+    def _unfounded(self, caller: Caller, shown_at: str, record_id: str, seen: int) -> Exception:
+        origin = home_of(self._homes.topology, record_id).number
+        if log.position(self._homes.local, origin).settled >= seen:
+            return _badly_signed()
+        return NotYetCopied(
+            "This node does not know the token's user or role yet. Try again.",
+            partial(self.authenticate, caller.token, shown_at),
+            homed_with=record_id,
+        )
 
     def _require_remembered(self, claims: Claims) -> None:
         local, site = self._homes.local, self._homes.group
@@ -215,25 +281,24 @@ class Tokens:
                 "there."
             )
 
-    def _verify(self, token: str) -> _Verified:
+    def _verify(self, token: str, shown_at: str) -> _Verified:
         unverified = token_format.parse(token)
         claims = unverified.claims
         group_name = group_of(claims.signer)
         group = self._homes.topology.find(group_name)
-        if self.has_expired(claims):
+        if claims.expires_at_s <= self._wall():
             raise _expired()
         if group and group.retired:
             raise _badly_signed()
         public_key = self._signing_key_of(token, unverified)
         if public_key is None or group is None:
             raise UnknownSigner(
-                "This node does not know the token's key yet. Try again.", group=group_name
+                "This node does not know the token's key yet. Try again.",
+                partial(self.authenticate, token, shown_at),
+                homed_with=group_name,
             )
-        is_elevated = claims.elevated or claims.role == "admin"
-        only_at = group_name if is_elevated and group.kind != "region" else None
         _make_room(self._verified, MAX_CACHED_TOKENS)
-        entry = _Verified(Caller.of(token, claims), public_key, only_at, -1)
-        self._verified[token] = entry
+        entry = self._verified[token] = _Verified(Caller.of(token, claims), public_key)
         return entry
 
     def _signing_key_of(self, token: str, unverified: Unverified) -> bytes | None:
@@ -286,8 +351,7 @@ class Tokens:
         seen = claims.user_sequence
         if is_void(User, (user_id,), seen, seen):
             return "its user was deleted or disabled, or has a new password"
-        lineage = (*claims.audit_ids, *claims.between)
-        if any(local.get(Revocation, user_id, audit_id) for audit_id in lineage):
+        if revocations.is_revoked(local, claims):
             return "it was revoked"
         credential_id = claims.credential_id
         if credential_id and is_void(ApplicationCredential, (credential_id,), seen, seen):
@@ -313,6 +377,13 @@ def _make_room(cache: dict[str, _Verified] | dict[str, _Doubted], limit: int) ->
 
 def _expired() -> Unauthenticated:
     return Unauthenticated("The token has expired. Log in again.")
+
+
+def _good_only_at(site: str) -> Unauthenticated:
+    return Unauthenticated(
+        f"This token is good only at {site}, which issued it while it could reach no region. "
+        "Log in again."
+    )
 
 
 def _badly_signed() -> Unauthenticated:

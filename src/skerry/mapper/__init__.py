@@ -7,12 +7,13 @@ from skerry.mapper.query import Page, Query, UnindexedQuery
 from skerry.mapper.schema import Record, carried_over, decode_record, encode_record, model
 from skerry.mapper.transaction import Reader, Transaction
 from skerry.store.founding import REVISIONS_PER_SECOND
-from skerry.store.interface import UNCONFIRMED, Parked, Postponed
+from skerry.store.interface import UNCONFIRMED, Lagging, Parked, Postponed
 
 __all__ = [
     "REVISIONS_PER_SECOND",
     "UNCONFIRMED",
     "Homes",
+    "Lagging",
     "Page",
     "Parked",
     "Postponed",

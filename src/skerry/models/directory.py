@@ -56,6 +56,10 @@ class SecretHash(Struct, frozen=True, array_like=True):
     """The public half of the key that signs its logins. A secret that was set before version 0.7.0
     has none until its next login."""
 
+    def is_same(self, other: "SecretHash | None") -> bool:
+        """Whether or not either has its login key, which a node of 0.6.0 drops."""
+        return other is not None and (self.salt, self.digest) == (other.salt, other.digest)
+
 
 @model("project", home="any", key=("id",), indexes=[("name",)])
 class Project(DirectoryRecord, kw_only=True, frozen=True):

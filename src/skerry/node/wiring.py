@@ -23,7 +23,6 @@ from skerry.compute.settings import awaited_host, unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.directory.taking_back import serve_taking_back
 from skerry.listing import RegionListing, SiteListing
-from skerry.listing.clock_lead import ahead_s, time_from_indexes
 from skerry.listing.witness import Witness
 from skerry.mapper import Homes, Transaction
 from skerry.monitoring.service import Monitoring
@@ -98,8 +97,6 @@ async def start_node(
     node: SiteNode | RegionNode
     if network.identity.role == "region":
         index = RegionListing(homes, tokens, disk, INDEX_STYLES) if member.keeps_index else None
-        fleet_time = index.fleet_time if index else time_from_indexes(rpc)
-        tokens.clock_ahead_s = partial(ahead_s, runtime.clock, fleet_time)
         Witness(rpc)
         serve_pins(homes, tokens)
         serve_region_room(homes)
@@ -135,7 +132,6 @@ def _site_services(
         is_in_doubt=lambda tx: awaited_host(tx, homes.site) is not None,
     )
     listing = SiteListing(homes, tokens, disk)
-    tokens.clock_ahead_s = partial(ahead_s, homes.runtime.clock, listing.fleet_time)
     compute = Compute(homes, tokens, directory, quota, listing)
     return Services(homes, tokens, directory, quota, listing, compute, monitoring)
 

@@ -120,6 +120,7 @@ def test_the_page_after_the_last_port_is_empty_while_a_site_is_cut(fleet, entry)
 
 def test_a_cut_site_never_says_that_there_is_no_port_elsewhere(fleet):
     far = boot(fleet.tenant, "site-002")
+    fleet.world.run_for(5)  # Or the site would not know the user yet.
     fleet.cut("site-004")
     fleet.world.run_for(20)
     island = fleet.tenant.at("site-004")

@@ -22,6 +22,7 @@ RIGHTS = {
     # Reading the directory, and a site's health and size.
     "directory.poll": NODES,
     "directory.find": NODES,
+    "directory.signs_logins": REGIONS,
     "directory.find_named": NODES,
     "directory.check_token": NODES,
     "directory.position": NODES | OPERATOR,

@@ -48,7 +48,7 @@ async def prepare(fleet: Fleet, more_flavors: Iterable[tuple[int, int]] = ()) ->
 
     usual = [(cores, cores * RAM_MB_PER_CORE) for cores in FLAVOR_CORES]
     await for_each(sorted({*usual, *more_flavors}), add_flavor, 8)
-    name, password = f"bench-{secrets.token_hex(4)}", secrets.token_urlsafe()
+    name, password = f"bench-{secrets.token_hex(4)}", admin["password"]
     user = {"user": {"name": name, "password": password}}
     made = await fleet.insist(0, "POST", "/identity/v3/users", token, user, [201])
     return Access(name, made.json()["user"]["id"], password, token)

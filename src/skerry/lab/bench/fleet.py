@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from skerry.lab.bench.client import MAX_CONNECTIONS, NOT_SENT, Answer, Endpoint
+from skerry.lab.bench.renewal import Renewals
 from skerry.lab.bench.workload import FLAVOR_CORES
 from skerry.lab.control import Lab
 from skerry.lab.folder import Folder
@@ -45,11 +46,12 @@ class Fleet:
         if cacert := self.cluster.get("cacert"):
             # A copy that has never been up still names the place where the lab was made.
             tls = ssl.create_default_context(cafile=Folder(directory).fleet / Path(cacert).name)
+        renewals = Renewals(self._log_in_again)
         self.endpoints: list[list[Endpoint]] = []
         for site in self.sites:
             urls = [node["api"] for node in site["nodes"] if node["name"] not in spared]
             self.endpoints.append(
-                [Endpoint(url, tls, max_connections) for url in urls or site["api"]]
+                [Endpoint(url, tls, max_connections, renewals) for url in urls or site["api"]]
             )
         self._random = Random()
 
@@ -126,10 +128,18 @@ class Fleet:
 
     async def log_in(self, site: int, user: str, password: str, project: str) -> str:
         domain = {"id": "default"}
-        secret = {"user": {"name": user, "domain": domain, "password": password}}
+        named = {"name": user, "domain": domain, "password": password}
+        return await self._log_in(site, named, {"name": project, "domain": domain})
+
+    async def _log_in_again(self, user_id: str, project_id: str) -> str:
+        """The load's user has the same password as the lab's admin."""
+        user = {"id": user_id, "password": self.cluster["admin"]["password"]}
+        return await self._log_in(0, user, {"id": project_id})
+
+    async def _log_in(self, site: int, user: object, project: object) -> str:
         auth = {
-            "identity": {"methods": ["password"], "password": secret},
-            "scope": {"project": {"name": project, "domain": domain}},
+            "identity": {"methods": ["password"], "password": {"user": user}},
+            "scope": {"project": project},
         }
         path = "/identity/v3/auth/tokens?nocatalog"
         answer = await self.insist(site, "POST", path, "", {"auth": auth}, [201])

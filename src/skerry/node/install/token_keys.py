@@ -4,7 +4,7 @@ import time
 
 from msgspec.structs import replace
 
-from skerry.directory.sign_in import TOKEN_LIFE_S
+from skerry.directory.ticks import TOKEN_LIFE_S
 from skerry.net.topology import Member
 
 # A signer's clock may be ahead of the operator's.

@@ -1,0 +1,82 @@
+"""Counted time, by which a token ends whatever any wall clock shows.
+
+Each founding region counts spans of TICK_S by its monotonic clocks, in a record that every site
+copies. A login names the count at which it ends. The record is homed by its id like any other, so
+it keeps counting if its hash slot gets another home.
+
+No region starts to count while a node of 0.6.0 runs, which would not store the record. So the first
+Tick also says that the upgrade has ended, and that every token must carry its user's signature.
+"""
+
+import asyncio
+import itertools
+import math
+from contextlib import suppress
+
+from skerry.directory.editor import Editor
+from skerry.directory.placement import home_of
+from skerry.directory.upgrade import until_upgraded
+from skerry.mapper import Homes, Reader, RecordChange, replace
+from skerry.models.directory import Tick
+from skerry.net.topology import Topology
+from skerry.runtime.errors import SkerryError
+
+TOKEN_LIFE_S = 12 * 3600
+TICK_S = 300.0
+"""Each tick is one small write at every site. A wrong clock can prolong a token by this much."""
+RETRY_S = 5.0
+
+
+def tick_id_beside(topology: Topology, id_or_name: str) -> str:
+    home = home_of(topology, id_or_name)
+    return next(text for n in itertools.count() if home_of(topology, text := f"tick-{n}") is home)
+
+
+def count_of(reader: Reader, tick_id: str) -> int:
+    tick = reader.get(Tick, tick_id)
+    return tick.count if tick else 0
+
+
+def ticks_in(seconds: float) -> int:
+    return math.ceil(max(seconds, 0) / TICK_S)
+
+
+def has_begun(reader: Reader) -> bool:
+    return reader.query(Tick).first() is not None
+
+
+class Ticker:
+    """Followers time the last tick too, so that frequent elections do not stop the count."""
+
+    def __init__(self, homes: Homes) -> None:
+        self._homes, self._editor, self._now = homes, Editor(homes), homes.runtime.clock.monotonic
+        self._ticked_at = self._now()
+        if homes.topology.group(homes.group).founding:
+            homes.watch(Tick, self._note)
+            homes.while_leading(self._run)
+
+    def _note(self, changes: list[RecordChange[Tick]] | None) -> None:
+        if changes is None or any(c.after and self._is_home(c.after.id) for c in changes):
+            self._ticked_at = self._now()
+
+    async def _run(self) -> None:
+        homes = self._homes
+        await until_upgraded(homes, lambda: has_begun(homes.local))
+        while True:
+            with suppress(SkerryError):
+                await self._tick_if_due()
+            await asyncio.sleep(max(self._ticked_at + TICK_S - self._now(), min(RETRY_S, TICK_S)))
+
+    async def _tick_if_due(self) -> None:
+        homes = self._homes
+        ids = (f"tick-{number}" for number in itertools.count())
+        if not homes.local.row(Tick, first := next(filter(self._is_home, ids))):
+            await self._editor.create(None, Tick(id=first))
+        elif self._now() >= self._ticked_at + TICK_S:
+            for tick in homes.local.query(Tick).keep(lambda tick: self._is_home(tick.id)).all():
+                await self._editor.update(
+                    None, Tick, (tick.id,), lambda old: replace(old, count=old.count + 1)
+                )
+
+    def _is_home(self, tick_id: str) -> bool:
+        return home_of(self._homes.topology, tick_id).name == self._homes.group
