@@ -10,11 +10,13 @@ from simulation.checks import Violation
 from simulation.checks.answers import is_refusal
 from simulation.fleet import Reply
 from skerry.agent.fake import FakeHypervisor
-from skerry.compute.lifecycle import ARRIVING, BUILDING, STEPS
+from skerry.compute.lifecycle import STEPS
 from skerry.mapper import replace
 from skerry.models.hosts import SETTING_ASIDE, Guest
 from skerry.models.size import Size
 
+ARRIVING = "resize_finish"
+BUILDING = (*(STEPS[verb].task for verb in ("create", "evacuate", "rebuild")), ARRIVING)
 HARD_REBOOT = STEPS["hard_reboot"].task
 
 

@@ -267,7 +267,7 @@ class _Hypervisor(driver.LibvirtHypervisor):
     ) -> Callable[[], None]:
         """From the copy that has stopped for this move, which is the last to have stopped so."""
         copies = [(m, m.files[key[1]]) for m in self._machine.neighbours if key[1] in m.files]
-        leaving = [c for c in copies if c[1].record and c[1].record.task == driver._RESIZE]
+        leaving = [c for c in copies if c[1].record and c[1].record.task == "resize_migrating"]
         sender, files = max(leaving, key=lambda copy: copy[1].record.generation)
         await asyncio.sleep(CALL_S)
         if not sender.agent.running or files.active is None:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt import files as guest_files
 from skerry.agent.libvirt.files import GuestFiles
-from skerry.compute.lifecycle import ARRIVING, RETURNING
+from skerry.models.operations import ARRIVE, RETURN
 from skerry.models.servers import Shape
 from tests.agent.machines import daemon_dead, need_real_guests
 from tests.agent.test_libvirt_faults import configure, files_of, within
@@ -230,7 +230,7 @@ def test_a_disk_that_has_lost_its_end_is_not_vouched_for(host, lost):
 
 
 def test_a_return_that_was_recorded_and_then_lacks_its_disk_fails_with_its_guest_off(host):
-    returned = host.do(host.apply(host.new(power="stopped")), "start", task=RETURNING)
+    returned = host.do(host.apply(host.new(power="stopped")), "start", task=RETURN.code)
     files_of(host, returned).disk.unlink()
     with pytest.raises(GuestFailure):
         host.run(host.driver.check_disk("h", returned))
@@ -239,7 +239,7 @@ def test_a_return_that_was_recorded_and_then_lacks_its_disk_fails_with_its_guest
 
 def test_a_return_that_has_started_and_then_lacks_a_file_fails_with_its_guest_off(host):
     guest = host.apply(host.new(power="stopped"))
-    returning = interrupted(host, guest, "start", task=RETURNING)
+    returning = interrupted(host, guest, "start", task=RETURN.code)
     files_of(host, guest).config_drive.unlink()
     with pytest.raises(GuestFailure):
         host.run(host.driver.check_disk("h", returning))
@@ -396,7 +396,7 @@ def test_a_resize_that_cannot_be_recorded_leaves_no_larger_guest_running(host, m
 
 
 def test_a_repeated_arrival_has_taken_effect_even_if_its_guest_cannot_start(host, monkeypatch):
-    arrived = replace(host.apply(host.new(power="stopped")), task=ARRIVING)
+    arrived = replace(host.apply(host.new(power="stopped")), task=ARRIVE.code)
     files_of(host, arrived).write_record(arrived)
     host.restart()
     refuse_starts(monkeypatch, SMALL)

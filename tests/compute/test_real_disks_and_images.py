@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.compute.reconcile import CHANGED_IN_0_5_0
-from skerry.compute.stages import in_error
+from skerry.compute.steps.stage import in_error
 from skerry.models.hosts import Host
 from skerry.models.servers import Server, Shape
 from tests.compute.sites import HOST_1, HOST_2, new_flavor

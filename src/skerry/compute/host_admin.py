@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 
-from skerry.compute import addresses, cross_check, emptying, host_identity, hosts, settings
+from skerry.compute import cross_check, emptying, host_identity, hosts, settings
 from skerry.compute.admin_calls import (
     AdminCalls,
     AdminGate,
@@ -13,6 +13,7 @@ from skerry.compute.admin_calls import (
     admin_procedure,
     known_site,
 )
+from skerry.compute.attachments.addresses.network import Network, network_of
 from skerry.compute.emptying import EmptyingOrder
 from skerry.compute.orders import (
     Emptied,
@@ -24,8 +25,8 @@ from skerry.compute.orders import (
     SettingsChange,
 )
 from skerry.compute.outlines import known_networks
-from skerry.compute.progress import Progress
 from skerry.compute.sessions import RECHECK, RECHECK_WAIT_S, Sessions
+from skerry.compute.steps.books import Books
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
@@ -69,13 +70,13 @@ SETTINGS: Procedure[None, SiteSettings] = Procedure("hosts.settings", None, Site
 
 
 def serve_host_admin(
-    homes: Homes, gate: AdminGate, progress: Progress, quota: SiteQuota, sessions: Sessions
+    homes: Homes, gate: AdminGate, books: Books, quota: SiteQuota, sessions: Sessions
 ) -> None:
     def change(tx: Transaction, body: tuple[str, HostChange]) -> Host:
         name, wanted = body
         if wanted.fenced and not wanted.gives_up_disks:
             sessions.check_liveness(tx, name)
-        host = hosts.change(tx, progress, name, wanted)
+        host = hosts.change(tx, books, name, wanted)
         if not host.up:
             sessions.reattach(host.name)
         return host
@@ -84,7 +85,7 @@ def serve_host_admin(
         host = hosts.existing(tx, order.host)
         if host.fenced and not host.gives_up_disks:
             sessions.check_liveness(tx, host.name)
-        return emptying.evacuate(tx, progress, order)
+        return emptying.evacuate(tx, books, order)
 
     def accept_disk(tx: Transaction, name: str) -> Host:
         sessions.check_liveness(tx, name)
@@ -104,12 +105,12 @@ def serve_host_admin(
     gate.read(LIST, lambda view, _: [replace(host, traits=()) for host in view.query(Host)])
     gate.read(FIND, hosts.detail)
     gate.write(CHANGE, change)
-    gate.write(DRAIN, lambda tx, body: emptying.drain(tx, progress, body))
+    gate.write(DRAIN, lambda tx, body: emptying.drain(tx, books, body))
     gate.write(EVACUATE, evacuate)
     gate.write(ACCEPT_DISK, accept_disk)
     gate.read(OUTCOME, lambda view, body: emptying.outcome(view, *body))
     gate.write(REMOVE, hosts.remove)
-    gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, progress, *body))
+    gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, books, *body))
     gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site, change))
     homes.rpc.serve(CROSS_CHECK, check, nodes_and_operators)
     homes.serve_read(
@@ -198,11 +199,11 @@ class HostAdmin:
     async def settings(self, site: str) -> SiteSettings:
         return await self._homes.read(known_site(self._homes, site), SETTINGS, None)
 
-    async def network(self, site: str) -> addresses.Network:
+    async def network(self, site: str) -> Network:
         chosen = await self.settings(site)
-        return addresses.network_of(chosen, self._homes.topology.group(site).number)
+        return network_of(chosen, self._homes.topology.group(site).number)
 
-    async def networks(self) -> dict[str, addresses.Network]:
+    async def networks(self) -> dict[str, Network]:
         """This site's, and the others' as their regions last heard. Some may be missing."""
         here = self._homes.site
         known, own = await asyncio.gather(known_networks(self._homes), self.network(here))

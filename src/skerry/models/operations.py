@@ -9,33 +9,60 @@ from typing import Literal
 
 import msgspec
 
+Disk = Literal[
+    # These three fail if the host has no such guest.
+    "keep",
+    "grow",
+    "undo_growth",
+    # From its image, or from the other end of its move, unless an earlier try has done that.
+    "create",
+    "fetch",
+    # From its image, in place of the one that it has.
+    "replace",
+    # A site orders this for a missing guest only if it knows that the guest is missing.
+    "create_if_lost",
+]
+
 
 class Operation(msgspec.Struct, frozen=True, gc=False):
     code: str
     # How a guest that is there already is brought down first, if it is.
     stops: Literal["cleanly", "at_once"] | None = None
-    # Where the disk comes from if the host has no such guest. With None, the operation then fails.
-    disk_from: Literal["image", "neighbour"] | None = None
-    # What becomes of a disk that is there already.
-    disk: Literal["keep", "replace", "grow", "undo_growth"] = "keep"
+    disk: Disk = "keep"
     # The site may erase the guest's other copy on its success, so the disk must be seen to open.
     proves_disk: bool = False
 
+    @property
+    def brings_guest(self) -> bool:
+        """To a host that has none."""
+        return self.disk in ("create", "fetch")
 
-CREATE = Operation("spawning", disk_from="image")
-RECREATE = Operation("rebuild_spawning", disk_from="image")
-REBUILD = Operation("rebuilding", "at_once", "image", "replace")
+    @property
+    def builds(self) -> bool:
+        return self.brings_guest or self.disk == "replace"
+
+    @property
+    def may_build(self) -> bool:
+        return self.builds or self.disk == "create_if_lost"
+
+    @property
+    def resizes(self) -> bool:
+        return self.disk in ("grow", "undo_growth")
+
+
+CREATE = Operation("spawning", disk="create")
+RECREATE = Operation("rebuild_spawning", disk="create")
+REBUILD = Operation("rebuilding", "at_once", "replace")
 START = Operation("powering-on")
 STOP = Operation("powering-off", "cleanly")
 REBOOT = Operation("rebooting", "cleanly")
-# A site orders it for a missing guest only if it knows that the guest is missing.
-HARD_REBOOT = Operation("rebooting_hard", "at_once", "image")
+HARD_REBOOT = Operation("rebooting_hard", "at_once", "create_if_lost")
 PAUSE, UNPAUSE = Operation("pausing"), Operation("unpausing")
 SUSPEND, RESUME = Operation("suspending"), Operation("resuming")
 # If it leaves the guest stopped, the other end of its move may fetch the disk.
 RESIZE = Operation("resize_migrating", "cleanly", disk="grow")
 REVERT = Operation("resize_reverting", "cleanly", disk="undo_growth")
-ARRIVE = Operation("resize_finish", disk_from="neighbour", proves_disk=True)
+ARRIVE = Operation("resize_finish", disk="fetch", proves_disk=True)
 RETURN = Operation("resize_returning", proves_disk=True)
 CONFIRM = Operation("resize_confirming", proves_disk=True)
 REMOVE = Operation("deleting")
@@ -43,5 +70,7 @@ REMOVE = Operation("deleting")
 SET_ASIDE = Operation("setting_aside")
 # A guest that was found, or whose instruction was withdrawn.
 NOTHING = Operation("")
+# Stands for one that only a later release knows. An agent refuses it.
+UNKNOWN = Operation("unknown")
 
 BY_CODE = {each.code: each for each in list(globals().values()) if isinstance(each, Operation)}

@@ -50,6 +50,12 @@ def check(reader: Reader) -> Iterator[Finding | None]:
         yield from kind.check(reader)
 
 
+def as_found(server: Server, guest: Guest) -> Server:
+    for kind in KINDS:
+        server = kind.as_found(server, guest)
+    return server
+
+
 def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
     """If one kind refuses, the guest must be stopped. It keeps what the others gave it."""
     return all([kind.recover(tx, guest, evict) for kind in KINDS])

@@ -50,5 +50,8 @@ class Attachment(Protocol):
     def check(self, reader: Reader) -> Iterator[Finding | None]:
         """What is used without being held, or held and not used. It yields None between reads."""
 
+    def as_found(self, server: Server, guest: Guest) -> Server:
+        """The server as it would be with what that guest has. It writes nothing."""
+
     def recover(self, tx: Transaction, guest: Guest, evict: Evict) -> bool:
-        """Hold what a found guest has. False if another with a better right has it."""
+        """Hold what a found guest has. False if it must not have that, and so must be stopped."""

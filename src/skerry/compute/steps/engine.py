@@ -6,7 +6,7 @@ from skerry.compute.protocol import Report
 from skerry.compute.steps import boot, confirm, delete, found, move, power, rebuild, revert, upgrade
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, Event, Follow, Stage, in_error, is_awaited
-from skerry.mapper import Transaction, replace
+from skerry.mapper import Reader, Transaction, replace
 from skerry.models import operations
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server
@@ -22,7 +22,6 @@ NEXT: dict[tuple[str, Event], Follow] = {
 assert len(STAGES) == sum(len(kind.NEXT) for kind in _KINDS), "two stages have one name"
 
 _FENCED = "Its host was fenced."
-_BRING_A_GUEST = (operations.CREATE, operations.RECREATE, operations.ARRIVE)
 
 
 def save(tx: Transaction, books: Books, server: Server) -> Server:
@@ -70,7 +69,7 @@ def take_report(tx: Transaction, books: Books, report: Report) -> None:
 
 
 def advance(tx: Transaction, books: Books, server: Server, event: Event, answer: Answer) -> Server:
-    server, stage = _staged(tx, server, answer.claim)
+    server, stage = staged(tx, server, answer.claim)
     if event == "removed":
         claims.release(tx, answer.claim)
     elif event == "done":
@@ -89,16 +88,17 @@ def resume_boots(tx: Transaction, books: Books, group_id: str) -> None:
         save(tx, books, server)
 
 
-def _staged(tx: Transaction, server: Server, awaited: Claim) -> tuple[Server, Stage]:
+def staged(reader: Reader, server: Server, awaited: Claim) -> tuple[Server, Stage]:
+    """A busy server with its stage stored, and that stage."""
     if server.move is not None:
-        server = upgrade.with_stage(tx, server)
+        server = upgrade.with_stage(reader, server)
     elif server.task == AWAITING_IMAGE and awaited.guest is not None:
         server = replace(server, task=awaited.guest.task)
     return server, STAGES[server.move.stage if server.move else server.task or ""]
 
 
 def _answer_for_fenced(tx: Transaction, books: Books, server: Server, claim: Claim) -> Server:
-    server, stage = _staged(tx, server, claim)
+    server, stage = staged(tx, server, claim)
     if claim.instructed_at < tx.restored_at and stage is not delete.REMOVING:
         server = found.drop_task(tx, books, server)
         return server if server.move else in_error(tx, server, _FENCED)
@@ -107,7 +107,7 @@ def _answer_for_fenced(tx: Transaction, books: Books, server: Server, claim: Cla
     if (moving := server.move) and moving.source == moving.target:
         # Its guest may have either size, until its host says which.
         server = replace(server, found_size=server.charge, found_shape=claim.reserved)
-    answer = Answer(claim, "absent" if stage.operation in _BRING_A_GUEST else server.power, _FENCED)
+    answer = Answer(claim, "absent" if stage.operation.brings_guest else server.power, _FENCED)
     return advance(tx, books, server, "failed", answer)
 
 

@@ -4,7 +4,10 @@ It goes back to a disk of its own if one is within reach, and is otherwise built
 """
 
 from skerry.compute import claims, left_copies
-from skerry.compute.steps import boot, found, power, rebuild, revert
+from skerry.compute.lifecycle import allowed_step
+from skerry.compute.restored_members import require_group_here
+from skerry.compute.settings import require_heard
+from skerry.compute.steps import boot, confirm, found, power, rebuild, revert
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import settled, starting
 from skerry.mapper import Transaction, replace
@@ -36,6 +39,21 @@ def start(
     server = starting(_no_longer_stranded(tx, server, starts), "evacuate")
     server = replace(server, host_was_named=named_host is not None, found_shape=None)
     return boot.boot_on(tx, server, host)
+
+
+def rescue(tx: Transaction, books: Books, server: Server) -> Server:
+    """Whatever suits a server of a fenced host, when no request says how."""
+    require_heard(tx, server)
+    if server.host is not None:
+        allowed_step(server, "evacuate")
+        if not claims.is_declared_off(tx, claims.host_named(tx, server.host)):
+            # Its move is unconfirmed, and the copy that is left is the newer one.
+            return confirm.start(tx, books, server)
+    require_group_here(tx, server)
+    if left := left_copies.to_return_to(tx, server):
+        return take_back(tx, books, server, left)
+    books.require_means(tx, server, server.flavor)
+    return start(tx, books, server, None)
 
 
 def take_back(

@@ -65,6 +65,10 @@ def check(reader: Reader) -> Iterator[Finding | None]:
         yield None
 
 
+def as_found(server: Server, guest: Guest) -> Server:
+    return replace(server, address=guest.address or server.address)
+
+
 def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
     """Of two guests with one address, the younger got it after the older was deleted.
 
@@ -72,6 +76,8 @@ def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
     """
     if guest.address is None:
         return True
+    if (own := tx.get(Server, guest.server_id)) and own.address not in (None, guest.address):
+        return False
     held = tx.get(Address, guest.address)
     if held and held.server_id not in ("", guest.server_id):
         holder = tx.get(Server, held.server_id)
