@@ -65,6 +65,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Letting an affinity group move, and never split](design/server-groups.md)
 - [How agents follow their site](design/agent-sessions.md)
 - [Real guests](design/real-guests.md)
+- [A site believes one agent for each host](design/host-identity.md)
 - [Moving images and disks](design/moving-disks.md)
 
 ## Listings

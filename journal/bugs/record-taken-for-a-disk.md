@@ -18,6 +18,8 @@ counted as done in spite of the failure, so its guest is now stopped. And a disk
 
 `qemu-img check` is run too, which finds most files that are cut short.
 
+*A cut inside the last cluster is now seen too, as each mapped extent must lie inside the file. Changed data is [a limit](../design/host-identity.md#no-timer).*
+
 **What it does not see.** Damage that leaves the disk's tables consistent: a cut inside its last cluster, or changed data. A file that had lost its second half also passed that check.
 qcow2 has no checksums, and the guest has written since the copy's was taken. One case of `test_a_disk_that_has_lost_its_end_is_not_vouched_for` is expected to fail.
 

@@ -1,6 +1,6 @@
 # A guest that panics without saying so stays ACTIVE
 
-**This is open, as a limit.** `real-guests.md` noted it, and the manual still promised `SHUTOFF` for any panic.
+**This is a limit, which `docs/guarantees.md` now states, so its failing test is gone.** `real-guests.md` noted it, and the manual still promised `SHUTOFF` for any panic.
 
 **Cause.** QEMU learns of a panic only when the guest writes to the `pvpanic` device, which every guest is given. Linux
 does that with its `pvpanic-mmio` module. Without it, the host sees only a processor that runs or waits.

@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from simulation.checks import Violation
@@ -12,7 +13,11 @@ from simulation.fleet import COMPUTE, Client, Reply
 from simulation.fleet.fleet import RAM_MB_PER_CORE
 from simulation.scenarios.load import Load
 from simulation.world import Pending
+from skerry.compute.host_admin import HostAdmin
+from skerry.compute.orders import HostChange
 from skerry.models.directory import Flavor
+from skerry.models.hosts import Host
+from skerry.runtime.errors import SkerryError
 
 MOST_INSTANCES = 16
 CONTESTED_NAMES = 4
@@ -23,6 +28,11 @@ def _random_limits(chance: random.Random, scale: int) -> dict[str, int]:
     ram = chance.choice((-1, -1, 4, 7, 10, 14, 200)) * RAM_MB_PER_CORE
     limits = {"instances": chance.randint(2, MOST_INSTANCES), "cores": cores, "ram": ram}
     return {unit: max(limit * scale, -1) for unit, limit in limits.items()}
+
+
+async def _give_up_disks(hosts: HostAdmin, host: Host) -> None:
+    with suppress(SkerryError):
+        await hosts.change(None, host, HostChange(fenced=True, gives_up_disks=True))
 
 
 class Admins:
@@ -145,6 +155,11 @@ class Admins:
         admin = self._load.somewhere(self._admin)
         host = self._chance.choice(list(self._records.hosts.values()))
         body = {"forced_down": not host.fenced}
+        if not host.fenced and self._chance.random() < 0.7:
+            # Its agent answers, so only this kind of fence lets its servers be evacuated.
+            operator = self._load.fleet.operator
+            operator.begin(_give_up_disks(HostAdmin(operator.program), host))
+            return
 
         def judge(_: float, reply: Reply) -> None:
             if reply.status == 404 and host.name in self._records.hosts:

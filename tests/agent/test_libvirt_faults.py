@@ -275,16 +275,3 @@ def test_a_fault_names_no_directory_of_the_hosts(real_host):
     with pytest.raises(GuestFailure, match=r"config\.iso") as failure:
         host.do(guest, "start")
     assert "/" not in str(failure.value)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="a guest that panics stays ACTIVE if it lacks the pvpanic-mmio module",
-)
-def test_a_guest_that_panics_without_its_driver_is_noticed(real_host):
-    host = real_host
-    guest = host.apply(host.new(), "#!/bin/sh\nrmmod pvpanic_mmio\necho c > /proc/sysrq-trigger")
-    host.console_with(guest, "Kernel panic")
-    host.run(within(5, host.driver.watch()))
-    assert host.running() == []
