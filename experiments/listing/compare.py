@@ -78,7 +78,10 @@ class Trial:
         rpc = Rpc(process.runtime, process.network, self.topology)
         group = self.topology.group(rpc.group)
         if group.kind == "site":
-            listing = SiteListing(Homes(rpc, self.stores[group.number]), TOKENS)
+            listing = SiteListing(Homes(rpc, store := self.stores[group.number]), TOKENS)
+            duty = store.duties.pop()
+            if rpc.name == group.members[0].name:
+                process.runtime.spawn(duty(), "keep rows for a cut")
         else:
             kind = DemandListing if self.design == "on-demand" else RegionListing
             Witness(rpc)

@@ -14,7 +14,7 @@ import gc
 
 from experiments.listing.compare import LAUNCHES_PER_S, PAGES_PER_S, SERVERS, Trial, _summary
 from skerry.listing import ListQuery
-from skerry.listing.kept import KeptRows
+from skerry.listing.keeper import Keeper
 from skerry.node.install import index_places
 
 # Of the long-lived servers and of the pages, which keeps a run within one machine.
@@ -36,7 +36,7 @@ def main() -> None:
     options = parser.parse_args()
     gc.disable()
     # Only the streams and the pages are compared.
-    KeptRows._follow = _nothing
+    Keeper._lead = _nothing
     if options.design == "every-region":
         index_places.INDEX_REGIONS = options.sites
     elif options.design != "product":

@@ -4,13 +4,15 @@ import argparse
 import gc
 
 from experiments.listing.compare import LAUNCHES_PER_S, Trial
-from skerry.listing.kept import SAVED_S, KeptRows
+from skerry.listing.keeper import SAVED_S, Keeper
+from skerry.mapper import Reader, encode_record
+from skerry.models.kept import KeptProject, KeptRows
 
-# Within its allowance, a node that starts with nothing takes several minutes to fill.
+# Within its allowance, a site that starts with nothing takes several minutes to fill.
 FILLING_S = 1200
 
 
-async def _keep_nothing(_kept: KeptRows) -> None:
+async def _keep_nothing(_keeper: Keeper) -> None:
     pass
 
 
@@ -20,16 +22,21 @@ def _report(trial: Trial, label: str, for_s: float) -> None:
     def site_bytes() -> int:
         return sum(trial.wan.bytes_by_process[m.name] for site in sites for m in site.members)
 
-    before = site_bytes()
+    def writes() -> int:
+        return sum(store.other_writes for store in trial.stores.values())
+
+    before, writes_before = site_bytes(), writes()
     cores, _, _ = trial.measure(for_s)
     kbit_s = (site_bytes() - before) * 8e-3 / for_s / len(sites)
-    nodes = [process.program.listing._sources._kept for process in trial.endpoints.values()]
-    kept = [project for node in nodes for project in node._projects.values()]
+    stores = [Reader(store, None) for store in trial.stores.values()]
+    kept = [project for store in stores for project in store.query(KeptProject)]
+    size = sum(len(encode_record(rows)) for store in stores for rows in store.query(KeptRows))
     print(
         f"{label}: {kbit_s:.2f} kbit/s a site; cores at sites {cores['site']:.3f}, at indexes "
-        f"{cores['region']:.3f}; a node keeps {len(kept) / len(sites):.0f} projects in "
-        f"{sum(len(project.packed) for project in kept) / len(sites) / 1000:.0f} kB, of which "
-        f"{sum(project.is_current for project in kept) / len(sites):.0f} are current",
+        f"{cores['region']:.3f}; a site keeps {len(kept) / len(sites):.0f} projects in "
+        f"{size / len(sites) / 1000:.0f} kB, of which "
+        f"{sum(project.outdated is None for project in kept) / len(sites):.0f} are current; "
+        f"its leader writes {(writes() - writes_before) / for_s / len(sites):.3f} times a second",
         flush=True,
     )
 
@@ -42,7 +49,7 @@ def main() -> None:
     options = parser.parse_args()
     gc.disable()
     if options.off:
-        KeptRows._follow = _keep_nothing
+        Keeper._lead = _keep_nothing
     trial = Trial("full", options.sites, 0.01, options.seed, replicas=3)
     trial.fill(1)
     trial.world.run_for(FILLING_S)

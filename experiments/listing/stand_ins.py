@@ -32,7 +32,8 @@ class OneReplicaStore:
 
     def __init__(self) -> None:
         self.replica = self.view = self
-        self.is_leader, self.leader = False, "stand-in"
+        self.is_leader, self.now_ms = False, 0
+        self.duties, self.other_writes = [], 0
         self.revision, self.restored_at, self.synced_from = 0, 0, -math.inf
         self._deletions = count()
         self._rows = SortedDict()
@@ -62,6 +63,23 @@ class OneReplicaStore:
 
     def get(self, key: bytes) -> bytes | None:
         return self._rows.get(key)
+
+    def put(self, key: bytes, value: bytes) -> None:
+        self._rows[key] = value
+
+    def delete(self, key: bytes) -> None:
+        self._rows.pop(key, None)
+
+    async def write_now(self, transaction):
+        self.other_writes += 1
+        self.revision += 1
+        return transaction(self)
+
+    def serve_write(self, *_procedure) -> None:
+        """Only the keeper's own writes are run."""
+
+    def while_leading(self, duty) -> None:
+        self.duties.append(duty)
 
     def scan(self, start: bytes, end: bytes, reverse: bool = False) -> Iterator[tuple]:
         keys = self._rows.irange(start, end, (True, False), reverse)

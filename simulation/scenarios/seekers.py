@@ -49,11 +49,12 @@ class Seekers:
 
     def _seek(self) -> None:
         load, client = self._load, self._load.somewhere(self.owner)
-        query = f"name={load.chance.choice((LANDMARK, f'^{LANDMARK}$'))}"
+        # Some tools list everything, and search that themselves.
+        query = load.chance.choice((f"name={LANDMARK}", f"name=^{LANDMARK}$", ""))
 
         def judge(_: float, reply: Reply) -> None:
             is_due = self._landmark not in self._records.rewound_at
-            if reply.status == 200 and is_due and not reply.json["servers"]:
+            if reply.status == 200 and is_due and self._landmark.encode() not in reply.body:
                 named = reply.headers["skerry-unavailable-sites"]
                 evidence = f"{client.endpoint} found no {LANDMARK}, and named {named} sites"
                 raise Violation("absence is never a guess", evidence)

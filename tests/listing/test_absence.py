@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.listing import archive, kept, provisions
+from skerry.listing import archive, keeper, provisions
 from skerry.net.topology import Group, Member
 from tests.listing.test_faults import reboot_every_index_node
 from tests.quota.test_reserves import reserve
@@ -120,8 +120,9 @@ def test_a_search_is_refused_while_every_index_has_forgotten_a_cut_sites_rows(fl
     fleet.cut(CUT)
     reboot_every_index_node(fleet, lambda node: node.drive.files.pop(lost_file, None))
     tenant = fleet.tenant.at("site-002")
-    assert found(tenant.list("name=shop")) == {"shop": "ACTIVE"}
-    assert CUT.encode() in tenant.list("name=till").expect(503).body
+    assert found(tenant.list("name=shop&freshness=true")) == {"shop": "ACTIVE"}
+    for query in ("", "name=shop", "name=till", "name=till&freshness=true"):
+        assert CUT.encode() in tenant.list(query).expect(503).body
 
 
 def test_a_site_that_has_yet_to_enrol_holds_up_no_search_and_no_poll(fleet):
@@ -135,13 +136,6 @@ def test_a_site_that_has_yet_to_enrol_holds_up_no_search_and_no_poll(fleet):
         assert tenant.list(f"complete=true&{query}").headers["skerry-unavailable-sites"] == "0"
 
 
-def restart_a_node(fleet, _monkeypatch):
-    cut(fleet)
-    fleet[NODES[0]].kill()
-    fleet[NODES[0]].start()
-    fleet.world.run_for(5)
-
-
 def outgrow_the_bound(fleet, monkeypatch):
     monkeypatch.setattr(provisions, "MAX_PROJECT_BYTES", 2000)
     fleet.tenant.at("site-001").boot(metadata={f"{n}": "x" * 255 for n in range(8)})
@@ -149,36 +143,41 @@ def outgrow_the_bound(fleet, monkeypatch):
 
 
 def outrun_the_allowance(fleet, monkeypatch):
-    monkeypatch.setattr(kept, "BYTES_PER_S", 0.1)
+    monkeypatch.setattr(keeper, "BYTES_PER_S", 0.1)
     for _ in range(2):
         fleet.tenant.at("site-001").boot()
         fleet.world.run_for(5)
     cut(fleet)
 
 
-@pytest.mark.parametrize("lose_track", [restart_a_node, outgrow_the_bound, outrun_the_allowance])
-def test_a_node_that_lost_track_serves_its_own_servers_and_denies_no_other(
+@pytest.mark.parametrize("lose_track", [outgrow_the_bound, outrun_the_allowance])
+def test_a_site_that_lost_track_serves_its_own_servers_and_denies_no_other(
     fleet, monkeypatch, lose_track
 ):
     open_till(fleet, "web-2")
     fleet.world.run_for(5)
     lose_track(fleet, monkeypatch)
     tenant = fleet.tenant.at(NODES[0])
-    assert found(tenant.list())["web-2"] == "ACTIVE"
-    assert found(tenant.list("name=web-2")) == found(tenant.list("name=^web-2$")) != {}
-    tenant.list("name=web").expect(503)
+    for query in ("", "name=web-2", "limit=1"):
+        assert f"availability_zone={CUT}".encode() in tenant.list(query).expect(503).body
+    tenant.get("/network/v2.0/ports").expect(503)
+    for query in ("freshness=true", f"availability_zone={CUT}"):
+        assert found(tenant.list(query))["web-2"] == "ACTIVE"
+    for name in ("web-2", "^web-2$"):
+        assert found(tenant.list(f"freshness=true&name={name}")) == {"web-2": "ACTIVE"}
+    tenant.list("freshness=true&name=web").expect(503)
     # A search changes the answer to no later call.
     tenant.launch(name="web").expect(202)
 
 
 @pytest.mark.parametrize("limit", [1, 2, 3])
-def test_no_page_of_a_search_is_a_guess_whatever_its_limit(fleet, limit):
+def test_no_page_of_a_search_is_a_guess_whatever_its_limit(fleet, monkeypatch, limit):
     names = ["db", "db-2", "db-3", "web-2", "web-3"]
     newest = [open_till(fleet, name) for name in names][-1]
-    restart_a_node(fleet, None)
+    outgrow_the_bound(fleet, monkeypatch)
     fleet.tenant.at("site-001").boot(site="site-001", name="web")
     tenant = fleet.tenant.at(NODES[0])
-    for marker in ("", f"&marker={newest}"):
+    for marker in ("&freshness=true", f"&freshness=true&marker={newest}"):
         tenant.list(f"name=web&limit={limit}{marker}").expect(503)
         assert list(found(tenant.list(f"name=db&limit={limit}{marker}"))) == names[2::-1][:limit]
 
@@ -212,7 +211,7 @@ def test_a_busy_project_does_not_make_a_quiet_ones_rows_doubtful(fleet, monkeypa
 
 def test_a_site_is_sent_rows_only_when_its_projects_change_elsewhere(fleet):
     def sent_bytes():
-        return fleet[NODES[0]].runtime.counts["listing_kept_bytes"]
+        return sum(fleet[name].runtime.counts["listing_kept_bytes"] for name in NODES)
 
     open_shop(fleet)
     open_till(fleet)

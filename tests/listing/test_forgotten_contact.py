@@ -135,46 +135,32 @@ def part_first_node(fleet, site=CUT):
     return fleet[first]
 
 
-def restart_in_a_cut(fleet, node, site=CUT):
-    node.kill()
-    fleet.heal()
-    fleet.cut(site)
-    node.start()
-    fleet.world.run_for(10)
-
-
-def test_a_site_denies_nothing_that_one_node_listed_alone_before_it_restarted(fleet):
-    node = part_first_node(fleet)
-    launch_web(fleet, NODES[0])
-    restart_in_a_cut(fleet, node)
-    assert () not in searches(fleet, NODES[1:])
-
-
 @pytest.mark.parametrize("site", ["site-001", CUT])
-@pytest.mark.parametrize("query", ["name=web", f"availability_zone={FAR}"])
-def test_nor_if_that_node_lost_power_as_it_answered(fleet, site, query):
-    node = part_first_node(fleet, site)
+@pytest.mark.parametrize("query", ["", "name=web", f"availability_zone={FAR}"])
+def test_a_parted_node_lists_no_server_that_the_rest_of_its_site_would_deny(fleet, site, query):
+    tenant = fleet.tenant.at(part_first_node(fleet, site))
     fleet.world.run_for(25)
+    assert "old" in found(tenant.list(query.replace("web", "old")))
     fleet.tenant.at(FAR).boot(site=FAR, name="web")
     fleet.world.run_for(2)
-    assert "web" in found(fleet.tenant.at(node).list(query))
-    node.power_off()
-    restart_in_a_cut(fleet, node, site)
-    assert () not in searches(fleet, fleet.nodes(site))
+    assert b"no majority" in tenant.list(query).expect(503).body
 
 
-def test_a_node_that_cannot_note_it_lists_nothing_alone(fleet):
+def test_the_site_learns_what_a_parted_node_gave_a_client_that_reads_ages(fleet):
     node = part_first_node(fleet)
-    fleet.world.run_for(15)
-    node.drive.full = True
-    assert b"disk" in fleet.tenant.at(node).list("name=old").expect(503).body
-    node.drive.full = False
-    fleet.tenant.at(node).list("name=old").expect(200)
+    fleet.tenant.at(FAR).boot(site=FAR, name="web")
+    fleet.world.run_for(25)
+    assert "web" in found(fleet.tenant.at(node).list("freshness=true"))
+    fleet.heal()
+    fleet.cut(CUT)
+    fleet.world.run_for(10)
+    assert () not in searches(fleet, NODES)
 
 
 def test_a_node_that_has_rejoined_its_site_leaves_no_doubt_when_it_restarts(fleet):
     node = part_first_node(fleet)
-    launch_web(fleet, NODES[0])
+    fleet.tenant.at(FAR).boot(site=FAR, name="web")
+    fleet.world.run_for(25)
     fleet.heal()
     fleet.world.run_for(60)
     fleet.cut(CUT)

@@ -4,6 +4,7 @@ import pytest
 
 from tests.listing.test_absence import CUT, NODES, found
 from tests.listing.test_restarts import restart
+from tests.quota.test_reserves import reserve
 
 FAR = "site-004"
 
@@ -73,7 +74,54 @@ def test_a_node_with_no_uplink_denies_nothing_that_its_neighbours_list(fleet, af
     fleet.tenant.at(NODES[0]).boot(site=FAR, name="web")
     fleet.world.run_for(2)
     assert searches(fleet, NODES[2:]) == {("web",)}
-    assert searches(fleet, NODES[2:], "free") == {None}
+    fleet.tenant.at(FAR).boot(site=FAR, name="db")
+    fleet.world.run_for(2)
+    assert searches(fleet, NODES[2:], "db") == {("db",)}
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_site_denies_nothing_that_was_launched_while_only_its_leader_had_no_uplink(
+    fleet, is_listed
+):
+    leader = fleet.leader(CUT).name
+    lose_uplink(fleet, leader, CUT)
+    fleet.tenant.at(FAR).boot(site=FAR, name="web")
+    fleet.world.run_for(1.5 if is_listed else 15)
+    if is_listed:
+        assert "web" in found(fleet.tenant.at(min(set(NODES) - {leader})).list())
+    fleet.cut(CUT)
+    assert () not in searches(fleet, NODES)
+
+
+@pytest.mark.parametrize("way", ["launched", "listed", "renamed"])
+def test_no_node_denies_what_another_showed_just_before_the_cut(fleet, way):
+    near, far = fleet.tenant.at(NODES[1]), fleet.tenant.at(FAR)
+    if way == "renamed":
+        (row,) = far.list(f"availability_zone={FAR}").json["servers"]
+        near.put(f"/compute/v2.1/servers/{row['id']}", {"server": {"name": "web"}}).expect(200)
+    else:
+        (near if way == "launched" else far).launch(site=FAR, name="web").expect(202)
+    if way == "listed":
+        assert "web" in found(near.list(f"availability_zone={FAR}"))
+    fleet.cut(CUT)
+    assert () not in searches(fleet, NODES)
+
+
+@pytest.mark.parametrize("has_server_there", [False, True])
+@pytest.mark.parametrize("wait_s", [0, 0.1, 0.2, 0.3, 0.5])
+def test_a_site_that_is_cut_as_it_gets_a_reserve_denies_no_earlier_launch(
+    fleet, has_server_there, wait_s
+):
+    tenant = fleet.tenant = fleet.new_tenant("chain", cores=20)
+    if has_server_there:
+        tenant.at(CUT).boot(site=CUT)
+    tenant.at(FAR).boot(site=FAR)
+    fleet.world.run_for(5 + wait_s)
+    tenant.at(FAR).launch(site=FAR, name="web").expect(202)
+    reserve(tenant, CUT, 4, via=CUT).expect(200)
+    fleet.world.run_for(wait_s)
+    fleet.cut(CUT)
+    assert () not in searches(fleet, NODES)
 
 
 @pytest.mark.parametrize("fault", ["frozen", "no uplink"])

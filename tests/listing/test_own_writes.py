@@ -239,7 +239,7 @@ def test_reads_do_not_push_out_a_launch_that_no_index_has(fleet, monkeypatch):
     launched = tenant.launch(site=THERE).expect(202).id
     for server_id in others:
         tenant.show(server_id).expect(200)
-    assert launched in ids(tenant.list())
+    assert launched in ids(tenant.list("freshness=true"))
 
 
 def test_a_worker_lists_what_its_node_has_shown(make_fleet, monkeypatch):

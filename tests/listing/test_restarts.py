@@ -4,7 +4,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.listing import leftovers
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_absence import CUT, NODES, cut, found, open_shop, open_till
 from tests.listing.test_changes import Poller, come_and_go, restart
@@ -18,10 +17,9 @@ def fleet(make_fleet):
     return make_fleet(sites=4)
 
 
-def power_cut(fleet, meanwhile=lambda node: None):
+def power_cut(fleet):
     for node in fleet.nodes(CUT):
         node.power_off()
-        meanwhile(node)
     fleet.cut(CUT)
     for node in fleet.nodes(CUT):
         node.start()
@@ -41,7 +39,7 @@ def test_a_node_with_an_empty_disk_has_the_far_servers_from_its_neighbours(fleet
     assert found(tenant.list()) == BOTH
     (row,) = tenant.list("name=shop&freshness=true").json["servers"]
     assert 76_000 < row["skerry:age_ms"] < 120_000
-    tenant.list("name=scales").expect(503)
+    assert found(tenant.list("name=scales")) == {}
 
 
 def test_a_site_whose_power_returns_before_its_uplink_lists_the_far_servers(fleet):
@@ -52,19 +50,9 @@ def test_a_site_whose_power_returns_before_its_uplink_lists_the_far_servers(flee
         power_cut(fleet)
         for node in NODES:
             assert found(fleet.tenant.at(node).list())["shop"] == "UNKNOWN"
-            fleet.tenant.at(node).list("name=scales").expect(503)
-
-
-def test_a_damaged_file_of_kept_rows_is_done_without(fleet):
-    def damage(node):
-        node.drive.files[leftovers.FILE][-5] ^= 1
-
-    open_shop(fleet)
-    open_till(fleet)
-    fleet.world.run_for(5)
-    power_cut(fleet, damage)
-    assert list(found(fleet.tenant.at(CUT).list())) == ["till"]
-    fleet.tenant.at(CUT).list("name=shop").expect(503)
+            assert found(fleet.tenant.at(node).list("name=scales")) == {}
+    (row,) = fleet.tenant.at(CUT).list("name=shop&freshness=true").json["servers"]
+    assert row["skerry:age_ms"] > 35_000
 
 
 def test_rows_from_before_a_restart_give_way_to_an_indexs(fleet):
@@ -87,7 +75,8 @@ def test_a_named_sites_last_servers_stay_listed(fleet):
     fleet.world.run_for(2)
     fleet.cut(CUT)
     reboot_every_index_node(fleet)
-    assert found(fleet.tenant.at("site-002").list()) == {"shop": "ACTIVE", "till": "UNKNOWN"}
+    listed = fleet.tenant.at("site-002").list("freshness=true")
+    assert found(listed) == {"shop": "ACTIVE", "till": "UNKNOWN"}
     fleet.tenant.at("site-002").list("name=scales").expect(503)
 
 

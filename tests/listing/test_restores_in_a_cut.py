@@ -127,3 +127,13 @@ def test_it_is_refused_if_new_machines_and_the_operator_all_have_slow_clocks(fle
     fleet.operator.wall_skew_s = -600
     restore_site(fleet, has_new_disks=True)
     assert_is_refused(fleet, poller, 200)
+
+
+def test_kept_rows_that_a_restore_brings_back_show_no_name_to_be_free(fleet):
+    fleet.backup = test_restore.back_up(fleet.site)
+    fleet.tenant.at("site-001").boot(site="site-001", name="shop")
+    fleet.world.run_for(5)
+    fleet.cut(SITE)
+    restore_site(fleet)
+    assert len(fleet.tenant.list(ZONE).expect(200).json["servers"]) == 1
+    fleet.tenant.list("name=shop").expect(503)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.listing.test_absence import CUT, NODES, cut, found, open_till, restart_a_node
+from tests.listing.test_absence import CUT, NODES, cut, found, open_till, outgrow_the_bound
 
 
 @pytest.fixture
@@ -44,11 +44,12 @@ def test_a_node_does_not_deny_a_server_that_its_worker_listed(make_fleet, cut_fo
 
 
 @pytest.mark.parametrize("spelling", ["db.prod", "^db.prod$", "^db%5C.prod$"])
-def test_only_the_very_name_settles_a_search(fleet, spelling):
+def test_only_the_very_name_settles_a_search(fleet, monkeypatch, spelling):
     for name in ("db-prod", "web.prod"):
         open_till(fleet, name)
-    restart_a_node(fleet, None)
+    outgrow_the_bound(fleet, monkeypatch)
     tenant = fleet.tenant.at(NODES[0])
+    spelling += "&freshness=true"
     tenant.list(f"name={spelling}").expect(503)
     assert found(tenant.list(f"name={spelling.replace('db', 'web')}")) == {"web.prod": "ACTIVE"}
 

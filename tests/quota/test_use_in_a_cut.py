@@ -113,4 +113,4 @@ def test_a_cut_site_that_restarts_does_not_give_its_own_use_as_the_projects(flee
         node.start()
     fleet.world.run_for(CUT_FOR_S)
     tenant.at(FAR).get(f"{COMPUTE}/os-quota-sets/{tenant.project_id}").expect(200)
-    assert_use_is_refused(tenant.at(FAR))
+    assert {answer[:2] for answer in each_answer(tenant.at(FAR))} == {(60, 17)}

@@ -15,7 +15,7 @@ import re
 from contextlib import suppress
 
 from skerry.listing import files
-from skerry.listing.merge import UNKNOWN_AGE_S
+from skerry.listing.merge import LAST_KNOWN_AGE_S, UNKNOWN_AGE_S
 from skerry.listing.publisher import index_nodes
 from skerry.listing.reach import ask_witnesses
 from skerry.listing.rounds import BOUND_S, SILENT_S
@@ -31,8 +31,6 @@ MAX_OTHER_SAVES = 1
 # A site is written whole, so a larger one is written less often, but at least this often.
 SAVED_ROWS_PER_S = 100
 REFRESH_S = 300.0
-# For a copy that was saved while its site was past the bound, and so has all that was known of it.
-LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
 
 # From a site to the revision of its file, if that was saved as the last known.
 SAVED_LAST = Method[int, int | None]("listing.saved_last", int, int | None)

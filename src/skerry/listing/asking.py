@@ -11,18 +11,18 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import islice, product
+from itertools import islice
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
 from skerry.listing.lateness import LAGGING_S
 from skerry.listing.merge import Copy
+from skerry.listing.neighbours import ask_each
 from skerry.listing.protocol import (
+    CONFIRM,
     LOOK_UP,
     MAX_SENT_PAGE_BYTES,
-    PAGE,
-    POLL,
     Answer,
     Codec,
     PageRequest,
@@ -116,8 +116,6 @@ class Indexes:
         self.turns = Turns()
         self._lines: list[tuple[str, list[str]]] | None = None
         self._waiting_on: Counter[str] = Counter()
-        # When the latest request was sent that an index answered while in touch with other sites.
-        self.in_touch_at = -math.inf
         rpc.topology.watch(self._forget_lines)
         rpc.serve(IS_CROWDED, self._serve_is_crowded, lambda peer: peer.name == rpc.name)
 
@@ -238,8 +236,6 @@ class Indexes:
             finally:
                 self._waiting_on[first] -= 1
             is_here, best = self._stands_here(answer.index), inquiry.best
-            if not (answer.is_behind and is_here):
-                self.in_touch_at = max(self.in_touch_at, asked_at)
             is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
             # A cut site must list its own servers, whatever state its own index node is in.
             is_better &= not (inquiry.is_settled or (answer.is_outdated and is_here))
@@ -256,11 +252,10 @@ class Indexes:
                 return await self._rpc.call_group(region, method, request, *timing, members)
         return None
 
-    def has_listed_since(self, moment: float) -> bool:
-        """At a node: whether an index at another site has answered it, or one of its workers."""
-        far = (n for _, members in self._read_lines() for n in members if not self._stands_here(n))
-        calls = product(far, (PAGE.name, POLL.name, LOOK_UP.name))
-        return any(self._rpc.answered_at.get(call, -math.inf) > moment for call in calls)
+    async def reaches_one_elsewhere(self) -> bool:
+        near = (name for _, members in self._read_lines()[:NEAR_REGIONS] for name in members)
+        far = [name for name in near if not self._stands_here(name)]
+        return bool(await ask_each(self._rpc, far, CONFIRM, None, SILENT_S))
 
     def sites_heard_within(self, seconds: float) -> set[str]:
         """At a node: where the index nodes stand whose links have spoken."""

@@ -28,6 +28,7 @@ from skerry.listing.reach import settle_doubts, tell_witnesses
 from skerry.listing.rounds import BOUND_S, MARGIN_S, RESEND_S, ROUND_S, SILENT_S, until_next
 from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
 from skerry.listing.shelf import EVERY_PROJECT
+from skerry.listing.tenancies import Tenancies
 from skerry.listing.upstream import Intake, Upstream
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity
@@ -47,6 +48,7 @@ class Collection:
         self._publisher = Publisher(rpc, index, codec)
         self._intake = Intake(rpc, index, codec, self._publisher.run)
         self.lateness, self.polls = self._intake.lateness, self._intake.polls
+        self.tenancies = Tenancies(self._intake, disk)
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
         self._followed_sites: dict[str, FollowedSite] = {}
@@ -152,6 +154,7 @@ class Collection:
             await asyncio.sleep(ROUND_S)
         if archive:
             await archive.recall()
+        await self.tenancies.start()
         self.is_ready = True
         self._rpc.runtime.spawn(tell_witnesses(self._intake), "tell how far the index has got")
         self._rpc.runtime.spawn(settle_doubts(self._intake), "ask how far other indexes have got")

@@ -1,7 +1,8 @@
 """What listings keep on a node's disk. A file that is lost or damaged is done without."""
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from typing import TypeVar
 
 import msgspec
@@ -13,6 +14,9 @@ from skerry.runtime.disk import Disk
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
+
+# A log is written anew once it is this much longer than twice its first value.
+SPARE_BYTES = 1 << 20
 
 
 async def save(disk: Disk, name: str, value: object) -> bool:
@@ -33,6 +37,51 @@ async def load(runtime: Runtime, disk: Disk, name: str, kind: type[T]) -> T | No
     except (OSError, zstandard.ZstdError, msgspec.DecodeError) as error:
         log.warning("cannot read %s: %s", name, error)
     return None
+
+
+class Log:
+    """Values that add up. It is read whole or not at all, but for a last one that a crash tore."""
+
+    def __init__(self, disk: Disk | None, name: str) -> None:
+        self._disk, self._name = disk, name
+        self._end, self._full_at, self._is_failing = 0, 0, False
+
+    @property
+    def is_full(self) -> bool:
+        return self._end > self._full_at
+
+    async def load(self, kind: type[T]) -> list[T]:
+        values, rest = list[T](), b""
+        with suppress(OSError):
+            rest = await self._disk.read(self._name) if self._disk else b""
+        with suppress(zstandard.ZstdError, msgspec.DecodeError):
+            while rest:
+                stream = zstandard.ZstdDecompressor().decompressobj()
+                value = msgspec.msgpack.decode(stream.decompress(rest), type=kind)
+                if not stream.eof:
+                    break
+                values.append(value)
+                rest = stream.unused_data
+        return [] if zstandard.FRAME_HEADER in rest[1:] else values
+
+    async def add(self, value: object, whole: Callable[[], object]) -> None:
+        """`whole` gives the sum of all values, to begin the file with."""
+        if (disk := self._disk) is None:
+            return
+        try:
+            if self._end and not self.is_full:
+                await disk.write_synced(self._name, self._end, frame := b"".join(_packed(value)))
+                self._end += len(frame)
+            else:
+                await disk.replace(self._name, [frame := b"".join(_packed(whole()))])
+                self._end, self._full_at = len(frame), 2 * len(frame) + SPARE_BYTES
+            self._is_failing = False
+        except OSError as error:
+            if not self._is_failing:
+                log.warning("cannot save %s: %s", self._name, error)
+            self._end, self._is_failing = 0, True
+            with suppress(OSError):
+                await disk.remove(self._name)
 
 
 def _packed(value: object) -> Iterator[bytes]:

@@ -11,7 +11,7 @@ says which graves it leaves out, and fits only a copy that has those.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from enum import Enum, auto
 
 from skerry.listing import deletions
@@ -52,6 +52,8 @@ class Index:
         self.stirred_at = -math.inf
         # Rises whenever any row changes.
         self.changes = 0
+        # With the project and the site of each server that is new to it.
+        self.on_new_row: Callable[[bytes, int], None] | None = None
         self._now, self._keeps_recent_graves = clock.monotonic, keeps_recent_graves
 
     def __len__(self) -> int:
@@ -164,6 +166,8 @@ class Index:
             old = held.pop(server_id := row[:ID_BYTES], None)
             held[server_id] = row
             shelve(server_id, old, row)
+            if not old and self.on_new_row:
+                self.on_new_row(project_of(row), copy.number)
             if not old and server_id in copy.graves:
                 self._unbury(copy, server_id)
         for grave in graves:

@@ -1,6 +1,6 @@
 """One page from dated copies of sites. For each site the newest copy wins, and it dates the rows.
 
-A copy is an index's answer, a site's own, or what this node kept for a cut. A note is a copy of one
+A copy is an index's answer, a site's own, or what this site kept for a cut. A note is a copy of one
 row, which wins if it has a later revision than the site's winner. Merging comes before paging.
 """
 
@@ -25,6 +25,8 @@ LONGEST_CALL_S = 10.0
 NEVER_MS = 2**62
 # Given to rows from an index's disk that may lack its last minutes.
 UNKNOWN_AGE_S = 10 * 365 * 86_400.0
+# Given to rows that are the last that were known, if no clock can say how old they are.
+LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
 
 MixedPage = AgedPage[Server | Rendered]
 
@@ -50,6 +52,8 @@ class Copy:
     left_out: int = 0
     # Its index's wall clock, at no earlier than `asked_at`.
     wall: float = math.inf
+    # It is taken to have a note's change if it is at most this much older than the note.
+    slack_s: float = LONGEST_CALL_S
 
     def age_ms(self, site: int, now: float) -> int:
         if self.exact >> site & 1:
@@ -63,7 +67,7 @@ class Copy:
         """Whether it is as new as the note. Without a revision, its age has to show that."""
         if (revision := self.ages.revisions.get(note.site)) is not None:
             return note.revision <= revision
-        return self.age_ms(note.site, now) < (now - note.noted_at + LONGEST_CALL_S) * 1000
+        return self.age_ms(note.site, now) < (now - note.noted_at + self.slack_s) * 1000
 
     def date(self, sites: int, now: float) -> tuple[int, int]:
         """The greatest age among those of the sites that are available, and the others."""
@@ -90,14 +94,14 @@ def exact_copy(site: int, servers: Sequence[Server | Rendered], is_all: bool) ->
 def merge(
     sought: Sought,
     sites: int,
-    copies: Iterable[Copy],
+    copies: Sequence[Copy],
     notes: list[Note],
     topology: Topology,
     now: float,
 ) -> MixedPage:
     query, winners = sought.query, _winners(copies, sites, now)
     servers: list[Server | Rendered] = []
-    ends, age_ms, unknown, stale, is_blind = [], 0, sites, 0, False
+    ends, age_ms, unknown, stale = [], 0, sites, 0
     for copy, won in winners:
         is_whole = won == copy.sites
         servers += (
@@ -107,16 +111,12 @@ def merge(
             ends.append(query.position(copy.servers[-1]))
         oldest_ms, late = copy.date(won, now)
         age_ms, unknown, stale = max(age_ms, oldest_ms), unknown & ~won, stale | late
-        is_blind |= any(
-            copy.is_outdated or copy.age_ms(site, now) >= UNKNOWN_AGE_S * 1000
-            for site in _numbers(late)
-        )
     if notes := [note for note in notes if not _winner(winners, note.site).has(note, now)]:
         servers = _overlay(servers, notes, sought)
     servers, cursor = query.cut(servers, ends)
     groups = filter(None, map(topology.site_by_number, _numbers(stale | unknown)))
     named = [site for site in groups if stale >> site.number & 1 or topology.may_have_served(site)]
-    is_blind |= any(unknown >> site.number & 1 for site in named)
+    is_blind = not all(_is_known(site.number, winners, copies, now) for site in named)
     freshness = Freshness(age_ms, BOUND_MS, tuple([site.name for site in named]))
     age_of = partial(_age_of, winners, notes, now)
     return AgedPage(servers, freshness, cursor, age_of, is_blind, query.cursor_after)
@@ -159,6 +159,21 @@ def _winner(winners: list[tuple[Copy, int]], site: int) -> Copy:
         if won >> site & 1:
             return copy
     return _NO_COPY
+
+
+def _is_known(
+    site: int, winners: list[tuple[Copy, int]], copies: Sequence[Copy], now: float
+) -> bool:
+    """Whether the winner has the last rows that were known of it, or is newer than a copy that has.
+
+    An age of years is no true one, and so shows nothing to be newer.
+    """
+    winner = _winner(winners, site)
+    return any(
+        copy.age_ms(site, now) < (UNKNOWN_AGE_S if copy is winner else LAST_KNOWN_AGE_S) * 1000
+        for copy in copies
+        if not copy.is_outdated
+    )
 
 
 def _numbers(sites: int) -> Iterator[int]:

@@ -30,8 +30,3 @@ async def ask_each(
 async def ask_site(rpc: Rpc, method: Method[Request, Reply], request: Request) -> list[Reply]:
     """This node is asked too, as the asker may be its worker."""
     return await ask_each(rpc, rpc.topology.names_in(rpc.group), method, request, NEIGHBOURS_WAIT_S)
-
-
-async def ask_neighbours(rpc: Rpc, method: Method[Request, Reply], request: Request) -> list[Reply]:
-    others = (name for name in rpc.topology.names_in(rpc.group) if name != rpc.name)
-    return await ask_each(rpc, others, method, request, NEIGHBOURS_WAIT_S)

@@ -167,7 +167,7 @@ class SitePage(msgspec.Struct, array_like=True):
 
 
 class Provide(msgspec.Struct, array_like=True):
-    # By the project's key, the digest of the rows that a node keeps. None if they are outdated.
+    # By the project's key, the digest of the rows that a site keeps. None if they are outdated.
     held: dict[int, int | None]
     # Until then it can afford to learn that rows are outdated, but not to be sent new ones.
     rows_in_s: float
@@ -193,25 +193,6 @@ class Provided(msgspec.Struct, array_like=True):
     outdated: list[int]
     # These projects have left the site, or grown too large.
     dropped: list[int]
-
-
-class Kept(msgspec.Struct, array_like=True):
-    """A project's rows at other sites, as a site's node holds them."""
-
-    # None once an index has said that they are outdated.
-    digest: int | None
-    packed: bytes
-    # Of the latest answer that these rows agreed with.
-    ages: Ages
-    asked_at: float
-    # When the node's standing request failed, if none has been answered since.
-    lapsed_at: float = math.inf
-    # When an index last sent these rows, or said that they are outdated.
-    told_at: float = -math.inf
-
-    @property
-    def is_current(self) -> bool:
-        return self.digest is not None
 
 
 SUBSCRIBE: Method[Subscribe, Subscribed] = Method("listing.subscribe", Subscribe, Subscribed)

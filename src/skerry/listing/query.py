@@ -78,6 +78,7 @@ class Showing(NamedTuple):
 
     # It can use rows that an index has rendered in this style.
     style: str = ""
+    # It reads ages and the names of silent sites, so it can be given a page that may lack rows.
     # Otherwise a row's age is only an upper bound that all available sites share.
     wants_row_ages: bool = False
     # By name, for a busy endpoint to render its own rows once.

@@ -13,7 +13,7 @@ from skerry.listing.fleet_time import FleetTime
 from skerry.listing.hearings import GAP_S, Debt, Hearings
 from skerry.listing.index import Index
 from skerry.listing.lateness import LAGGING_S, PATIENCE_S, State
-from skerry.listing.merge import site_in
+from skerry.listing.merge import LAST_KNOWN_AGE_S, site_in
 from skerry.listing.polls import News, Poll
 from skerry.listing.protocol import (
     LOOK_UP,
@@ -74,11 +74,12 @@ class RegionListing:
         self.index = Index(self._clock)
         self.collection = Collection(homes.rpc, self.index, self._codec, disk)
         self._lateness, self._polls = self.collection.lateness, self.collection.polls
+        self._tenancies = self.collection.tenancies
         self._hearings = Hearings(homes.rpc)
         self.fleet_time = FleetTime.of_index(homes.rpc)
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
-        self._provisions = Provisions(self._clock, self.index, self._codec)
+        self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
         homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(POLL, self._serve_poll, any_node)
@@ -170,6 +171,7 @@ class RegionListing:
             self._runtime.counts["listing_pages_withheld"] += 1
             nothing = self._codec.pack_servers([])
             return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True), standing
+        await self._tenancies.file.save(query.project)
         standing.watermarks.pop(request.without_site, None)
         self._runtime.counts["listing_pages_served"] += 1
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
@@ -271,6 +273,9 @@ class RegionListing:
             watermarks[number] = late.as_of
             if number in revisions:
                 revisions[number] = late.revision
+        for number in self._tenancies.never_used(project) if project is not None else ():
+            held |= 1 << number
+            watermarks[number] = self._clock.monotonic() - LAST_KNOWN_AGE_S
         if (state := self._lateness.state(project, asker.site)) >= State.AWAY:
             # An age may be overstated. The asker then names every site, or asks another node.
             past_bound = self._clock.monotonic() - PATIENCE_S

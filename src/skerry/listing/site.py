@@ -61,7 +61,7 @@ class SiteListing:
         self._rpc, self._topology, self._tokens = homes.rpc, homes.topology, tokens
         self._clock, self._counts = homes.runtime.clock, homes.runtime.counts
         self._own = homes.topology.group(homes.site)
-        self._number = self._own.number
+        self._number, self._replica = self._own.number, homes.replica
         self._codec = Codec()
         self._mirror = Mirror(homes, self._number)
         self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
@@ -94,10 +94,14 @@ class SiteListing:
         self._sources.reuse.count_page()
         async with _in_time(self._clock):
             start = await self._markers.start(caller, query)
+            began_at = self._clock.monotonic()
             page = await self._page_with_own_writes(caller, query, start, filters, showing)
+            is_safe = self._is_kept(query, page) or showing.wants_row_ages or query.is_by_change
+            if not is_safe and await self._awaits_quorum(began_at) and page.freshness.age_ms:
+                page = await self._page_with_own_writes(caller, query, start, filters, showing)
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
-                if why := await self._why_refused(caller, page, query, filters):
+                if why := await self._why_refused(caller, page, query, filters, showing):
                     raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
         return with_end(page, query)
 
@@ -177,6 +181,8 @@ class SiteListing:
         site = site_number_of(server_id)
         if site is not None and site != self._number:
             self.forwarded.add(server_id, site, project_id, server, revision)
+            if server and server.status != "DELETED":
+                self._sources.kept.note_shown(project_id, [server])
 
     async def _page_with_own_writes(
         self, caller: Caller, query: ListQuery, start: Start, filters: Filters, showing: Showing
@@ -237,6 +243,28 @@ class SiteListing:
             )
         return after_moved_marker(page, query, start) if has_moved else page
 
+    def _is_kept(self, query: ListQuery, page: MixedPage) -> bool:
+        """Whether a cut would leave this site with the rows that the page has of sites in reach."""
+        own, named = self._number, page.freshness.unavailable_sites
+        far = (row for row in page.rows if site_in(row.id) != own)
+        shown = (row for row in far if not (named and page.age_of(row.id)[1]))
+        living = (r for r in shown if not (isinstance(r, Server) and r.status == "DELETED"))
+        return self._sources.kept.note_shown(query.project_id, living)
+
+    async def _awaits_quorum(self, since: float) -> bool:
+        """Without one, the rest of this site would never learn of what this node has listed.
+
+        False if it has had one since then, and so did not wait.
+        """
+        if self._replica.synced_from >= since:
+            return False
+        if await self._mirror.sync(since) is None:
+            raise Unavailable(
+                f"Cannot list other sites' servers: {self._rpc.name} reaches no majority of its "
+                "site. Ask at another node or site, or send freshness=true."
+            )
+        return True
+
     def _check(self, query: ListQuery) -> Filters:
         """Every row that is searched for this site is of it, so none need be read to see that."""
         return check_query(replace(query, site=None) if query.site == self._rpc.site else query)
@@ -248,7 +276,7 @@ class SiteListing:
         return plan_of(query, self._route(query), self._own)
 
     async def _why_refused(
-        self, caller: Caller, page: MixedPage, query: ListQuery, filters: Filters
+        self, caller: Caller, page: MixedPage, query: ListQuery, filters: Filters, showing: Showing
     ) -> str | None:
         """Of a page that lacks some sites."""
         if query.complete:
@@ -256,6 +284,11 @@ class SiteListing:
         if query.updated_at__gte is not None:
             # A later poll of one zone may be answered by that site, which knows of no omission.
             return query.site and "some changes could be missed. Ask again with the same times."
+        if page.is_blind and not showing.wants_row_ages:
+            return (
+                "this list could lack servers that are there. Name a zone that answers, as with "
+                f"availability_zone={self._rpc.site}, or send freshness=true to get what is known."
+            )
         if page.is_blind and not await self._finds_any(caller, page, query, filters):
             return "what was not found here may exist there. Try again later, or name a zone."
         return None

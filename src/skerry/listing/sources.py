@@ -15,14 +15,13 @@ from msgspec import structs
 
 from skerry.directory import Caller
 from skerry.listing import deletions, rows
-from skerry.listing.alone import note_contact
 from skerry.listing.arrivals import Floors
 from skerry.listing.asking import FOR_A_PAGE, FOR_A_SEARCH, NO_ANSWER, Answered, Indexes, Patience
 from skerry.listing.dates import Dates
 from skerry.listing.filters import Filters
 from skerry.listing.fleet_time import FleetTime
 from skerry.listing.forwarded import Forwarded, Note
-from skerry.listing.kept import KeptRows
+from skerry.listing.kept import Kept
 from skerry.listing.merge import Copy, MixedPage, exact_copy, merge, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.own_changes import OwnChanges
@@ -101,7 +100,7 @@ class Sources:
         self._number, self._own = mirror.copy.number, 1 << mirror.copy.number
         self._mirror, self._indexes, self._forwarded = mirror, indexes, forwarded
         self._codec, self._own_changes = codec, OwnChanges(homes, self._number)
-        self._kept = KeptRows(homes, indexes, codec, disk)
+        self.kept = Kept(homes, mirror, indexes, codec)
         self.reuse = Reuse(homes.runtime, indexes)
         self.fleet_time = FleetTime.of_site(homes, indexes, disk)
         self._dates = Dates(homes, self.fleet_time, disk)
@@ -182,7 +181,6 @@ class Sources:
         except NO_ANSWER:
             return None
         clock = reply.wall, self._now()
-        await note_contact(self._homes.rpc, self._now())
         await self._indexes.turns.take(expanded_bytes(reply.servers))
         servers = [
             server
@@ -239,7 +237,6 @@ class Sources:
             # that cannot be promised, so a listing names the site. This replica adds what it can.
             copies[0] = replace(copies[0], doubted=self._own * (wanted.since is None))
             notes += await self._applied_after(copies[0], wanted)
-        await note_contact(self._homes.rpc, self._indexes.in_touch_at)
         await self._take_turn(wanted, indexed)
         return self.merge(wanted, copies, notes)
 
@@ -300,18 +297,18 @@ class Sources:
         )
 
     async def _with_kept(self, answered: Answered | None, sought: Sought, sites: int) -> list[Copy]:
-        """The index's copy, and this node's own if the index may lack rows of those sites."""
+        """The index's copy, and this site's own if the index may lack rows of those sites."""
         sites &= self._served_elsewhere
         if answered is None:
-            return await self._kept.copies(sought) if sites else []
+            return await self.kept.copies(sought) if sites else []
         copy, unsure_for_s = answered.copy, answered.answer.unsure_for_s
         if unsure_for_s and copy.date(copy.sites & sites, self._now())[1]:
-            is_outdated = unsure_for_s == math.inf or await self._kept.contact.was_kept_after(
+            is_outdated = unsure_for_s == math.inf or await self.kept.was_in_touch_after(
                 copy.asked_at - unsure_for_s
             )
             copy = replace(copy, is_outdated=is_outdated)
         if copy.is_outdated or sites & ~copy.sites:
-            return [copy, *await self._kept.copies(sought)]
+            return [copy, *await self.kept.copies(sought)]
         return [copy]
 
     async def _poll(

@@ -87,8 +87,6 @@ class Rpc(Server):
         self.network = network
         self._dialer = Dialer(runtime, network, topology, self._dispatch)
         self._last_answered: dict[tuple[str, str], str] = {}
-        # By member and method, of calls to a group. A node's API workers call through it.
-        self.answered_at: dict[tuple[str, str], float] = {}
         self._last_call_id = 0
         self._retries, self._failure_log = retry_budget(runtime.clock), FailureLog(runtime.clock)
         self._routes = Routes(runtime, self.identity, topology, self._dialer, self._retries)
@@ -246,7 +244,6 @@ class Rpc(Server):
             if has_effects and isinstance(error, OutcomeUnknown):
                 await outlast(clock, deadline)
             raise
-        self.answered_at[self._last_answered[group, method.name], method.name] = clock.monotonic()
         return reply
 
     async def _deliver_post(self, group: str, letter: Letter, first: str, is_urgent: bool) -> None:

@@ -22,7 +22,7 @@ from skerry.compute.service import Compute
 from skerry.compute.settings import awaited_host, unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.directory.taking_back import serve_taking_back
-from skerry.listing import RegionListing, SiteListing
+from skerry.listing import RegionListing, SiteListing, TenantFile
 from skerry.listing.witness import Witness
 from skerry.mapper import Homes, Transaction
 from skerry.monitoring.service import Monitoring
@@ -97,6 +97,8 @@ async def start_node(
     node: SiteNode | RegionNode
     if network.identity.role == "region":
         index = RegionListing(homes, tokens, disk, INDEX_STYLES) if member.keeps_index else None
+        if index is None:
+            TenantFile(rpc, disk)
         Witness(rpc)
         serve_pins(homes, tokens)
         serve_region_room(homes)

@@ -112,6 +112,7 @@ def test_the_ports_of_a_cut_site_are_unknown_with_their_true_age(fleet):
 def test_the_page_after_the_last_port_is_empty_while_a_site_is_cut(fleet, entry):
     """openstacksdk asks for it whenever it has a limit."""
     boot(tenant := fleet.tenant.at(entry), entry)
+    fleet.world.run_for(5)  # Or the site would not know what the project has elsewhere.
     fleet.cut("site-004")
     fleet.world.run_for(20)
     (port,) = tenant.get(f"{PORTS}?limit=2").expect(200).json["ports"]

@@ -6,6 +6,7 @@ from skerry.api.compute.fields import switch
 from skerry.api.compute.server_view import age_headers
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.services import Services
+from skerry.listing import Showing
 from skerry.mapper.ages import Freshness
 from skerry.mapper.fleet import FleetReader
 
@@ -24,7 +25,8 @@ def wants_every_site(request: Request) -> bool:
 
 
 def fleet_for(services: Services, request: Request) -> FleetReader:
-    return services.listing.fleet(request.caller, wants_every_site(request))
+    showing = Showing(wants_row_ages=wants_ages(request))
+    return services.listing.fleet(request.caller, wants_every_site(request), showing)
 
 
 def aged_response(request: Request, body: dict[str, Any], freshness: Freshness) -> Response:

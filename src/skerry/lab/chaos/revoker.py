@@ -9,6 +9,8 @@ from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.history import Tally
 from skerry.lab.chaos.recorder import TOKENS, Account, Recorder, login_order
 
+# Without `freshness`, a cut site could refuse it although it takes the token.
+PAGE = f"{SERVERS}?limit=1&freshness=true"
 EVERY_S = 0.5
 # At once, so that they take several connections and reach the node's several workers.
 TRIES = 6
@@ -31,7 +33,7 @@ async def revoke_tokens(
         token = issued.headers[b"x-subject-token"].decode()
 
         async def use() -> list[int]:
-            calls = [endpoint.call("GET", f"{SERVERS}?limit=1", token) for _ in range(TRIES)]
+            calls = [endpoint.call("GET", PAGE, token) for _ in range(TRIES)]
             return [answer.status for answer in await asyncio.gather(*calls)]
 
         where = f"at {fleet.sites[site]['name']}, {recorder.now():.3f} s"
@@ -43,7 +45,7 @@ async def revoke_tokens(
             recorder.events.add(Tally("tokens", f"uses of a revoked token {where}", 0, served))
             await habits.rest(SPREAD_S)
             if not habits.is_ending:
-                calls = [e.call("GET", f"{SERVERS}?limit=1", token) for e in fleet.endpoints[site]]
+                calls = [e.call("GET", PAGE, token) for e in fleet.endpoints[site]]
                 served = [answer.status for answer in await asyncio.gather(*calls)].count(200)
                 what = f"nodes that still take a token that was revoked {where}"
                 recorder.events.add(Tally("tokens", what, 0, served))
