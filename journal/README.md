@@ -91,7 +91,10 @@ failed. An entry describes the product as it was then, and says at its top if a 
 
 - [How the directory reaches every site](design/directory.md)
 - [Forgetting the directory's deletions](design/forgetting-deletions.md)
-- [Tokens that a stolen site cannot turn into an admin's](design/tokens.md)
+- [Tokens that a stolen site cannot turn into an admin's](design/tokens.md). *Partly superseded.*
+- [A token carries its user's own signature](design/signed-logins.md)
+- [Tokens end by counted time](design/counted-time.md)
+- [Nothing refuses a change that ends access](design/ending-access.md)
 - [Speaking OpenStack without pretending](design/compatibility.md)
 - [Nova's fields that a server's row lacks](design/fields-that-rows-lack.md)
 

@@ -172,7 +172,6 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [One slow page named a healthy site](slow-page-named-a-site.md)
 - [One tenant's logins got other tenants' logins refused](login-storm.md)
 - [Open: some work has no bound](work-without-a-bound.md)
-- [Open: stolen keys reach far](stolen-keys-reach-far.md)
 - [OpenTofu replaced an application credential at every apply](credential-replaced-at-every-apply.md)
 - [Other sites did not list an aggregate that was made during its site's cut](aggregate-made-in-a-cut-not-listed.md)
 - [Pages of images and flavors had no bound in bytes](pages-without-a-bound.md)
@@ -185,6 +184,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [Small breaks of the API's rules](small-api-rules.md)
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
+- [Stolen keys reached far](stolen-keys-reach-far.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
 - [The console said untrue things](console-untruths.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)

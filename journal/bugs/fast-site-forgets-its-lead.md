@@ -1,5 +1,7 @@
 # A site with fast clocks refuses its own tokens once all its nodes restart
 
+*Fixed, and superseded, by [counted time](../design/counted-time.md).*
+
 **Found by** a model, checking a record of clients' requests on real processes.
 
 **How it showed.** A site whose clocks were 14 hours fast answered 401, "expired", to good tokens just after all its nodes restarted.

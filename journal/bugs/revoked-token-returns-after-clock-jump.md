@@ -1,5 +1,7 @@
 # A wrong date brought revoked tokens back
 
+*Superseded by [counted time](../design/counted-time.md), which also fixes what this entry left open.*
+
 Found by a model, testing the core on real processes.
 
 **How it showed.** The clocks at the site of a region's leader were two days ahead for 3 s, and a user logged out there.

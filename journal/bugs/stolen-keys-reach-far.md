@@ -1,4 +1,6 @@
-# Open: stolen keys reach far
+# Stolen keys reached far
+
+*The token keys' part is fixed by [signed logins](../design/signed-logins.md). The arguments for the other three were checked again, and they are now [limits](../../docs/guarantees.md#access).*
 
 **Found by** a model, reading what the manual says that each key allows.
 
@@ -27,4 +29,4 @@ certificate alone granted a tenant the admin role, whose next honest login was a
 would not help either, as any member can come to lead its region, and Raft's followers store what their leader sends. It needs a
 protocol that survives a lying member, with four nodes to a region, which cannot run beside 0.5.0.
 
-**Tests.** `tests/directory/test_stolen_keys.py`, expected to fail.
+**Tests.** `tests/directory/test_stolen_keys.py`.

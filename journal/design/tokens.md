@@ -1,5 +1,7 @@
 # Tokens that a stolen site cannot turn into an admin's
 
+*Partly superseded by [signed logins](signed-logins.md): a token now needs its user's own signature, and a checker must know its user and role.*
+
 **Decision.** Any site signs tokens, and a token is good unless a node has later evidence against it. An admin's rights
 count only from a region, or at the signer's own site.
 

@@ -1,12 +1,16 @@
 """A lab of the last release becomes one of this checkout by `skerry restart`, under load."""
 
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from importlib import metadata
 
 import pytest
 
+from skerry.directory.claims import parse
+from skerry.directory.upgrade import ASK_EVERY_S
 from skerry.lab.chaos.history import History, Launch
+from skerry.lab.client import Client
 from tests.lab.waiting import eventually
 from tests.operations import last_release
 from tests.operations.desk import free_address
@@ -72,6 +76,29 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, firs
         launched = list(pool.map(fill, tenants.values(), tenants))
     assert launched == [CORES - len(SITES)] * len(SITES)
     assert desk.attempt("doctor").returncode == 0
+
+
+def test_the_last_releases_tokens_work_until_its_last_node_is_gone(make_old_desk):
+    desk = make_old_desk(sites=2, hosts=1)
+    fleet, sites = desk.fleet, SITES[:2]
+
+    def log_in(site):
+        return Client(fleet.api(site), fleet.admin.cacert).log_in(**fleet.lab.cluster["demo"])
+
+    def statuses(client):
+        return {client.at(fleet.api(site)).get("/compute/v2.1/flavors").status for site in sites}
+
+    old = log_in(sites[0])
+    desk.install_present()
+    desk.run("restart", sites[0], "region-01")
+    unsigned, signed = log_in(sites[1]), log_in(sites[0])
+    assert parse(signed.token).claims.proof and not parse(unsigned.token).claims.proof
+    time.sleep(3 * ASK_EVERY_S)
+    assert statuses(old) == statuses(unsigned) == statuses(signed) == {200}
+    assert statuses(log_in(sites[1])) == {200}, "A node of 0.6.0 still checks the password."
+    desk.run("restart", sites[1])
+    eventually(lambda: statuses(old) == statuses(unsigned) == {401})
+    assert statuses(signed) == statuses(log_in(sites[1])) == {200}
 
 
 def test_an_unbuilt_site_that_0_5_0_corrected_is_no_longer_waited_for(make_old_desk, tmp_path):
