@@ -255,3 +255,18 @@ def test_a_tenant_is_told_that_nothing_is_known_of_a_guest_on_a_dead_host(site, 
     machine.agent.start()
     site.world.run_for(5)
     assert shown() == {(1, None)}
+
+
+def test_that_ends_although_a_leader_of_0_6_0_has_rewritten_the_host(site, machine):
+    async def as_0_6_0():
+        await leader.program.homes.write_now(
+            lambda tx: tx.put(replace(tx.get(Host, RACK.name), directory="", is_shown_silent=False))
+        )
+
+    server_id, leader = boot(site), site.fleet.leader(site.name)
+    machine.agent.kill()
+    site.world.run_for(25)
+    leader.run(as_0_6_0())
+    machine.agent.start()
+    site.world.run_for(1)
+    assert site.admin.show(server_id).server["OS-EXT-STS:power_state"] == 1

@@ -52,7 +52,9 @@ def _existed_at(reader: Reader, claim: Claim) -> int | None:
 def believe(tx: Transaction, name: str, directory: str) -> None:
     host = claims.host_named(tx, name)
     if directory and (host.directory, host.accepted_at) != (directory, 0):
-        tx.put(replace(host, directory=directory, accepted_at=0))
+        # A leader of 0.6.0 drops both fields, so its servers may still be marked as unheard.
+        may_be_marked = host.is_shown_silent or host.guests > 0
+        tx.put(replace(host, directory=directory, accepted_at=0, is_shown_silent=may_be_marked))
 
 
 def note_refusal(tx: Transaction, names: list[str], refusal: Refusal | None) -> None:
