@@ -4,7 +4,7 @@ The cheap tests look at bytes. They may let a wrong row through but never rule o
 """
 
 import re
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from operator import attrgetter
 
 from skerry.listing import rows
@@ -19,6 +19,7 @@ MAX_BYTE_STEPS = 500_000
 
 # These would behave differently on a block's labels, which are many names on separate lines.
 _NEEDS_WHOLE_TEXT = (b"\\A", b"\\z", b"(?")
+_SPELLED_OUT = re.compile(rb"\^?((?:[0-9]|\\\.)+)\$?")
 _READERS = {field: attrgetter(field) for field in ListQuery.looked_up}
 
 
@@ -50,6 +51,7 @@ class Filters:
             for v in (*equal, query.name__contains, *query.tags__has_all)
             if isinstance(v, str)
         ]
+        self._address_in_row = _unanchored(patterns.get("address"))
         self.is_empty = not conditions
         self._reads_labels = bool(name or self._statuses)
         # Whether a search skips what it does not want a block at a time, from its first use.
@@ -79,7 +81,7 @@ class Filters:
             found = filter(chosen.__contains__, found)
         for needle in self._needles:
             found = [row for row in found if row.find(needle) >= 0]
-        return list(found)
+        return list(filter(self._address_in_row, found) if self._address_in_row else found)
 
     def admit_row(self, row: rows.Row) -> bool:
         if self._reads_labels and not self._may_admit_labels(rows.label_of(row)):
@@ -100,6 +102,16 @@ def _spellings(pattern: str) -> set[str]:
     """The one text that a client may mean by it. Some anchor it, and some escape it too."""
     inner = pattern.removeprefix("^").removesuffix("$")
     return {pattern, inner, re.sub(r"\\(\W)", r"\1", inner)}
+
+
+def _unanchored(address: Pattern | None) -> Callable[[bytes], object] | None:
+    """If each choice in the pattern spells out part of an address, a match has one in its bytes."""
+    choices = (
+        [_SPELLED_OUT.fullmatch(each) for each in address.literal.split(b"|")] if address else []
+    )
+    if not (choices and all(choices)):
+        return None
+    return re.compile(b"|".join(choice[1] for choice in choices if choice)).search
 
 
 def _labels(held: list[rows.Row]) -> bytes:

@@ -96,6 +96,7 @@ def test_ports_are_found_by_their_addresses(fleet, ports):
     for terms, is_wanted in (
         ([f"ip_address={one}"], lambda port: port == ports[0]),
         ([f"ip_address={one}", f"ip_address={other}", *many], lambda port: port in ports[:2]),
+        ([f"ip_address={one}", *many * 2, "ip_address=."], lambda port: port == ports[0]),
         ([f"ip_address_substr={stem}"], lambda port: stem in address_of(port)),
         ([f"subnet_id={subnet}"], lambda port: port in ports[::2]),
         ([f"subnet_id={subnet}", f"ip_address={one}"], lambda port: port == ports[0]),

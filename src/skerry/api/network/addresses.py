@@ -45,8 +45,12 @@ class FixedIps(NamedTuple):
     @property
     def pattern(self) -> str | None:
         """It matches every address that is allowed, so that an index need not send the others."""
-        wholes = [f"^{re.escape(text)}$" for text in _possible(self.ip_address)]
-        return _any_of(wholes or map(re.escape, _possible(self.ip_address_substr)))
+        if not (wholes := _possible(self.ip_address)):
+            return _any_of(map(re.escape, _possible(self.ip_address_substr)))
+        exact = _any_of(f"^{re.escape(text)}$" for text in wholes)
+        # Of many, only their last numbers fit.
+        lasts = "|".join(dict.fromkeys(text.rpartition(".")[2] for text in wholes))
+        return exact or _any_of([rf"\.({lasts})$"])
 
 
 def is_mac(text: str) -> bool:
@@ -60,7 +64,7 @@ def pattern_of_macs(macs: list[str]) -> str | None:
 
 
 def _any_of(patterns: Iterable[str]) -> str | None:
-    pattern = "|".join(patterns)
+    pattern = "|".join(dict.fromkeys(patterns))
     return pattern if 0 < len(pattern) <= MAX_PATTERN_CHARS else None
 
 
