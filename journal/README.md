@@ -31,6 +31,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Replicas that forget](design/store-recovery.md)
 - [A vouch must not reuse a term](design/vouching.md)
 - [Every vouch for a region is an accepted loss](design/doubt-counts-as-loss.md)
+- [A directory change is confirmed only once a restore is sure to find it](design/confirm-once-copied.md)
 - [A failed sync, and the process that comes after it](design/failed-syncs.md)
 - [Forgetting request ids without trusting a clock](design/store-request-ids.md). *Its 15 s rule for late calls is superseded by the next.*
 - [One deadline for each request](design/deadlines.md)

@@ -1,5 +1,7 @@
 # A lost key pair was dropped if its name had been used again
 
+**Superseded** by [a directory change is confirmed only once a restore is sure to find it](../design/confirm-once-copied.md).
+
 **Found by** a model, reading the code, and then shown in the simulator.
 
 **How it showed.** A key pair was confirmed, and only one site had its copy when its region was restored without that site. The user made

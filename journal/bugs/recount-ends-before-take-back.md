@@ -1,5 +1,7 @@
 # A restored region minted under an old limit as the site with the new one returned
 
+**Superseded** by [a directory change is confirmed only once a restore is sure to find it](../design/confirm-once-copied.md).
+
 **Found by** a model, testing the operator's tools on real processes.
 
 **How it showed.** A limit went from 200 to 2, and the region was restored while the one site with that change was down. When it

@@ -1,5 +1,7 @@
 # A token that a lost change had ended was good again after the take-back
 
+**Superseded** by [a directory change is confirmed only once a restore is sure to find it](../design/confirm-once-copied.md).
+
 **Found by** a model, testing the operator's tools.
 
 **How it showed.** A user's only role was removed, and only a silent site held that when its region was restored. An admin gave the role again. After the

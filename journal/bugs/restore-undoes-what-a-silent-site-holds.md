@@ -1,5 +1,7 @@
 # A restored region undid what only a silent site held
 
+**Superseded** by [a directory change is confirmed only once a restore is sure to find it](../design/confirm-once-copied.md).
+
 **Found by** a model, as the part that [an earlier fix](restore-undoes-what-others-hold.md) left.
 
 **How it showed.** A project was made while only one site could hear of it. That site was down during the region's restore. When it

@@ -11,10 +11,10 @@ plant = BUGS.plant
 
 
 @plant("directory.log.append", "no quota is exceeded")
-def take_a_project_without_a_ledger_for_new(append, tx, origin, kind, key, record, sets=()):
+def take_a_project_without_a_ledger_for_new(append, tx, origin, kind, key, record):
     if isinstance(record, Project) and tx.row(Ledger, record.id) is None:
         record = replace(record, restored_at=0)
-    return append(tx, origin, kind, key, record, sets)
+    return append(tx, origin, kind, key, record)
 
 
 @plant("quota.ledger.Books.__init__", "no quota is exceeded")

@@ -22,6 +22,7 @@ from skerry.node.install.inventory import Machine
 from skerry.node.repair import backups, going_back, removal
 from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown
 from skerry.store.interface import Status
+from tests.compute.sites import Site
 from tests.operations.simulated import by_restore, either_way
 from tests.quota.test_repair import give_up_sites, restore
 
@@ -32,11 +33,11 @@ HOUSING = ("site-001", "site-002", "site-003")
 PROJECTS, USERS = "/identity/v3/projects", "/identity/v3/users"
 
 
-def make_project(office, at=SITE, region=REGION):
+def make_project(office, at=SITE, region=REGION, status=201):
     topology = office.fleet.operator.program.topology
     names = (f"made-{number}" for number in range(40))
     name = next(name for name in names if home_of(topology, name).name == region)
-    office.fleet.admin.at(at).post(PROJECTS, {"project": {"name": name}}).expect(201)
+    office.fleet.admin.at(at).post(PROJECTS, {"project": {"name": name}}).expect(status)
     office.world.run_for(5)
     return name
 
@@ -135,7 +136,7 @@ def test_the_word_of_a_site_with_no_regions_node_is_for_the_operator_to_take(
     office = make_office(sites=4)
     lose = by_restore(office, REGION)
     office.stop(*HOUSING)
-    made = make_project(office, at=PLAIN)
+    made = make_project(office, at=PLAIN, status=504)
     repair = lose()
     office.start(*HOUSING)
     with pytest.raises(OutcomeUnknown, match=f"Only {PLAIN} .* --trust"):
@@ -354,15 +355,38 @@ def test_it_waits_for_the_sites_that_hear_of_a_change_first(make_office):
         office.run(repair)
 
 
-def test_a_change_that_only_one_silent_site_holds_is_not_undone(make_office):
+@either_way
+def test_a_region_that_went_back_hears_again_of_networks_and_aggregates(make_office, prepare):
     office = make_office()
-    lose = by_restore(office, REGION)
-    office.stop("site-002", "site-003")
-    made = make_project(office)
-    office.stop(SITE)
-    repair = lose()
-    office.start("site-002", "site-003")
-    office.begin(repair)
-    office.world.run_for(30)
-    office.start(SITE)
-    assert holders_of(office, made) == set(office.fleet.groups)
+    fleet, aggregates = office.fleet, f"{COMPUTE}/os-aggregates"
+    lose = prepare(office, REGION)
+    Site(fleet, "site-002").configure(network="192.0.2.0/24")
+    fleet.admin.at("site-002").post(aggregates, {"aggregate": {"name": "ssd"}}).expect(200)
+    office.world.run_for(3)
+    office.run(lose())
+    office.world.run_for(10)
+    office.stop("site-002")
+    subnets = fleet.admin.get("/network/v2.0/subnets").expect(200).json["subnets"]
+    assert [each["cidr"] for each in subnets if each["name"] == "site-002"] == ["192.0.2.0/24"]
+    assert [each["name"] for each in fleet.admin.get(aggregates).json["aggregates"]] == ["ssd"]
+
+
+def test_a_region_that_was_added_later_hears_again_of_its_sites(make_office, monkeypatch):
+    added, site, groups = "region-02", "site-005", Layout.groups
+    monkeypatch.setattr(
+        Layout,
+        "groups",
+        lambda layout: [replace(each, founding=each.name == REGION) for each in groups(layout)],
+    )
+    office = make_office(sites=6, regions=2, hosts=1)
+    fleet, aggregates = office.fleet, f"{COMPUTE}/os-aggregates"
+    lose = by_restore(office, added)
+    Site(fleet, site).configure(network="192.0.2.0/24")
+    fleet.admin.at(site).post(aggregates, {"aggregate": {"name": "ssd"}}).expect(200)
+    office.world.run_for(3)
+    office.run(lose())
+    office.world.run_for(10)
+    office.stop(site)
+    subnets = fleet.admin.get("/network/v2.0/subnets").expect(200).json["subnets"]
+    assert [each["cidr"] for each in subnets if each["name"] == site] == ["192.0.2.0/24"]
+    assert [each["name"] for each in fleet.admin.get(aggregates).json["aggregates"]] == ["ssd"]

@@ -7,8 +7,8 @@ from skerry.directory.taking_back import Word
 from skerry.models.directory import EarlyEntry, KeyPair, User
 from skerry.runtime.errors import SkerryError
 from tests.operations.simulated import by_restore
+from tests.operations.test_confirmed_changes import FLAVORS, KEY_PAIRS, bring_back
 from tests.operations.test_going_back import REGION, USERS
-from tests.operations.test_stragglers import FLAVORS, KEY_PAIRS, bring_back
 
 NAMES = [f"key-{number:02}" for number in range(12)]
 ENTRY = "site-005"
@@ -40,17 +40,18 @@ def start_until(office, site, has_come):
     raise AssertionError(f"{site} never got that far.")
 
 
-def write_much(tenant):
+def write_much(tenant, status=201):
     for name in NAMES:
-        tenant.post(KEY_PAIRS, {"keypair": {"name": name}}).expect(201)
+        tenant.post(KEY_PAIRS, {"keypair": {"name": name}}).expect(status)
 
 
-def change_user(admin, tenant, how):
+def change_user(admin, tenant, how, is_confirmed=True):
     path = f"{USERS}/{tenant.user_id}"
     if how == "deleted":
-        admin.delete(path).expect(204)
+        admin.delete(path).expect(204 if is_confirmed else 504)
     else:
-        admin.request("PATCH", path, {"user": {"enabled": False}}).expect(200)
+        reply = admin.request("PATCH", path, {"user": {"enabled": False}})
+        reply.expect(200 if is_confirmed else 504)
 
 
 def has_ended_early(tenant):
@@ -90,11 +91,11 @@ def lose_all_but_a_preview(office, site, how, silent=()):
     lose = by_restore(office, REGION)
     office.stop(site, *others)
     admin, tenant = fleet.admin.at(ENTRY), fleet.tenant.at(ENTRY)
-    write_much(tenant)
-    admin.request("PATCH", f"{USERS}/{barred.user_id}", {"user": {"email": "a"}}).expect(200)
+    write_much(tenant, 504)
+    admin.request("PATCH", f"{USERS}/{barred.user_id}", {"user": {"email": "a"}}).expect(504)
     office.world.run_for(10)
     office.stop(*silent)
-    change_user(admin, barred, how)
+    change_user(admin, barred, how, is_confirmed=False)
     office.stop(ENTRY)
     start_until(office, site, has_ended_early(barred))
     repair = lose()
@@ -125,7 +126,8 @@ def test_and_is_not_undone_by_a_silent_site_with_an_earlier_change(make_office, 
     office.run(repair, word=WITHOUT_ENTRY)
     bring_back(office, "site-003")
     assert_barred(office, barred)
-    assert len(copy_at(office.fleet, REGION).query(KeyPair).all()) == len(NAMES)
+    held = [copy_at(office.fleet, group).query(KeyPair) for group in (REGION, "site-003")]
+    assert [pair.name for pair in held[0]] == [pair.name for pair in held[1]]
 
 
 def test_a_preview_at_a_site_that_is_not_believed_waits_for_the_operators_word(make_office):
@@ -144,8 +146,8 @@ def test_a_deletion_is_taken_back_from_a_site_that_had_more_to_read(make_office)
     office.world.run_for(3)
     lose = by_restore(office, REGION)
     office.stop(*fleet.sites[:-1])
-    tenant.delete(f"{KEY_PAIRS}/stolen").expect(204)
-    write_much(tenant)
+    tenant.delete(f"{KEY_PAIRS}/stolen").expect(504)
+    write_much(tenant, 504)
     office.stop(ENTRY)
     start_until(office, "site-002", lambda store: store.row(KeyPair, tenant.user_id, NAMES[0]))
     repair = lose()

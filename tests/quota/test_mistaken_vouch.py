@@ -89,7 +89,8 @@ def test_after_a_true_vouch_a_region_pays_once_every_site_has_answered(make_flee
 
 def test_a_vouch_that_the_last_release_had_yet_to_check_counts_as_a_loss(make_fleet):
     fleet = make_fleet(sites=2)
-    check = VouchCheck(origin=0, term=1, restored_at=0, sequence=0, written=0, is_open=True)
+    origin = fleet.groups[REGION].number
+    check = VouchCheck(origin=origin, term=1, restored_at=0, sequence=0, written=0, is_open=True)
 
     async def write():
         await fleet.current_leader(REGION).program.homes.write_now(lambda tx: tx.put(check))

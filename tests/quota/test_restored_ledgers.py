@@ -4,7 +4,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.directory.copy import Copy
-from skerry.directory.taking_back import POSITION
+from skerry.directory.procedures import COPY_NOW
 from skerry.models.size import Size
 from skerry.monitoring.reserves import Reserves, atlas_of
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
@@ -133,7 +133,7 @@ def test_a_reserve_that_no_other_group_has_copied_is_not_confirmed(fleet, monkey
     stall_feeds(fleet, monkeypatch, for_s=60)
     size = {"instances": 4, "cores": 4, "ram": 4096}
     reply = fleet.admin.put(f"{reserves_of(tenant)}/{FAR}", {"reserve": size}).expect(504)
-    assert "no other group" in reply.body.decode()
+    assert "could undo it" in reply.body.decode()
     assert len(fill(tenant, NEAR)) == 6
 
 
@@ -157,7 +157,7 @@ def test_a_limit_that_no_other_group_has_copied_is_not_confirmed(fleet, monkeypa
     fleet.world.run_for(SETTLE_S)
     stall_feeds(fleet, monkeypatch, for_s=60)
     reply = fleet.admin.set_limits(tenant.project_id, cores=3).expect(504)
-    assert "no other group" in reply.body.decode()
+    assert "could undo it" in reply.body.decode()
     assert len(fill(tenant, NEAR)) == 3
 
 
@@ -186,7 +186,7 @@ def test_a_group_of_the_last_release_is_not_taken_for_a_copy(make_fleet, monkeyp
     tenant, admin = tenant_homed_in(fleet, REGION, "edge", cores=10), fleet.admin.at(NEAR)
     housing = [member.site for member in fleet.groups[REGION].members]
     for node in (node for group in {*old, *housing * (HUB in old)} for node in fleet.nodes(group)):
-        del node.program.store._reads[POSITION.name]
+        del node.program.homes.rpc._calls[COPY_NOW.name]
     admin.set_limits(tenant.project_id, cores=11).expect(200)
     stall_feeds(fleet, monkeypatch, for_s=60)
     admin.set_limits(tenant.project_id, cores=12).expect(504)
@@ -199,9 +199,9 @@ def test_the_operator_confirms_no_reserve_whose_copy_only_older_sites_could_show
     tenant, homes = fleet.new_tenant("edge", cores=10), fleet.operator.program
     for site in {member.site for member in fleet.groups[REGION].members}:
         for node in fleet.nodes(site):
-            del node.program.store._reads[POSITION.name]
+            del node.program.homes.rpc._calls[COPY_NOW.name]
     fleet.world.run_for(SETTLE_S)
     stall_feeds(fleet, monkeypatch, for_s=60)
     reserves = Reserves(homes, atlas_of(homes), None, tenant.project_id)
-    with pytest.raises(OutcomeUnknown, match="no other group"):
+    with pytest.raises(OutcomeUnknown, match="could undo it"):
         fleet.operator.run(reserves.set("site-004", Size(instances=4, cores=4, ram_mb=4096)))

@@ -102,10 +102,10 @@ def test_reserves_that_a_restore_brings_back_past_the_limit_can_be_given_up(flee
     """A leader of 0.5.0 copied only the limit into the project's record."""
     append = log.append
 
-    def without_an_era(tx, origin, kind, key, record, sets=()):
+    def without_an_era(tx, origin, kind, key, record):
         is_project = isinstance(record, Project)
         return append(
-            tx, origin, kind, key, replace(record, reserves_era=0) if is_project else record, sets
+            tx, origin, kind, key, replace(record, reserves_era=0) if is_project else record
         )
 
     monkeypatch.setattr(log, "append", without_an_era)

@@ -19,7 +19,6 @@ from simulation.fleet import Fleet, Layout
 from simulation.fleet.layout import member
 from simulation.world import World
 from simulation.world.network import LAN_DELAY_S, SimulatedNetwork
-from skerry.directory import project_region
 from skerry.directory.membership import Memberships
 from skerry.mapper import replace
 from skerry.models.quota import Rights
@@ -127,7 +126,6 @@ class Stage:
         holders = [Atlas(topology, str).hub_of(region, project) for region in fleet.regions]
         for site in fleet.sites if who == "holders" else ():
             holders += [site] * bool(fleet.leader(site).program.homes.local.get(Rights, project))
-        ledger = fleet.groups[project_region(topology, project)]
         yield from {
             "home": [[trial.home]],
             "an index node": [[name] for name in next(filter(None, indexes))],
@@ -135,7 +133,7 @@ class Stage:
             "a region": [[name] for name in fleet.regions],
             "the regions": [fleet.regions],
             "holders": [holders],
-            "a keeper": [[node.site] for node in ledger.members],
+            "keepers": [[name, *fleet.groups[name].housing[:2]] for name in fleet.regions],
             "every site": [fleet.sites],
         }[who]
 

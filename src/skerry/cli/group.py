@@ -1,6 +1,7 @@
 """`skerry group`: the replicas of one site or region."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -26,14 +27,18 @@ from skerry.cli.repairs import (
     yes_option,
 )
 from skerry.monitoring.health import health_of
+from skerry.monitoring.reports import Ask, ask_group
 from skerry.net.topology import group_of
 from skerry.node.install.inventory import Machine, endpoint
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import default_api
-from skerry.node.repair import going_back, replicas
-from skerry.node.repair.crew import Crew, listed
-from skerry.runtime.errors import Invalid
+from skerry.node.repair import replicas
+from skerry.node.repair.crew import Crew
+from skerry.recovery import Wait
+from skerry.runtime.errors import Invalid, SkerryError
 from skerry.store.interface import Status
+
+REPORT_TIMEOUT_S = 4.0
 
 node_argument = click.argument("name", metavar="GROUP/NODE")
 
@@ -67,14 +72,25 @@ def group() -> None:
 @json_option
 @group_argument
 def status(fleet_dir: Path, as_json: bool, name: str) -> None:
-    """Show each replica of GROUP. Fails unless all are well."""
-    statuses = with_crew(fleet_dir, lambda crew: crew.statuses(crew.group(name).name))
+    """Show each replica of GROUP, and whom it awaits after a restore. Fails unless all are well."""
+
+    async def look(crew: Crew) -> tuple[dict[str, Status | SkerryError], tuple[Wait, ...]]:
+        statuses = await crew.statuses(crew.group(name).name)
+        if any(isinstance(each, Status) and each.can_serve for each in statuses.values()):
+            with suppress(SkerryError):
+                report = await ask_group(crew.operator.homes, name, Ask(None), REPORT_TIMEOUT_S)
+                return statuses, report.awaited
+        return statuses, ()
+
+    statuses, waits = with_crew(fleet_dir, look)
     rows = [{"name": member} | asdict(health_of(found)) for member, found in statuses.items()]
     if as_json:
         echo_json(rows)
     else:
         columns = ("name", "replica", "term", "applied", "health", "detail")
         echo_table(columns, ([row[column] for column in columns] for row in rows))
+    for wait in waits:
+        click.echo(str(wait), err=as_json)
     if any(row["health"] != "ok" for row in rows):
         raise click.exceptions.Exit(1)
 
@@ -124,27 +140,6 @@ def vouch(
     if accept_loss and not vouched:
         done += f" This run accepted no loss: if {name} has an unnoticed one, back up and restore."
     finish_going_back(as_json, f"{done} {name} is serving.", unheard, vouched=vouched)
-
-
-@group.command("take-back")
-@fleet_option
-@json_option
-@wait_option
-@click.argument("name", metavar="REGION")
-@word_options
-def take_back(fleet_dir: Path, as_json: bool, patience_s: int, name: str, **word: Any) -> None:
-    """Take or undo the changes of a site that was silent while REGION was restored.
-
-    \b
-    Example, once `skerry doctor` has reported lost_changes:
-      skerry group take-back north --trust oslo
-    """
-    if not any(word.values()):
-        raise click.UsageError("Give --trust SITE, --give-up SITE or --give-up-sites.")
-    awaited = with_crew(
-        fleet_dir, lambda c: going_back.take_back(c, name, word_from(c, **word)), patience_s
-    )
-    finish(as_json, f"Done. {name} now awaits {listed(awaited) or 'no site'}.", awaited=awaited)
 
 
 @group.command("hand-over")

@@ -153,8 +153,5 @@ def finish(as_json: bool, text: str, failures: Mapping[str, str] = {}, **facts: 
 
 def finish_going_back(as_json: bool, text: str, unheard: list[str], **facts: object) -> None:
     if unheard:
-        text += (
-            f" It did without {listed(unheard)}. What only a silent site holds comes back when it"
-            " does, unless you gave it up."
-        )
+        text += f" It did without {listed(unheard)}. `skerry group status` says whom it awaits."
     finish(as_json, text, {}, unheard=unheard, **facts)

@@ -25,7 +25,6 @@ def is_deleted(reader: Reader, rule: GroupRule) -> bool:
     return (
         reader.get(ServerGroup, rule.id) is None
         and log.position(reader, rule.origin).settled >= rule.sequence
-        and not log.may_return(reader, rule.origin, ServerGroup, (rule.id,), rule.sequence)
     )
 
 

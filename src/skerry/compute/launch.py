@@ -27,7 +27,6 @@ from skerry.models.servers import (
     Server,
     ServerFlavor,
     Shape,
-    UntoldKey,
     new_id,
 )
 from skerry.net.rpc import any_node
@@ -51,7 +50,7 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     # For a member of an affinity group: the turn of the pin that sent it here.
     turn: int = 0
     runs_on: RunsOn = ""
-    # For one that named no site: its project's region has no claim for it.
+    # Only an endpoint of 0.6.0 sets it, for a key that it could not claim.
     is_untold: bool = False
     # An endpoint of 0.5.0 would list only the first server of a compact answer.
     reads_compact: bool = False
@@ -142,6 +141,11 @@ class Launches:
         seen = seen or LaunchKey(project_id=project_id, key=key, fingerprint=b"")
         if attempt is not None and attempt <= seen.declined.get(entry, -1):
             return DECLINED_BEFORE
+        if launch.is_untold:
+            raise Unavailable(
+                "The project's region has no claim for this key. Nothing was created. Try again. "
+                "If the launch is new, you can name an availability_zone instead."
+            )
         try:
             made = self._launch(tx, caller, launch, sealed)
         except NoCapacity as refusal:
@@ -157,8 +161,6 @@ class Launches:
             sealed_password=sealed,
             claimed_as=launch.claimed_as if attempt is None else None,
         )
-        if launch.is_untold:
-            tx.put(UntoldKey(project_id=project_id, key=key, entry=entry, attempt=attempt or 0))
         return made
 
     def _launch(

@@ -52,9 +52,8 @@ class Accounts:
         kind: type[Account],
         account_id: str,
         change: Callable[[Account], Account],
-        sets: tuple[str, ...] = (),
     ) -> Account:
-        return await self._editor.update(caller.token, kind, (account_id,), change, sets)
+        return await self._editor.update(caller.token, kind, (account_id,), change)
 
     async def delete(self, caller: Caller, kind: type[Account], account_id: str) -> None:
         await self._editor.delete(caller.token, kind, (account_id,))
@@ -106,4 +105,4 @@ async def add_role(
     try:
         await editor.create(token, first)  # The usual case, in one round trip.
     except Conflict:
-        await editor.edit(token, Grant, (project_id, user_id), add, (f"roles.{role}",))
+        await editor.edit(token, Grant, (project_id, user_id), add)

@@ -27,15 +27,9 @@ async def bootstrap(
     project = await _ensure(editor, Project(id=hex_id_beside(homes, name), name=name))
     user = await _ensure(editor, User(id=hex_id_beside(homes, name), name=name, password=password))
     if reset:
+        await editor.update(None, Project, (project.id,), lambda p: replace(p, enabled=True))
         await editor.update(
-            None, Project, (project.id,), lambda p: replace(p, enabled=True), ("enabled",)
-        )
-        await editor.update(
-            None,
-            User,
-            (user.id,),
-            lambda u: replace(u, enabled=True, password=password),
-            ("enabled",),
+            None, User, (user.id,), lambda u: replace(u, enabled=True, password=password)
         )
     # Last, so that the password which a reset replaces is never an admin's.
     await add_role(editor, None, project.id, user.id, "admin")

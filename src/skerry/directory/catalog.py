@@ -8,7 +8,6 @@ from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
 from skerry.directory.placement import UUID_ID, uuid_beside
-from skerry.directory.stamps import WHOLE
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import LocalIndex, resumable
 from skerry.models.directory import Flavor, Image
@@ -54,7 +53,7 @@ class Flavors:
                 raise Conflict(f"A flavor with the id {flavor.id!r} already exists.")
             return flavor
 
-        created = await self._editor.edit(caller.token, Flavor, (flavor.id,), add, (WHOLE,))
+        created = await self._editor.edit(caller.token, Flavor, (flavor.id,), add)
         assert created is not None
         return created
 
@@ -63,7 +62,6 @@ class Flavors:
         caller: Caller,
         flavor_id: str,
         change: Callable[[Flavor], Flavor],
-        sets: tuple[str, ...] = (),
     ) -> Flavor:
         """`change` is given the home's current record. It may raise, and may run again."""
 
@@ -73,7 +71,7 @@ class Flavors:
             return change(flavor)
 
         caller.require("admin")
-        return await self._editor.update(caller.token, Flavor, (flavor_id,), change_live, sets)
+        return await self._editor.update(caller.token, Flavor, (flavor_id,), change_live)
 
     async def delete(self, caller: Caller, flavor_id: str) -> None:
         await self.update(caller, flavor_id, lambda flavor: replace(flavor, deleted=True))
@@ -142,12 +140,11 @@ class Images:
         caller: Caller,
         image_id: str,
         change: Callable[[Image], Image],
-        sets: tuple[str, ...] = (),
     ) -> Image:
         def change_seen(image: Image) -> Image:
             return replace(change(_seen_by(caller, image, image_id)), updated_at=self._now_ms())
 
-        return await self._editor.update(caller.token, Image, (image_id,), change_seen, sets)
+        return await self._editor.update(caller.token, Image, (image_id,), change_seen)
 
     async def delete(self, caller: Caller, image_id: str) -> None:
         def check(image: Image) -> None:

@@ -1,66 +1,97 @@
-"""Waiting until a change would outlast the restore of its home."""
+"""A change is confirmed only once a restore of its home is sure to find it.
+
+That takes half of the sites where the home's nodes stand, or else one other region. A restore waits
+for most of those sites, and for every other region (`taking_back.py`).
+"""
 
 import asyncio
+from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory import log
-from skerry.directory.copy import STEP_TIMEOUT_S
-from skerry.directory.log import Cursor
-from skerry.directory.nearby import first_answer
-from skerry.directory.procedures import READ_LOG
-from skerry.directory.taking_back import POSITION
+from skerry.directory.log import END, Cursor
+from skerry.directory.nearby import abandon, first_answer
+from skerry.directory.procedures import COPY_NOW, POSITION, READ_LOG
 from skerry.mapper import Homes
+from skerry.mapper.ages import some_of
+from skerry.net.topology import Group, Topology
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError
+from skerry.runtime.errors import OutcomeUnknown, SkerryError
 
-ASK_EVERY_S = 0.1
-END = 2**63 - 1
+ASK_EVERY_S, WATCH_AFTER_S = 0.2, 0.5
+SLOW_AFTER_S = 1.0
+"""Then another node of that group is asked. The regions come second, as two may be lost at once."""
+
+
+def could_hide_a_change(topology: Topology, region: Group, heard: Collection[str]) -> set[str]:
+    """The other sites, if they may be all that hold a confirmed change."""
+    suspects = set[str]()
+    for housing in (region.housing, *region.former_housings):
+        keepers = _keepers(topology, housing)
+        if 2 * len(missing := keepers.difference(heard)) >= len(keepers):
+            suspects |= missing
+    return suspects
+
+
+def _keepers(topology: Topology, housing: Collection[str]) -> set[str]:
+    sites = filter(None, map(topology.find, housing))
+    return {site.name for site in sites if topology.may_have_served(site)}
 
 
 async def await_copy(homes: Homes, region: str) -> None:
-    """Return once a group that a restore would believe holds all that the region has logged."""
-    topology, clock = homes.topology, homes.runtime.clock
-    home, is_site = topology.group(region), homes.rpc.identity.role == "site"
-    origin = home.number
-    housing = {member.site for member in home.members}
-    keepers = [site.name for site in topology.enrolled_sites() if site.name in housing]
-    keepers += [r.name for r in topology.regions() if r.is_enrolled and r.name != region]
+    """Return once enough groups hold all that the region has logged.
 
-    # It is sent no entries, and only told how far a region has got.
-    past_the_end, old_sites = Cursor(origin, END, END), set[str]()
+    That proves nothing if it has been restored meanwhile, which the caller must ask it afterwards.
+    """
+    topology, clock, home = homes.topology, homes.runtime.clock, homes.topology.group(region)
+    keepers, holders = _keepers(topology, home.housing), set[str]()
+    others = [other for other in topology.regions() if other.is_enrolled and other.name != region]
 
-    async def reached(group: str, sequence: int) -> int:
-        while True:
+    async def copy_at(group: str) -> None:
+        while group not in holders:
             with suppress(SkerryError):
-                if (held := await how_far(group)) >= sequence:
-                    return held
+                await _copy_at(homes, home, group)
+                return holders.add(group)
             await asyncio.sleep(ASK_EVERY_S)
 
-    async def how_far(group: str) -> int:
-        """A site of 0.5.0 cannot say. The asker's own stands in, as for the directory's changes."""
-        if topology.group(group).kind == "region":
-            ends = await homes.read(group, READ_LOG, [past_the_end], STEP_TIMEOUT_S)
-            return max((end.settled or 0 for end in ends), default=0)
-        if group not in old_sites:
-            try:
-                return (await homes.read(group, POSITION, origin, STEP_TIMEOUT_S)).sequence
-            except SkerryError as error:
-                if OTHER_VERSION not in error.message:
-                    raise
-                old_sites.add(group)
-        return log.position(homes.local, origin).sequence if is_site else 0
+    async def at_the_sites() -> None:
+        asked = [asyncio.ensure_future(copy_at(site)) for site in sorted(keepers)]
+        try:
+            while 2 * len(keepers & holders) < len(keepers):
+                running = [each for each in asked if not each.done()]
+                await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            abandon(asked)
 
-    async def first_to_reach(groups: list[str], sequence: int) -> int:
-        left_s = time_left(clock) - ASK_EVERY_S
-        return await first_answer([partial(reached, group, sequence) for group in groups], left_s)
+    async def at_a_region() -> None:
+        await asyncio.sleep(SLOW_AFTER_S if keepers else 0)
+        nearest = topology.nearest(region, others)
+        await first_answer([partial(copy_at, each.name) for each in nearest], time_left(clock))
 
+    ways = [at_the_sites] * bool(keepers) + [at_a_region] * bool(others)
     try:
-        if keepers and (end := await first_to_reach([region], 0)):
-            await first_to_reach(keepers, end)
+        if ways:
+            await first_answer(ways, time_left(clock) - ASK_EVERY_S)
     except SkerryError:
+        silent = sorted(keepers - holders) or [other.name for other in others]
         raise OutcomeUnknown(
-            f"{region} has recorded the change, and it takes effect by itself. But no other group "
-            f"is known to have a copy yet, so a restore of {region} could undo it.",
+            f"{region} has recorded the change, and it takes effect by itself. But it has yet to "
+            f"reach {some_of(silent)}, so a restore of {region} could undo it.",
             sites=[region],
         ) from None
+
+
+async def _copy_at(homes: Homes, home: Group, group: str) -> None:
+    async def watch() -> None:
+        """A node of 0.6.0 cannot be hurried."""
+        await asyncio.sleep(WATCH_AFTER_S)
+        ends = await homes.read(home.name, READ_LOG, [Cursor(home.number, END, END)])
+        end = max((batch.settled or 0 for batch in ends), default=0)
+        while (await homes.read(group, POSITION, home.number)).settled < end:
+            await asyncio.sleep(ASK_EVERY_S)
+
+    async def hurry() -> None:
+        await homes.rpc.call_group(group, COPY_NOW, home.name, left_s, SLOW_AFTER_S)
+
+    left_s = time_left(homes.runtime.clock)
+    await first_answer([hurry, watch], left_s)

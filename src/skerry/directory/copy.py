@@ -10,11 +10,11 @@ import asyncio
 from collections.abc import AsyncIterator, Set
 from typing import TypeVar
 
-from skerry.directory import log, set_aside
+from skerry.directory import log
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
-from skerry.directory.procedures import APPLY, APPLY_AFTER_GAP, CLAIMANT, READ_LOG, Address
+from skerry.directory.procedures import APPLY, CLAIMANT, COPY_NOW, READ_LOG, Address, may_read
 from skerry.directory.standing import DIRECTORY, Standing
 from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, DuePurge, LogEntry, Project, User
@@ -38,8 +38,8 @@ class Copy:
         self._group = homes.topology.group(homes.group)
         # For each home that is being asked: the round that has not started yet, if any waits.
         self._next_round: dict[str, asyncio.Future[SkerryError | None] | None] = {}
-        for procedure in (APPLY, APPLY_AFTER_GAP):
-            homes.serve_write(procedure, self._apply, homes.rpc.own_group)
+        homes.serve_write(APPLY, self._apply, homes.rpc.own_group)
+        homes.rpc.serve(COPY_NOW, self._copy_now, may_read)
         self.cascades = Cascades(homes)
         self.standing = Standing(homes)
         self.standing.serve(_FIND, self._find_for)
@@ -128,6 +128,9 @@ class Copy:
             cause = outcome.result() if outcome.done() else "it did not answer in time."
             raise Unavailable(f"Cannot bring this site's directory level with {home.name}: {cause}")
 
+    async def _copy_now(self, _: Identity, region: str) -> None:
+        await self.catch_up(self._homes.topology.group(region))
+
     async def catch_up_everywhere(self) -> None:
         """Return once the fleet map has every site that joined before the call."""
         await asyncio.gather(*map(self.catch_up, self._homes.topology.regions()))
@@ -137,9 +140,7 @@ class Copy:
         return [Cursor.at(local, origin.number, wants_preview) for origin in origins]
 
     async def store(self, batches: list[LogBatch]) -> None:
-        homes, name = self._homes, self._group.name
-        is_due = any(set_aside.is_due(homes.local, name, batch) for batch in batches)
-        await homes.write(name, APPLY_AFTER_GAP if is_due else APPLY, batches, STEP_TIMEOUT_S)
+        await self._homes.write(self._group.name, APPLY, batches, STEP_TIMEOUT_S)
         self._homes.runtime.counts["directory_changes_copied"] += sum(
             len(batch.entries) for batch in batches
         )
@@ -165,7 +166,6 @@ class Copy:
                 return
             await self.store(batches)
             await homes.sync(STEP_TIMEOUT_S)
-            # A copy that has more to set aside has not applied them.
             settled = batches[-1].settled
             if settled is not None and log.position(homes.local, home.number).sequence >= settled:
                 return
@@ -176,8 +176,6 @@ class Copy:
         for batch in batches:
             if is_region:
                 self.cascades.before(tx, batch)
-            elif not set_aside.prepare_for(tx, self._homes.topology, self._group.name, batch):
-                return
             for entry in log.apply(tx, batch, keep_log=is_region):
                 if entry.kind == log.PURGE:
                     floor = int(log.entry_key(entry)[0])

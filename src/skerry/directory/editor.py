@@ -11,7 +11,9 @@ from functools import partial
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
-from skerry.directory.log import Key, key_of
+from skerry.directory.copied import await_copy
+from skerry.directory.log import Key, key_of, position
+from skerry.directory.nearby import abandon
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
@@ -19,18 +21,18 @@ from skerry.directory.procedures import (
     CLAIM,
     CLAIMANT,
     FETCH,
+    RESTORED_PAST,
     Address,
     Change,
     Claim,
     Holder,
 )
-from skerry.directory.stamps import parts_of
-from skerry.mapper import Homes, Procedure, decode_record, encode_record
+from skerry.mapper import Homes, decode_record, encode_record, replace
 from skerry.models.directory import DirectoryRecord
-from skerry.models.restores import Gaps
 from skerry.net.topology import Group
 from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import (
+    OTHER_VERSION,
     Conflict,
     NotFound,
     OutcomeUnknown,
@@ -49,21 +51,18 @@ class Editor:
     """`token` is the user's; None relies on this process's own certificate."""
 
     def __init__(
-        self,
-        homes: Homes,
-        catch_up: Callable[[Group], Awaitable[None]] | None = None,
-        procedure: Procedure[Change, bytes | None] = CHANGE,
+        self, homes: Homes, catch_up: Callable[[Group], Awaitable[None]] | None = None
     ) -> None:
-        self._homes, self._catch_up, self._procedure = homes, catch_up, procedure
+        self._homes, self._catch_up = homes, catch_up
         self._turns: WeakValueDictionary[Address, asyncio.Lock] = WeakValueDictionary()
 
     async def create(self, token: str | None, record: R) -> R:
         """Add a record, or raise Conflict."""
         kind, key = type(record), key_of(record)
         if record.unique_name is None or self._home(record.unique_name) is self._home(key[0]):
-            make_visible = self.before_change(kind, key)
+            confirm = self.before_change(kind, key)
             created = await self._commit(token, kind, key, None, record, None)
-            await make_visible(partial(_is_same, created))
+            await confirm(partial(_is_same, created))
         else:
             created = await self.edit(token, kind, key, lambda old: _only_new(old, record))
         assert created is not None
@@ -75,11 +74,8 @@ class Editor:
         kind: type[R],
         key: Key,
         change: Callable[[R], R],
-        sets: tuple[str, ...] = (),
     ) -> R:
-        updated = await self.edit(
-            token, kind, key, lambda old: change(_present(old, kind, key)), sets
-        )
+        updated = await self.edit(token, kind, key, lambda old: change(_present(old, kind, key)))
         assert updated is not None
         return updated
 
@@ -101,16 +97,13 @@ class Editor:
         kind: type[R],
         key: Key,
         change: Callable[[R | None], R | None],
-        sets: tuple[str, ...] = (),
     ) -> R | None:
         """Apply `change`, which may run several times, to the record as its home has it.
-
-        `sets` has the parts that it sets whatever they were, as `stamps.py` names them.
 
         This process's edits of one record take turns, so that only other processes' can race. A
         loser is sent the new version, and so is back a round trip before the winner's next edit.
         """
-        runtime, make_visible = self._homes.runtime, self.before_change(kind, key)
+        runtime, confirm = self._homes.runtime, self.before_change(kind, key)
         begin_by = deadline_within(runtime.clock) - LAST_ATTEMPT_S
         turn = self._turns.setdefault(Address(kind.schema.name, key), asyncio.Lock())
         try:
@@ -123,7 +116,7 @@ class Editor:
             while True:
                 try:
                     after = change(before)
-                    stored = await self._commit(token, kind, key, before, after, version, sets)
+                    stored = await self._commit(token, kind, key, before, after, version)
                     break
                 except Conflict as conflict:
                     if "stale" not in conflict.details:
@@ -134,7 +127,7 @@ class Editor:
                 before, version = _read(kind, *found) if found else await self.fetch(kind, key)
         finally:
             turn.release()
-        await make_visible(partial(_is_same, stored))
+        await confirm(partial(_is_same, stored))
         return stored
 
     async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
@@ -151,31 +144,46 @@ class Editor:
     def before_change(
         self, kind: type[R], key: Key
     ) -> Callable[[Callable[[R | None], bool]], Awaitable[None]]:
-        """Returns what to call once the home has stored it, to wait until this node's copy has.
+        """Returns what to call once the home has stored it, with a test for the changed record.
 
-        That takes a test of whether a record shows the change. It is needed if the home may have
-        been restored in between, as a copy is then level with a log that may lack the change.
+        That waits until this node's copy has the change, and a restore would find it. An operator's
+        machine has no copy and waits for none, as it must work before any site does.
         """
-        homes, home, catch_up = self._homes, self._home(key[0]), self._catch_up
-        gaps = catch_up and homes.local.row(Gaps, home.number)
+        home, catch_up = self._home(key[0]), self._catch_up
+        known = position(self._homes.local, home.number).sequence if catch_up else 0
 
-        async def make_visible(shows_it: Callable[[R | None], bool]) -> None:
+        async def confirm(shows_it: Callable[[R | None], bool]) -> None:
             if catch_up is None:
                 return
+            copying = asyncio.ensure_future(await_copy(self._homes, home.name))
             try:
                 await catch_up(home)
+                await copying
+                # A restored home logs everything again, so a copy of its log proves nothing.
+                is_lost = await self._was_restored(home, known) and not shows_it(
+                    (await self.fetch(kind, key))[0]
+                )
             except SkerryError as error:
                 raise OutcomeUnknown(
-                    f"{home.name} has stored the change, but it is not yet in force here: {error}"
+                    f"{home.name} has stored the change, but cannot confirm it: {error}"
                 ) from None
-            local = homes.local
-            if local.row(Gaps, home.number) != gaps and not shows_it(local.get(kind, *key)):
+            finally:
+                abandon([copying])
+            if is_lost:
                 raise OutcomeUnknown(
                     f"{home.name} stored the change, but was restored, and may have lost it. "
                     "Make it again."
                 )
 
-        return make_visible
+        return confirm
+
+    async def _was_restored(self, home: Group, since_sequence: int) -> bool:
+        try:
+            return await self._homes.read(home.name, RESTORED_PAST, None) >= max(since_sequence, 1)
+        except Unavailable as error:
+            if OTHER_VERSION in error.message:
+                return False  # The operator restores no region that runs 0.6.0.
+            raise
 
     async def _commit(
         self,
@@ -185,7 +193,6 @@ class Editor:
         before: R | None,
         after: R | None,
         basis: int | None,
-        sets: tuple[str, ...] = (),
     ) -> R | None:
         homes, home, label = self._homes, self._home(key[0]), kind.schema.name
         body = None if after is None else encode_record(after)
@@ -199,8 +206,8 @@ class Editor:
                 claim = Claim(token, label, name, Holder(key[0], basis or 0), lapsed)
                 with _harmless():
                     await homes.write(self._home(name).name, CLAIM, claim)
-            change = Change(token, Address(label, key), body, basis, lapsed, sets)
-            return await homes.write(home.name, self._procedure, change)
+            change = Change(token, Address(label, key), body, basis, lapsed)
+            return await homes.write(home.name, CHANGE, change)
 
         try:
             stored = await attempt(None)
@@ -244,7 +251,11 @@ def _read(kind: type[R], body: bytes | None, version: int) -> tuple[R | None, in
 
 
 def _is_same(one: DirectoryRecord | None, other: DirectoryRecord | None) -> bool:
-    return parts_of(one) == parts_of(other)
+    """But for what a restore changes."""
+    if one is None or other is None:
+        return one is other
+    kept = {"revision", "sequence", "restored_at"}.intersection(one.schema.fields)
+    return one == replace(other, **{name: getattr(one, name) for name in kept})
 
 
 def _contended(kind: type[DirectoryRecord]) -> Overloaded:

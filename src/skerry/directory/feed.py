@@ -19,7 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
-from skerry.directory import log, set_aside
+from skerry.directory import log
 from skerry.directory.copy import Copy
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.nearby import first_answer, first_region, other_regions
@@ -27,7 +27,7 @@ from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition
 from skerry.net.rpc import Method, any_node, regions
-from skerry.net.topology import Group, Identity, group_of
+from skerry.net.topology import Group, Identity
 from skerry.runtime.errors import Elsewhere, SkerryError
 
 HOLD_S = 2.0
@@ -64,9 +64,8 @@ class FeedSource:
         homes.rpc.serve(POLL, self._poll, any_node)
         homes.watch(LogPosition, lambda changes: self._wake())
 
-    async def _poll(self, peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
-        site = group_of(peer.name)
-        if batches := self._read(cursors, site):
+    async def _poll(self, _peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
+        if batches := self._read(cursors):
             return batches
         news: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._waiting[news] = cursors
@@ -74,12 +73,11 @@ class FeedSource:
             await asyncio.wait([news], timeout=HOLD_S)
         finally:
             del self._waiting[news]
-        return self._read(cursors, site)
+        return self._read(cursors)
 
-    def _read(self, cursors: list[Cursor], site: str) -> list[LogBatch]:
+    def _read(self, cursors: list[Cursor]) -> list[LogBatch]:
         homes = self._homes
-        ready = [cursor for cursor in cursors if not set_aside.must_wait(homes.local, site, cursor)]
-        batches = log.read(homes.local, ready)
+        batches = log.read(homes.local, cursors)
         if not (batches or homes.is_leader):
             raise Elsewhere(f"{homes.rpc.name} does not lead its region.", hint=homes.leader)
         return batches

@@ -6,17 +6,14 @@ owner's home, which either upholds it or moves the owner past that version for g
 that dies half-way blocks nothing, and a late one cannot take a name that was given away.
 """
 
-from functools import partial
-
 import msgspec
 
-from skerry.directory import log, rules, set_aside, stamps
+from skerry.directory import log, rules
 from skerry.directory.editor import name_taken
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
     CHANGE,
-    CHANGE_AGAIN,
     CLAIM,
     CLAIMANT,
     FETCH,
@@ -32,7 +29,6 @@ from skerry.directory.taking_back import unheard_name_holders
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, Membership, NameClaim
-from skerry.net.topology import group_of
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
 
@@ -44,16 +40,12 @@ class DirectoryHome:
         homes.serve_read(CLAIMANT, self._claimant, may_read)
         homes.serve_read(READ_LOG, self._read_log, may_read)
         homes.serve_write(CHANGE, self._change, may_read)
-        homes.serve_write(CHANGE_AGAIN, partial(self._change, is_again=True), homes.rpc.own_group)
         homes.serve_write(CLAIM, self._claim, may_read)
         homes.serve_write(CHALLENGE, self._challenge, may_read)
 
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
             require_restored(reader)
-        site = group_of(reader.peer.name)
-        if any(set_aside.must_wait(reader, site, cursor) for cursor in cursors):
-            raise Unavailable(f"{site} holds changes that a restore lost. Upgrade its nodes.")
         return log.read(reader, cursors)
 
     def _fetch(self, reader: Reader, address: Address) -> Stored:
@@ -68,7 +60,7 @@ class DirectoryHome:
         claim = reader.get(NameClaim, name.kind, *name.key)
         return claim.owner_id if claim else None
 
-    def _change(self, tx: Transaction, change: Change, is_again: bool = False) -> bytes | None:
+    def _change(self, tx: Transaction, change: Change) -> bytes | None:
         context = self._context(tx, change.token)
         kind, key = self._kind_homed_here(change.address), change.address.key
         before = tx.get(kind, *key)
@@ -82,27 +74,18 @@ class DirectoryHome:
         after = None if change.body is None else _decode(kind, key, change.body, before)
         if before is None and after is None:
             raise NotFound(f"There is no such {_noun(kind)}.")
-        after = (rules.vet_again if is_again else rules.vet)(context, before, after)
-        is_edit = before is not None and after is not None and stamps.is_stamped(kind)
-        if is_edit and change.sets is None and stamps.open_gaps(tx, self._origin):
-            raise Unavailable(
-                "The home region awaits changes that its restore lost, and one of them could undo "
-                "an edit from a node of 0.5.0. Nothing was done. Use another site, or upgrade."
-            )
+        after = rules.vet(context, before, after)
 
         old_name, new_name = (r.unique_name if r else None for r in (before, after))
         if new_name != old_name:
             if old_name is not None and self._is_home(old_name):
                 tx.delete(NameClaim(kind=kind.schema.name, name=old_name, owner_id="", basis=0))
             if new_name is not None and self._is_home(new_name):
-                if not is_again:
-                    self._require_every_name(tx, kind.schema.name)
+                self._require_every_name(tx, kind.schema.name)
                 holder = Holder(key[0], context.sequence)
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
         key = log.key_of(after) if after else key  # A revocation may have joined a share.
-        body = log.append(
-            tx, self._origin, kind, key, after, None if is_again else change.sets or ()
-        )
+        body = log.append(tx, self._origin, kind, key, after)
         for record in rules.casualties(context, before, after)[: rules.MAX_CASUALTIES]:
             if self._is_home(log.key_of(record)[0]):
                 log.append(tx, self._origin, type(record), log.key_of(record), None)

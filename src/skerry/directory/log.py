@@ -13,18 +13,16 @@ So is a little of what each tenant writes, so that one who writes much holds up 
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from hashlib import blake2b
 from itertools import chain
 
 import msgspec
 
-from skerry.directory import stamps
 from skerry.directory.placement import home_of
 from skerry.mapper import Reader, Transaction, carried_over, decode_record, encode_record, replace
 from skerry.models import directory as models
 from skerry.models.directory import (
-    Deletion,
     DirectoryRecord,
     EarlyEntry,
     LogEntry,
@@ -32,7 +30,6 @@ from skerry.models.directory import (
     LogTrim,
     Republication,
 )
-from skerry.models.restores import Gap, Gaps
 from skerry.net.topology import Topology
 
 MAX_BATCH_ENTRIES = 500
@@ -45,7 +42,7 @@ TAG_BYTES = 8
 PURGE = "purge"
 """The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
 
-_END = 2**63 - 1
+END = 2**63 - 1
 
 Key = tuple[str, ...]
 
@@ -64,7 +61,6 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         models.ServerGroup,
         models.Membership,
         models.QuotaClass,
-        Deletion,
     )
 }
 _URGENT = {
@@ -93,8 +89,6 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its LogTrim's, until it is settled past that; then 0."""
     previewed: int | None = None
     """How far past `sequence` it has had previews. None if it wants none."""
-    sets_aside: bool = False
-    """False from 0.5.0, which knows nothing of gaps."""
 
     @classmethod
     def at(cls, reader: Reader, origin: int, wants_preview: bool = False) -> "Cursor":
@@ -103,12 +97,12 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         wants_preview = wants_preview and held.settled > 0
         ahead = max(held.previewed - held.sequence, 0) if wants_preview else None
         unsettled = held.sequence - held.settled
-        return cls(origin, held.sequence, unsettled, floor * (floor > held.settled), ahead, True)
+        return cls(origin, held.sequence, unsettled, floor * (floor > held.settled), ahead)
 
     @classmethod
     def past_the_end(cls, reader: Reader, origin: int) -> "Cursor":
         """It is sent no entries, and only told how far a source that is ahead has got."""
-        return cls(origin, _END, _END - position(reader, origin).settled)
+        return cls(origin, END, END - position(reader, origin).settled)
 
     @property
     def settled(self) -> int:
@@ -144,8 +138,6 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     early: list[EarlyEntry] = []
     previewed: int = 0
     """In a preview: `early` has every urgent entry that the reader lacked, up to this sequence."""
-    gaps: Gaps | None = None
-    """Unless the reader has them. So nobody hears of what followed a restore before its gap."""
 
 
 def key_of(record: DirectoryRecord) -> Key:
@@ -156,12 +148,8 @@ def tag_of(kind: str, packed_key: bytes) -> int:
     return int.from_bytes(blake2b(kind.encode() + packed_key, digest_size=TAG_BYTES).digest())
 
 
-def tag_of_key(kind: type[DirectoryRecord], key: Key) -> int:
-    return tag_of(kind.schema.name, msgspec.msgpack.encode(key))
-
-
 def tag_of_record(record: DirectoryRecord) -> int:
-    return tag_of_key(type(record), key_of(record))
+    return tag_of(record.schema.name, msgspec.msgpack.encode(key_of(record)))
 
 
 def homed_in(topology: Topology, reader: Reader, origin: int) -> Iterator[DirectoryRecord]:
@@ -204,14 +192,8 @@ def append(
     kind: type[DirectoryRecord],
     key: Key,
     record: DirectoryRecord | None,
-    sets: Collection[str] | None = (),
 ) -> bytes | None:
-    """At its home, store a record or delete it, and log that. Returns it as logged.
-
-    `sets` has the parts that a request named. None is for what is no new change, as a lost one.
-    """
-    if stamps.is_stamped(kind):
-        record = _stamped(tx, origin, kind, key, record, sets)
+    """At its home, store a record or delete it, and log that. Returns it as logged."""
     sequence = next_sequence(tx, origin)
     body = None
     if record is not None:
@@ -223,55 +205,8 @@ def append(
     return body
 
 
-def _stamped(
-    tx: Transaction,
-    origin: int,
-    kind: type[DirectoryRecord],
-    key: Key,
-    record: DirectoryRecord | None,
-    sets: Collection[str] | None,
-) -> DirectoryRecord | None:
-    if not stamps.open_gaps(tx, origin):
-        return record and replace(record, stamps=())
-    if sets is None:
-        return record and replace(record, stamps=stamps.Version.of(record).stamps)
-    before = stamps.held(tx, origin, kind, key)
-    stamped = stamps.after_change(before, record, sets, next_sequence(tx, origin))
-    if record is None and before.record is not None:
-        deletion = stamps.deletion_of(kind, key, stamped)
-        append(tx, origin, Deletion, key_of(deletion), deletion)
-    return record and replace(record, stamps=stamped)
-
-
 def append_purge(tx: Transaction, origin: int, floor: int) -> None:
     _log(tx, origin, next_sequence(tx, origin), PURGE, (str(floor), str(origin)), None)
-
-
-def append_gaps(tx: Transaction, origin: int, gaps: tuple[Gap, ...]) -> None:
-    sequence = next_sequence(tx, origin)
-    tx.put(Gaps(origin=origin, sequence=sequence, gaps=gaps))
-    tx.put(LogPosition(origin=origin, sequence=sequence, settled=sequence))
-
-
-def with_gaps(reader: Reader, batch: LogBatch) -> LogBatch:
-    held = reader.get(Gaps, batch.origin)
-    return replace(batch, gaps=held) if held and held.sequence > batch.after else batch
-
-
-def later_gaps(reader: Reader, batch: LogBatch) -> Gaps | None:
-    held = batch.gaps and reader.get(Gaps, batch.origin)
-    return None if held and batch.gaps and held.sequence >= batch.gaps.sequence else batch.gaps
-
-
-def may_return(
-    reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key, made_at: int = _END
-) -> bool:
-    """Whether a record that is absent here may be one that a restore lost, and will take back."""
-    held = reader.get(Gaps, origin)
-    if held is None or reader.row(Deletion, *stamps.deletion_key(kind, key)):
-        return False
-    is_behind = position(reader, origin).sequence < held.sequence
-    return is_behind or any(gap.reached < made_at for gap in held.gaps)
 
 
 def is_restoring(reader: Reader) -> bool:
@@ -292,8 +227,7 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
         through = max(held.sequence, held.previewed)
         if cursor.lacks_preview(through) and not (is_whole and through == held.sequence):
             previews.append(_preview(reader, cursor, through))
-    sent = previews if any(preview.early for preview in previews) else previews + batches
-    return [with_gaps(reader, batch) for batch in sent]
+    return previews if any(preview.early for preview in previews) else previews + batches
 
 
 def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
@@ -320,8 +254,6 @@ def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
 
 def _is_urgent(entry: LogEntry | EarlyEntry) -> bool:
     kind, is_ending = entry.kind, entry.body is None
-    if kind == Deletion.schema.name and entry.body:
-        kind, is_ending = entry_key(entry)[1], True
     return kind in _URGENT or (is_ending and kind == models.ApplicationCredential.schema.name)
 
 
@@ -355,7 +287,7 @@ def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
             room_entries -= 1
             room_bytes -= len(entry.key) + len(entry.body or b"")
         survivors = None
-        if 0 < floor <= held.settled and cursor.sequence != _END:
+        if 0 < floor <= held.settled and cursor.sequence != END:
             survivors = [tag_of(e.kind, e.key) for e in whole if e.body or e.kind not in KINDS]
             room_bytes -= (1 + TAG_BYTES) * len(survivors)
         batches.append(
@@ -403,8 +335,6 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
     held = position(tx, batch.origin)
     if batch.after > held.sequence:
         return []
-    if gaps := later_gaps(tx, batch):
-        tx.put(gaps)
     fresh = [entry for entry in batch.entries if entry.sequence > held.sequence]
     for entry in news(tx, batch):
         # A kind from a later version is passed on to others, but not stored as a record.

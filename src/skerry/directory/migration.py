@@ -2,7 +2,14 @@
 
 from functools import partial
 
-from skerry.mapper import Homes, Record, model
+from msgspec import Struct
+
+from skerry.directory import log
+from skerry.directory.placement import home_of
+from skerry.mapper import Homes, Reader, Record, model
+from skerry.mapper.ages import some_of
+from skerry.models.directory import Tick
+from skerry.net.topology import Topology
 
 
 @model("vouch_check", home="region", key=("origin",))
@@ -17,11 +24,43 @@ class VouchCheck(Record, kw_only=True, frozen=True):
     is_open: bool
 
 
+class Gap(Struct, frozen=True):
+    sites: tuple[str, ...]
+
+
+@model("directory_gaps", home="any", key=("origin",))
+class Gaps(Record, kw_only=True, frozen=True):
+    """The sites that a restore did without, and that may hold confirmed changes which it lost."""
+
+    origin: int
+    sequence: int
+    gaps: tuple[Gap, ...]
+
+
+def unfinished_restore(region: str, sites: list[str]) -> str:
+    return (
+        f"0.6.0 restored {region} without {some_of(sites)}, and only that release can take back "
+        "what was confirmed there. With 0.6.0, wait for those sites to return, or run `skerry "
+        f"group take-back {region} --give-up SITE`. Then upgrade."
+    )
+
+
+def has_outlived_old_endpoints(reader: Reader, topology: Topology, origin: int) -> bool:
+    """One of 0.6.0 confirmed a change that only its own site held. Ticks begin after them."""
+    ticks = (tick for tick in reader.query(Tick) if home_of(topology, tick.id).number == origin)
+    return any(tick.sequence <= log.position(reader, origin).settled for tick in ticks)
+
+
 def migrate_region(homes: Homes) -> None:
-    homes.while_leading(partial(_take_open_vouch_for_a_loss, homes))
+    homes.while_leading(partial(_migrate, homes, homes.topology.group(homes.group).number))
 
 
-async def _take_open_vouch_for_a_loss(homes: Homes) -> None:
-    check = homes.local.query(VouchCheck).first()
-    if check and check.is_open and check.restored_at == homes.local.restored_at:
+async def _migrate(homes: Homes, origin: int) -> None:
+    local = homes.local
+    check, held = local.get(VouchCheck, origin), local.get(Gaps, origin)
+    if held and held.revision > local.restored_at:
+        awaited = {site for gap in held.gaps for site in gap.sites}
+        if sites := [site.name for site in homes.topology.sites() if site.name in awaited]:
+            return homes.replica.withdraw(unfinished_restore(homes.group, sites))
+    if check and check.is_open and check.restored_at == local.restored_at:
         homes.replica.admit_loss("an earlier release had yet to check a vouch")

@@ -4,7 +4,8 @@ import msgspec
 
 from skerry.directory.log import Cursor, Key, LogBatch
 from skerry.mapper import Procedure
-from skerry.models.directory import Project
+from skerry.models.directory import LogPosition
+from skerry.net.rpc import Method
 from skerry.net.topology import Identity
 
 
@@ -35,8 +36,6 @@ class Change(msgspec.Struct, frozen=True, array_like=True):
     """The version that the change was made from; None if the record must not exist."""
     lapsed: Holder | None = None
     """A claim on the record's new name that was found to be void."""
-    sets: tuple[str, ...] | None = None
-    """The parts that the request named, as in `stamps.py`. Older senders do not say."""
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True):
@@ -49,9 +48,6 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
 
 FETCH = Procedure[Address, Stored]("directory.fetch", Address, Stored)
 CHANGE = Procedure[Change, bytes | None]("directory.change", Change, bytes | None)
-# A region's own, for what a restore lost. The second is served with the quota ledgers.
-CHANGE_AGAIN = Procedure[Change, bytes | None]("directory.change_again", Change, bytes | None)
-SET_QUOTA_AGAIN = Procedure[Project, None]("quota.set_again", Project, None)
 CLAIM = Procedure[Claim, None]("directory.claim", Claim, None)
 CHALLENGE = Procedure[Claim, None]("directory.challenge", Claim, None)
 CLAIMANT = Procedure[Address, str | None]("directory.claimant", Address, str | None)
@@ -59,8 +55,11 @@ READ_LOG = Procedure[list[Cursor], list[LogBatch]](
     "directory.read_log", list[Cursor], list[LogBatch]
 )
 APPLY = Procedure[list[LogBatch], None]("directory.apply", list[LogBatch], None)
-# The same, but a leader that would set nothing aside does not know it.
-APPLY_AFTER_GAP = Procedure[list[LogBatch], None]("directory.apply_after_gap", list[LogBatch], None)
+POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
+# It returns once the group's copy has all that the named region had logged.
+COPY_NOW = Method[str, None]("directory.copy_now", str, None)
+# Every change that a region has made since its latest restore has a later sequence than this.
+RESTORED_PAST = Procedure[None, int]("directory.restored_past", None, int)
 
 
 def may_read(peer: Identity) -> bool:

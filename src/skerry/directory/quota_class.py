@@ -10,8 +10,6 @@ import msgspec
 
 from skerry.directory.caller import Caller
 from skerry.directory.editor import Editor
-from skerry.directory.log import may_return
-from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Reader, decode_record
 from skerry.models.directory import LogEntry, QuotaClass
 from skerry.models.quota import DEFAULT_LIMIT
@@ -50,22 +48,14 @@ class DefaultLimit:
             return DEFAULT_LIMIT
         return held.limit if held else DEFAULT_LIMIT
 
-    async def change(
-        self, caller: Caller, change: Callable[[Size], Size], units: list[str]
-    ) -> Size:
-        """`change` sets those units, and may run again."""
+    async def change(self, caller: Caller, change: Callable[[Size], Size]) -> Size:
+        """`change` may run again."""
 
         def edit(old: QuotaClass | None) -> QuotaClass:
-            if old is None and len(units) < len(Size.__struct_fields__) and self._may_return():
-                raise Unavailable(
-                    "The region that keeps the default quota class was restored, and a site may "
-                    "yet give back a class that it lost. Nothing was done. Set all three limits."
-                )
             return QuotaClass(id=NAME, limit=change(old.limit if old else DEFAULT_LIMIT))
 
-        sets = tuple(f"limit.{unit}" for unit in units)
         try:
-            stored = await self._editor.edit(caller.token, QuotaClass, (NAME,), edit, sets)
+            stored = await self._editor.edit(caller.token, QuotaClass, (NAME,), edit)
         except Invalid:
             raise Unavailable(
                 "The region that keeps the default quota class is not upgraded yet. Nothing was "
@@ -73,7 +63,3 @@ class DefaultLimit:
             ) from None
         assert stored is not None
         return stored.limit
-
-    def _may_return(self) -> bool:
-        home = home_of(self._homes.topology, NAME)
-        return may_return(self._homes.local, home.number, QuotaClass, (NAME,))

@@ -1,9 +1,9 @@
 """A region that was restored from a backup, while the fleet holds copies of what it forgot.
 
 It decides nothing until it has taken its own log back from the other groups (`taking_back.py`).
-Then it logs every record again, and tells all copies to drop whatever is older. So a change
-survives unless only groups that the operator gave up had it, and is then undone there too. One that
-only silent sites had comes back when they do (`stragglers.py`).
+Then it logs every record again, and tells all copies to drop whatever is older. So a confirmed
+change survives unless only groups that the operator gave up had it. Any other that it did not find
+is undone everywhere.
 
 The operator has told its nodes the whole fleet map. That goes into the log in the same step, so
 no copy ever hears of a revoked machine or a retired site as a member again.
@@ -12,14 +12,14 @@ no copy ever hears of a revoked machine or a retired site as a member again.
 import asyncio
 from contextlib import suppress
 
-from skerry.directory import log, set_aside
+from skerry.directory import log
 from skerry.directory.copy import Copy
+from skerry.directory.home import require_restored
 from skerry.directory.placement import home_of
-from skerry.directory.stragglers import Latecomers, open_gap
+from skerry.directory.procedures import RESTORED_PAST, may_read
 from skerry.directory.taking_back import RETRY_S, Search, search_of, unheard_name_holders
-from skerry.mapper import Homes, Transaction, replace
+from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.directory import (
-    Deletion,
     DueCascade,
     EarlyEntry,
     LogEntry,
@@ -29,7 +29,10 @@ from skerry.models.directory import (
     Republication,
 )
 from skerry.net.topology import Group
+from skerry.recovery import Resource
 from skerry.runtime.errors import SkerryError
+
+_NAMES = Resource("unique names")
 
 
 class Restorer:
@@ -37,7 +40,7 @@ class Restorer:
         self._homes, self._copy = homes, copy
         self._region = homes.topology.group(homes.group)
         homes.while_leading(self._run)
-        homes.while_leading(self._recover_names)
+        homes.serve_read(RESTORED_PAST, _restored_past, may_read)
 
     async def _run(self) -> None:
         homes = self._homes
@@ -55,17 +58,16 @@ class Restorer:
                 await homes.write_now(self._copy.cascades.do_some_due)
                 continue
             await asyncio.sleep(RETRY_S)
-        await Latecomers(homes).run()
+        await self._recover_names()
 
     async def _recover_names(self) -> None:
         homes = self._homes
-        while homes.local.restored_at:
-            unheard = unheard_name_holders(homes.local, homes.topology)
-            if unheard and not log.is_restoring(homes.local):
-                with suppress(SkerryError):
-                    for region in unheard:
-                        await self._copy.catch_up(region)
-                    await homes.write_now(self._claim_some_names)
+        while unheard := unheard_name_holders(homes.local, homes.topology):
+            with suppress(SkerryError):
+                await homes.write_now(lambda tx: _NAMES.note(tx, (each.name for each in unheard)))
+                for region in unheard:
+                    await self._copy.catch_up(region)
+                await homes.write_now(self._claim_some_names)
             await asyncio.sleep(RETRY_S)
 
     def _claim_some_names(self, tx: Transaction) -> None:
@@ -74,13 +76,13 @@ class Restorer:
             tx.put(claim)
         if not self._unclaimed_names(tx):
             tx.put(replace(search_of(tx), has_every_name=True))
+            _NAMES.note(tx, ())
 
     def _republish_some(self, tx: Transaction) -> None:
         origin = self._region.number
         if (progress := tx.get(Republication, tx.restored_at)) is None:
             floor = log.next_sequence(tx, origin) - 1
             progress = tx.put(Republication(restored_at=tx.restored_at, floor=floor))
-            open_gap(tx, origin, floor)
         if (
             previewed := tx.query(EarlyEntry)
             .where(origin=origin)
@@ -100,7 +102,7 @@ class Restorer:
                         record = replace(record, restored_at=tx.restored_at)
                     case Membership():
                         record = self._as_mapped(tx, record)
-                log.append(tx, origin, kind, key, record, sets=None)
+                log.append(tx, origin, kind, key, record)
             else:
                 tx.delete(entry)
         if entries:
@@ -160,9 +162,12 @@ class Restorer:
 
 
 def _put_in_turn(tx: Transaction, early: EarlyEntry) -> None:
-    """A silent site may hold an earlier change to that record, so a deletion keeps its time."""
     origin, kind, key = early.origin, early.kind, early.key
     tx.put(LogEntry(kind=kind, key=key, origin=origin, sequence=early.sequence, body=early.body))
     tx.delete(early)
-    if (deletion := set_aside.deletion_in(early)) and not tx.row(Deletion, *log.key_of(deletion)):
-        log.append(tx, origin, Deletion, log.key_of(deletion), deletion)
+
+
+def _restored_past(reader: Reader, _: None) -> int:
+    require_restored(reader)
+    republication = reader.get(Republication, reader.restored_at)
+    return republication.floor if republication else 0

@@ -8,15 +8,13 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from skerry.directory import revocations, stamps
+from skerry.directory import revocations
 from skerry.directory.caller import Caller
-from skerry.directory.log import key_of
 from skerry.directory.placement import home_of
 from skerry.directory.quota_class import logged_limit
 from skerry.mapper import Query, Transaction, replace
 from skerry.models.directory import (
     ApplicationCredential,
-    Deletion,
     DirectoryRecord,
     Grant,
     Image,
@@ -93,34 +91,15 @@ def vet(
         case User() | Project() | Grant():
             is_voiding = before is None or _voids_tokens(before, after)
             if isinstance(after, Grant):
-                after = replace(after, demoted_at=_demoted_at(context, before, after))
+                kept = before.demoted_at if isinstance(before, Grant) and not is_voiding else 0
+                after = replace(after, demoted_at=kept)
             return replace(after, tokens_from=context.sequence if is_voiding else _since(before))
         case Membership():
             _check_group(context.topology, after, before)
             return replace(after, has_opened=isinstance(before, Membership) and before.has_opened)
         case None if isinstance(before, Membership):
             raise Invalid("A site or region is retired, never deleted.")
-    if isinstance(either, Deletion):
-        raise Invalid("Only its home keeps the record of a deletion.")
     return after
-
-
-def vet_again(
-    context: Context, before: DirectoryRecord | None, after: DirectoryRecord | None
-) -> DirectoryRecord | None:
-    """For a change that was vetted once, and that a restore lost."""
-    tx = context.tx
-    if isinstance(after, ApplicationCredential):
-        _check_name(tx, after)
-    if not isinstance(after, User | Project | Grant):
-        return after
-    if before is not None or tx.row(Deletion, *stamps.deletion_key(type(after), key_of(after))):
-        vetted = vet(context, before, after)
-        if isinstance(vetted, Grant) and isinstance(after, Grant):
-            vetted = replace(vetted, demoted_at=after.demoted_at)
-        return vetted and replace(vetted, tokens_from=max(_since(vetted), after.tokens_from))
-    # Like any other that has been through a restore, it has its quota counted afresh.
-    return replace(after, restored_at=tx.restored_at) if isinstance(after, Project) else after
 
 
 def casualties(
@@ -173,16 +152,6 @@ def lost_credentials(
 
 def _demotion(grant: Grant) -> tuple[int, int]:
     return grant.tokens_from, grant.demoted_at or grant.tokens_from
-
-
-def _demoted_at(context: Context, before: Any, after: Grant) -> int:
-    """A grant that is made again after a restore ends no credential of the lost time."""
-    if before is not None:
-        return 0 if _voids_tokens(before, after) else int(before.demoted_at)
-    origin = home_of(context.topology, after.project_id).number
-    if not stamps.open_gaps(context.tx, origin):
-        return 0
-    return stamps.held(context.tx, origin, Grant, key_of(after)).demoted_at
 
 
 def _since(record: Any) -> int:

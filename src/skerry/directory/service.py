@@ -22,7 +22,8 @@ from skerry.mapper import Homes
 class Directory:
     def __init__(self, homes: Homes, tokens: Tokens, password_cost: int = DEFAULT_COST) -> None:
         copy = tokens.copy
-        editor = Editor(homes, copy.catch_up)
+        # A region edits only for a site, which confirms the change itself.
+        editor = Editor(homes, copy.catch_up if homes.rpc.identity.role == "site" else None)
         self.passwords = Passwords(homes.runtime, password_cost)
         self.sign_in = SignIn(homes, tokens, editor, self.passwords)
         self.accounts = Accounts(homes, copy, editor)

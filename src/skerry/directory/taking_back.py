@@ -1,9 +1,8 @@
 """How a region that went back in time finds the changes that it has forgotten.
 
 It waits for every other region, until the operator gives one up. It cannot wait for every site, as
-one is always cut. So it goes on once half have answered, and half of those where its own nodes
-stand, which hear of a change even when the WAN is at its worst. The others are asked when they
-return (`stragglers.py`).
+one is always cut. So it goes on once half have answered, and enough of those where its own nodes
+stand that it has every confirmed change (`copied.py`).
 
 A site's word could make anybody an admin. So it counts only where a region's node stands, whose
 keys allow that anyway, or if the operator trusts it. If another site claims more, the region waits.
@@ -17,15 +16,18 @@ from operator import attrgetter
 
 import msgspec
 
-from skerry.directory import log, set_aside, stamps
+from skerry.directory import log
+from skerry.directory.copied import could_hide_a_change
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.log import Cursor, LogBatch
-from skerry.directory.procedures import may_read
+from skerry.directory.migration import has_outlived_old_endpoints
+from skerry.directory.procedures import POSITION, may_read
+from skerry.directory.standing import DIRECTORY
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import EarlyEntry, LogEntry, LogPosition
 from skerry.models.restores import TakingBack
-from skerry.net.rpc import operators
-from skerry.net.topology import Group, Identity, Topology
+from skerry.net.rpc import operators, regions
+from skerry.net.topology import Group, Topology
 from skerry.runtime.errors import SkerryError
 
 SITE_PATIENCE_S = 8.0
@@ -45,11 +47,17 @@ class Progress(msgspec.Struct, frozen=True):
     search: TakingBack
     is_done: bool
     awaited: tuple[str, ...] = ()
-    """The sites that it has gone on without, and has yet to settle with."""
+    """Only from 0.6.0: the sites that it went on without, and has yet to settle with."""
+
+
+class Share(msgspec.Struct, frozen=True):
+    position: LogPosition
+    is_whole: bool
+    """False if the site has never caught up, or has itself gone back since."""
 
 
 GIVE_WORD = Procedure[Word, Progress]("directory.give_word", Word, Progress)
-POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
+_SHARE = Procedure[int, Share]("directory.share", int, Share)
 # Unlike READ_LOG, a region answers this while it is itself restoring, so two can at once.
 _TAKE_BACK = Procedure[list[Cursor], list[LogBatch]](
     "directory.take_back", list[Cursor], list[LogBatch]
@@ -75,33 +83,30 @@ def take_word(tx: Transaction, word: Word) -> TakingBack:
     return search if told == search else tx.put(told)
 
 
-def _give_word(origin: int, tx: Transaction, word: Word) -> Progress:
-    awaited = tuple(sorted({site for gap in stamps.open_gaps(tx, origin) for site in gap.sites}))
+def _give_word(tx: Transaction, word: Word) -> Progress:
     is_done = not log.is_restoring(tx)
-    is_moot = is_done and not awaited
-    return Progress(search_of(tx) if is_moot else take_word(tx, word), is_done, awaited)
+    return Progress(search_of(tx) if is_done else take_word(tx, word), is_done)
+
+
+def _share(reader: Reader, origin: int) -> Share:
+    held = log.position(reader, origin)
+    return Share(held, held.settled > 0 and not DIRECTORY.is_pending(reader))
 
 
 def serve_taking_back(homes: Homes) -> None:
     homes.serve_read(POSITION, log.position, may_read)
-    homes.serve_read(_TAKE_EARLY, _read_early, _is_region)
+    homes.serve_read(_TAKE_EARLY, _read_early, regions)
     if homes.rpc.identity.role == "region":
-        homes.serve_read(_TAKE_BACK, log.read, _is_region)
-        origin = homes.topology.group(homes.group).number
-        homes.serve_write(GIVE_WORD, partial(_give_word, origin), operators)
+        homes.serve_read(_TAKE_BACK, log.read, regions)
+        homes.serve_write(GIVE_WORD, _give_word, operators)
     else:
-        homes.serve_read(_TAKE_BACK, partial(_read_copy, homes.topology), _is_region)
-        homes.serve_read(set_aside.HOW_FAR, set_aside.how_far, _is_region)
-        homes.serve_read(set_aside.READ, set_aside.read, _is_region)
-
-
-def _is_region(peer: Identity) -> bool:
-    return peer.role == "region"
+        homes.serve_read(_TAKE_BACK, partial(_read_copy, homes.topology), regions)
+        homes.serve_read(_SHARE, _share, regions)
 
 
 def _read_copy(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
     """A site keeps no log, but its records are one whose deletions have all been trimmed."""
-    return [log.with_gaps(reader, _as_log(topology, reader, cursor)) for cursor in cursors[:1]]
+    return [_as_log(topology, reader, cursor) for cursor in cursors[:1]]
 
 
 def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:
@@ -134,7 +139,7 @@ def _read_early(reader: Reader, cursor: Cursor) -> list[EarlyEntry]:
     return entries
 
 
-def believed_sites(topology: Topology, search: TakingBack) -> set[str]:
+def _believed_sites(topology: Topology, search: TakingBack) -> set[str]:
     housing = (member.site for region in topology.regions() for member in region.members)
     return {*housing, *search.trusted}
 
@@ -146,7 +151,7 @@ class Search:
         self._homes, self._copy, self._topology = homes, copy, homes.topology
         self._region = homes.topology.group(homes.group)
         self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
-        self._positions: dict[str, LogPosition] = {}
+        self._shares: dict[str, Share] = {}
         # The groups that have nothing more to give.
         self._taken: set[str] = set()
 
@@ -155,29 +160,36 @@ class Search:
         patient_until = clock.monotonic() + SITE_PATIENCE_S
         while True:
             search = search_of(homes.local)
-            regions, sites = self._asked(search)
-            await asyncio.gather(*map(self._take_from_region, regions), *map(self._locate, sites))
+            others, sites = self._asked(search)
+            await asyncio.gather(*map(self._take_from_region, others), *map(self._locate, sites))
             doubted = await self._take_from_sites(sites, search)
-            silent = {g.name for g in (*regions, *sites)} - self._taken - {*doubted}
-            served = {site.name for site in sites if self._topology.may_have_served(site)}
-            nearest = served & {member.site for member in self._topology.group(homes.group).members}
-            can_do_without = (
-                (regions or clock.monotonic() >= patient_until)
-                and silent.isdisjoint(region.name for region in regions)
-                and all(2 * len(silent & some) <= len(some) for some in (served, nearest))
-            )
+            silent = {g.name for g in (*others, *sites)} - self._taken - {*doubted}
+            is_due = bool(others) or clock.monotonic() >= patient_until
+            is_over = not doubted and (not silent or (is_due and self._can_spare(silent, sites)))
             with suppress(SkerryError):
-                await homes.write_now(partial(_note, silent, doubted))
-                if not doubted and (can_do_without or not silent):
+                await homes.write_now(partial(_note, silent, doubted, is_over))
+                if is_over:
                     return
             await asyncio.sleep(RETRY_S)
 
+    def _can_spare(self, silent: set[str], sites: list[Group]) -> bool:
+        topology, region = self._topology, self._topology.group(self._region.name)
+        served = {site.name for site in sites if topology.may_have_served(site)}
+        if not has_outlived_old_endpoints(self._homes.local, topology, region.number):
+            needed = served
+        else:
+            heard = [name for name, share in self._shares.items() if share.is_whole]
+            needed = could_hide_a_change(topology, region, self._taken.intersection(heard))
+        return silent <= {site.name for site in sites} - needed and 2 * len(silent & served) <= len(
+            served
+        )
+
     def _asked(self, search: TakingBack) -> tuple[list[Group], list[Group]]:
-        regions, skipped = self._topology.regions(), {self._region.name, *search.given_up}
-        if not self._region.founding and any(region.founding for region in regions):
+        others, skipped = self._topology.regions(), {self._region.name, *search.given_up}
+        if not self._region.founding and any(region.founding for region in others):
             return [], []  # No record is homed here.
         return (
-            [region for region in regions if region.is_enrolled and region.name not in skipped],
+            [region for region in others if region.is_enrolled and region.name not in skipped],
             [site for site in self._topology.enrolled_sites() if site.name not in skipped],
         )
 
@@ -187,19 +199,19 @@ class Search:
             await self._take(region.name, self._topology.regions())
 
     async def _locate(self, site: Group) -> None:
-        if site.name not in self._positions:
+        if site.name not in self._shares:
             with suppress(SkerryError):
                 async with self._turns:
-                    self._positions[site.name] = await self._homes.read(
-                        site.name, POSITION, self._region.number, STEP_TIMEOUT_S
+                    self._shares[site.name] = await self._homes.read(
+                        site.name, _SHARE, self._region.number, STEP_TIMEOUT_S
                     )
 
     async def _take_from_sites(self, sites: list[Group], search: TakingBack) -> list[str]:
         """Returns those that claim more, and are not believed."""
-        believed = believed_sites(self._topology, search)
-        heard = [site.name for site in sites if site.name in self._positions]
+        believed = _believed_sites(self._topology, search)
+        heard = [site.name for site in sites if site.name in self._shares]
         # The furthest first, as a site keeps no deletion that would undo another's older record.
-        heard.sort(key=lambda name: self._positions[name].sequence, reverse=True)
+        heard.sort(key=lambda name: self._shares[name].position.sequence, reverse=True)
         for name in heard:
             if name in believed and name not in self._taken and await self._has_more(name):
                 await self._take(name, [self._region])
@@ -209,7 +221,7 @@ class Search:
         return [name for name in rest if name not in self._taken and name not in believed]
 
     async def _has_more(self, site: str) -> bool:
-        local, theirs = self._homes.local, self._positions[site]
+        local, theirs = self._homes.local, self._shares[site].position
         ours = Cursor.at(local, self._region.number)
         if ours.is_behind(theirs):
             return True
@@ -244,7 +256,8 @@ class Search:
             self._taken.add(group)
 
 
-def _note(silent: set[str], doubted: list[str], tx: Transaction) -> None:
+def _note(silent: set[str], doubted: list[str], is_over: bool, tx: Transaction) -> None:
+    DIRECTORY.note(tx, () if is_over else (*silent, *doubted))
     search = search_of(tx)
     now = replace(search, silent=tuple(sorted(silent)), doubted=tuple(doubted))
     if now != search:

@@ -33,7 +33,7 @@ Location = Annotated[str, Meta(max_length=2048, pattern=r"^https?://[\w.:\[\]-]+
 Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Visibility = Literal["public", "community", "shared", "private"]
 Stamps = tuple[tuple[str, int], ...]
-"""The sequence at which each part was last set. Empty unless a restored region awaits a site."""
+"""Nothing reads it. It keeps the place of a field that 0.6.0 stored."""
 
 
 class DirectoryRecord(Record, kw_only=True, frozen=True):
@@ -121,7 +121,7 @@ class Grant(DirectoryRecord, kw_only=True, frozen=True):
     roles: Annotated[tuple[Role, ...], Meta(min_length=1, max_length=len(ROLES))]
     tokens_from: int = 0
     demoted_at: int = 0
-    """When a role was last lost, if before `tokens_from`, as when a restore lost that change."""
+    """When a role was last lost, if before `tokens_from`, as 0.6.0 could leave it."""
     stamps: Stamps = ()
 
     def has_ended(self, made_at: int, role: Role) -> bool:
@@ -250,16 +250,6 @@ class ServerGroup(DirectoryRecord, kw_only=True, frozen=True):
     max_server_per_host: Count | None = None
     created_at: int = 0
     stamps: Stamps = ()
-
-
-@model("directory_deletion", home="any", key=("first", "kind", "second"))
-class Deletion(DirectoryRecord, kw_only=True, frozen=True):
-    """The stamps of a record that is gone, with the one or two fields of its key."""
-
-    first: str
-    kind: str
-    second: str
-    stamps: Stamps
 
 
 @model("membership", home="any", key=("name",))

@@ -1,7 +1,5 @@
 """What a group that has gone back in time was told by the operator, and whom it waits for."""
 
-from msgspec import Struct
-
 from skerry.mapper import Record, model
 from skerry.mapper.ages import some_of
 
@@ -43,63 +41,9 @@ class TakingBack(Record, kw_only=True, frozen=True):
         return "It is taking back its later changes."
 
 
-class Gap(Struct, frozen=True):
-    """The sequences after `reached`, up to `floor`: the changes that a restore may have lost."""
-
-    reached: int
-    floor: int
-    sites: tuple[str, ...]
-    """Those that were silent, and so may hold some. Each goes once it is settled with."""
-    taken: int
-    """Every change up to this sequence has been taken back."""
-    doubted: tuple[str, ...] = ()
-    outdated: tuple[str, ...] = ()
-    """Those that cannot say what they hold until they are upgraded."""
-
-    def covers(self, sequence: int) -> bool:
-        return self.reached < sequence <= self.floor
-
-    def awaits(self, site: str, sequence: int) -> bool:
-        return self.covers(sequence) and site in self.sites
-
-
-@model("directory_gaps", home="any", key=("origin",))
-class Gaps(Record, kw_only=True, frozen=True):
-    """Those of one region's log. They all stay until none of them names a site."""
-
-    origin: int
-    sequence: int
-    """The place of their last change in that log."""
-    gaps: tuple[Gap, ...]
-
-
 @model("heard_restore", home="site", key=("region",))
 class HeardRestore(Record, kw_only=True, frozen=True):
     """The latest restore of this site's region, as that region told it."""
 
     region: str
     restored_at: int
-
-
-@model("set_aside", home="site", key=("origin", "through"))
-class SetAside(Record, kw_only=True, frozen=True):
-    """What a straggler held of one region's directory, just before it heard of a restore."""
-
-    origin: int
-    through: int
-    """Its latest sequence."""
-    is_whole: bool = False
-    settled: int = 0
-    gaps: tuple[Gap, ...] = ()
-    """Those of earlier restores."""
-    survivors: tuple[int, ...] = ()
-    """The tag of every record that it held, as it keeps no deletions."""
-
-
-@model("set_aside_entry", home="site", key=("origin", "through", "sequence"))
-class SetAsideEntry(Record, kw_only=True, frozen=True):
-    origin: int
-    through: int
-    sequence: int
-    kind: str
-    body: bytes

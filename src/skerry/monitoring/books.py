@@ -5,7 +5,6 @@ from functools import partial
 from msgspec import Struct
 
 from skerry.directory.log import is_restoring
-from skerry.directory.stamps import open_gaps
 from skerry.directory.taking_back import search_of
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.quota import NOTHING, Account, Ledger, Pair, Rights
@@ -42,22 +41,15 @@ INSPECT = Procedure[Inspection, Inspected]("monitoring.books", Inspection, Inspe
 
 def serve_books(homes: Homes) -> None:
     is_region, group = homes.rpc.identity.role == "region", homes.topology.group(homes.group)
-    inspect = partial(_inspect_ledgers, group.name, group.number) if is_region else _inspect_pairs
+    inspect = partial(_inspect_ledgers, group.name) if is_region else _inspect_pairs
     homes.serve_read(INSPECT, inspect, operators)
 
 
-def _inspect_ledgers(region: str, origin: int, reader: Reader, asked: Inspection) -> Inspected:
+def _inspect_ledgers(region: str, reader: Reader, asked: Inspection) -> Inspected:
     page, rows = Inspected([], []), 0
     if is_restoring(reader) and not asked.after_project:
         message = f"Its directory and quotas answer 503. {search_of(reader).obstacle}"
         page.troubles.append(Trouble("critical", "restoring", region, message))
-    for gap in () if asked.after_project else open_gaps(reader, origin):
-        for site in gap.outdated:
-            message = f"{site} may hold changes that {region} lost, and then hears of no new ones."
-            page.troubles.append(Trouble("critical", "outdated_site", site, message))
-        for site in gap.doubted:
-            message = f"{site} holds changes that the restore of {region} lost."
-            page.troubles.append(Trouble("critical", "lost_changes", region, message))
     for ledger in reader.query(Ledger).where(project_id__gt=asked.after_project):
         project_id = ledger.project_id
         accounts = reader.query(Account).where(project_id=project_id).all()

@@ -61,6 +61,13 @@ class Group(msgspec.Struct, frozen=True):
     must_open: bool = False
     # The register sets it once, and nothing clears it. None in a map of 0.5.0 or earlier.
     has_enrolled: bool | None = None
+    # Each `housing` that a region has had before. Those sites may hold changes that it confirmed.
+    former_housings: tuple[tuple[str, ...], ...] = ()
+
+    @property
+    def housing(self) -> tuple[str, ...]:
+        """The sites where its members stand."""
+        return tuple(sorted({member.site for member in self.members}))
 
     @property
     def is_enrolled(self) -> bool:

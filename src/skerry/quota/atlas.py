@@ -5,7 +5,6 @@ from collections.abc import Callable
 from functools import lru_cache
 from zlib import crc32
 
-from skerry.mapper import Reader
 from skerry.net.topology import Group, Topology
 
 # What a round trip costs besides the distance that it covers.
@@ -25,10 +24,9 @@ class Atlas:
         topology: Topology,
         ledger_of: Callable[[str], str],
         is_out_of_reach: Callable[[str], bool] = lambda _: False,
-        awaits_lost_changes: Callable[[Reader], bool] = lambda _: False,
     ) -> None:
         self.ledger_of, self.is_out_of_reach = ledger_of, is_out_of_reach
-        self._topology, self.awaits_lost_changes = topology, awaits_lost_changes
+        self._topology = topology
         self._regions: dict[str, list[str]] | None = None
         self._near: dict[str, dict[str, float]] = {}
         self._serving: frozenset[str] | None = None

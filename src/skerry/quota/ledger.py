@@ -7,8 +7,6 @@ knows whom it paid, so every site is asked. It keeps nothing in memory.
 
 Reserves are filled from here alone, before anything else is minted. While one lacks more than the
 ledger has, the sites burn what is idle, so that no launch elsewhere can take it.
-
-A restored region's recount does not end while a site may yet give back a lost limit or reserve.
 """
 
 from msgspec.structs import astuple
@@ -139,10 +137,6 @@ class Books:
     @property
     def _has_forgotten(self) -> bool:
         return self.ledger.incarnation < self._tx.restored_at
-
-    @property
-    def _awaits_lost_changes(self) -> bool:
-        return self._has_forgotten and self._atlas.awaits_lost_changes(self._tx)
 
     @property
     def _may_drain_uncounted(self) -> bool:
@@ -300,7 +294,7 @@ class Books:
             step.wakes[ledger.project_id] = None
         elif self._is_reminding or (ledger.era, ledger.limit) != (saved.era, saved.limit):
             is_draining = ledger.is_counting and ledger.era.keeps is Keeps.RESERVE
-            is_pending = is_draining or ledger.enforced != ledger.limit or self._awaits_lost_changes
+            is_pending = is_draining or ledger.enforced != ledger.limit
             step.wakes[ledger.project_id] = step.now + (REMIND_S if is_pending else IDLE_REMIND_S)
 
     def _serve(self, ask: Ask) -> None:
@@ -415,8 +409,6 @@ class Books:
             # A site that dropped the project forgot whom it paid, who may have been counted first.
             self.ledger = replace(ledger, counted_era=era.number)
             return self._begin_era()
-        if self._awaits_lost_changes:
-            return
         out = NOTHING
         for account in self._accounts():
             if account.site not in era.retired:

@@ -8,12 +8,9 @@ from functools import partial
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory import Tokens, log, project_region, stamps
+from skerry.directory import Tokens, log, project_region
 from skerry.directory.home import require_restored
-from skerry.directory.merging import merged
-from skerry.directory.procedures import SET_QUOTA_AGAIN
 from skerry.directory.quota_class import logged_limit
-from skerry.directory.stamps import Version
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED, Ledger
@@ -22,6 +19,7 @@ from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
 from skerry.quota.ledger import Books, Ledgers, has_work, read_ledger
+from skerry.quota.recount import show_recount
 from skerry.quota.runner import Runner
 from skerry.quota.step import Step
 from skerry.quota.usage import (
@@ -85,22 +83,15 @@ class RegionQuota:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._tokens = homes, tokens
         self._origin = homes.topology.group(homes.group).number
-        self._atlas = atlas = Atlas(
-            homes.topology,
-            partial(project_region, homes.topology),
-            awaits_lost_changes=self._awaits_lost_changes,
-        )
+        self._atlas = atlas = Atlas(homes.topology, partial(project_region, homes.topology))
         self._runner = Runner(homes, lambda: Ledgers(homes.group, atlas))
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
         homes.serve_write(SET_RESERVE, self._set_reserve, nodes_and_operators)
-        homes.serve_write(SET_QUOTA_AGAIN, self._set_again, homes.rpc.own_group)
         homes.serve_read(READ_LEDGER, self._read_ledger, nodes_and_operators)
         homes.before_leading(upgrade.convert_region)
         homes.while_leading(partial(self._runner.lead, self._take_up))
         homes.while_leading(self._publish_missing_limits)
-
-    def _awaits_lost_changes(self, reader: Reader) -> bool:
-        return any(gap.sites for gap in stamps.open_gaps(reader, self._origin))
+        homes.while_leading(partial(show_recount, homes, self._is_homed_here))
 
     async def _publish_missing_limits(self) -> None:
         """Limits and reserves that an earlier version set."""
@@ -109,7 +100,7 @@ class RegionQuota:
             with suppress(SkerryError):
                 if not log.is_restoring(homes.local):
                     if stale := [row.id for row in rows if self._is_unpublished(homes.local, row)]:
-                        await homes.write_now(partial(self._publish, stale, None))
+                        await homes.write_now(partial(self._publish, stale))
                     after = rows[-1].id
             await asyncio.sleep(CHECK_EVERY_S)
 
@@ -119,15 +110,13 @@ class RegionQuota:
         ledger = read_ledger(reader, project.id)
         return (ledger.limit, ledger.reserves) != (project.limit, dict(project.reserves))
 
-    def _publish(self, project_ids: list[str], sets: list[str] | None, tx: Transaction) -> None:
-        """`sets` is as for `log.append`."""
-        needs_stamps = bool(sets and stamps.open_gaps(tx, self._origin))
+    def _publish(self, project_ids: list[str], tx: Transaction) -> None:
         for project in filter(None, (tx.get(Project, project_id) for project_id in project_ids)):
-            if (needs_stamps or self._is_unpublished(tx, project)) and not log.is_restoring(tx):
+            if self._is_unpublished(tx, project) and not log.is_restoring(tx):
                 ledger = read_ledger(tx, project.id)
                 copy = replace(project, limit=ledger.limit, reserves=tuple(ledger.reserves.items()))
                 copy = replace(copy, reserves_era=ledger.era.number)
-                log.append(tx, self._origin, Project, (project.id,), copy, sets)
+                log.append(tx, self._origin, Project, (project.id,), copy)
 
     async def _take_up(self) -> None:
         """Wake every ledger that has work left. After a restore that is every project's."""
@@ -153,9 +142,7 @@ class RegionQuota:
             asked = change.applied_to(books.ledger.limit)
             books.set_limit(logged_limit(tx) if change.takes_default else asked)
 
-        units = (unit for unit in Size.__struct_fields__ if getattr(change, unit) is not None)
-        sets = [f"limit.{unit}" for unit in units]
-        return Limits.of(tx, self._change(tx, change.project_id, edit, sets))
+        return Limits.of(tx, self._change(tx, change.project_id, edit))
 
     def _set_reserve(self, tx: Transaction, change: ReserveChange) -> None:
         require(self._tokens, tx, change.token, "admin")
@@ -163,52 +150,27 @@ class RegionQuota:
         if not self._atlas.is_site(site):
             raise NotFound(f"There is no site {site[:100]!r}.")
         if size is None:
-            self._change(tx, change.project_id, Books.remind, [])
+            self._change(tx, change.project_id, Books.remind)
         else:
             check_reserve(size)
             edit = partial(Books.set_reserve, site=site, reserve=size)
-            self._change(tx, change.project_id, edit, [f"reserves.{site}"])
+            self._change(tx, change.project_id, edit)
 
-    def _set_again(self, tx: Transaction, lost: Project) -> None:
-        """The limits and reserves that a restore lost, but for those that were set since."""
-        ours = tx.get(Project, lost.id)
-        wanted = ours and merged(Project, Version.of(ours), Version.of(lost)).record
-        if not isinstance(wanted, Project):
-            return
-
-        def edit(books: Books) -> None:
-            books.set_limit(wanted.limit or books.ledger.limit)
-            held, reserves = books.ledger.reserves, dict(wanted.reserves)
-            for site in filter(self._atlas.is_site, held | reserves):
-                if held.get(site) != reserves.get(site):
-                    books.set_reserve(site, reserves.get(site, NOTHING))
-
-        self._change(tx, lost.id, edit, None)
-
-    def _change(
-        self,
-        tx: Transaction,
-        project_id: str,
-        edit: Callable[[Books], None],
-        sets: list[str] | None,
-    ) -> Ledger:
+    def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
         self._require_project(tx, project_id)
         step = Step(tx, self._homes.runtime.clock.monotonic())
         books = Books(step, self._atlas, project_id)
         # A restore can leave more reserved than the limit, and that must be mended step by step.
         excess = books.reserved.beyond(books.ledger.limit)
         edit(books)
-        # What it lost was acknowledged, and so stands even if it makes more of that.
-        if sets is not None and not (books.ledger.limit + excess).covers(
-            reserved := books.reserved
-        ):
+        if not (books.ledger.limit + excess).covers(reserved := books.reserved):
             raise Conflict(
                 f"The project's reserves would come to {reserved.instances} instances, "
                 f"{reserved.cores} cores and {reserved.ram_mb} MB, which is more than its limit. "
                 "Nothing was changed. Shrink a reserve, or raise the limit."
             )
         books.close()
-        self._publish([project_id], sets, tx)
+        self._publish([project_id], tx)
         self._runner.follow_up(step)
         return books.ledger
 

@@ -4,9 +4,7 @@ RIGHTS = {
     # Repairs and keys.
     "directory.give_word": OPERATOR,
     # Inside one group.
-    "directory.change_again": PEER,
     "directory.apply": PEER,
-    "directory.apply_after_gap": PEER,
     "directory.read_for_leader": PEER,
     "directory.host_heard_ago": PEER,
     # For an admin.
@@ -29,8 +27,9 @@ RIGHTS = {
     "directory.unheard": REGIONS,
     "directory.take_back": REGIONS,
     "directory.take_early": REGIONS,
-    "directory.how_far_set_aside": REGIONS,
-    "directory.read_set_aside": REGIONS,
+    "directory.share": REGIONS,
+    "directory.copy_now": NODES | OPERATOR,
+    "directory.restored_past": NODES | OPERATOR,
     "directory.groups": NODES | OPERATOR,
     "directory.fetch": NODES | OPERATOR,
     "directory.claimant": NODES | OPERATOR,

@@ -2,7 +2,6 @@ from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, USER
 
 RIGHTS = {
     # Inside one group.
-    "quota.set_again": PEER,
     "quota.to_leader": PEER,
     # For an admin.
     "quota.change_limits": NODES | ADMIN,

@@ -145,7 +145,7 @@ async def create(call: Call) -> Response:
 
 async def update(call: Call) -> Response:
     description = call.request.json(_Update).flavor.description
-    flavor = await _change(call, lambda old: replace(old, description=description), "description")
+    flavor = await _change(call, lambda old: replace(old, description=description))
     return json_response({"flavor": _detail(call, flavor)})
 
 
@@ -246,9 +246,9 @@ async def _is_still_named(call: Call, flavor: Flavor) -> bool:
     return bool(page.rows)
 
 
-async def _change(call: Call, change: Callable[[Flavor], Flavor], *sets: str) -> Flavor:
+async def _change(call: Call, change: Callable[[Flavor], Flavor]) -> Flavor:
     caller, flavor_id = call.request.caller, call.request.params["flavor"]
-    return await call.services.directory.flavors.update(caller, flavor_id, change, sets)
+    return await call.services.directory.flavors.update(caller, flavor_id, change)
 
 
 async def _check_project(call: Call, project_id: str) -> None:
@@ -285,8 +285,7 @@ def _spec(flavor: Flavor, key: str) -> str:
 
 async def _merge(call: Call, sent: _Specs) -> dict[str, str]:
     specs = {key: str(value) for key, value in sent.items()}
-    sets = (f"extra_specs.{key}" for key in specs)
-    await _change(call, lambda old: replace(old, extra_specs=old.extra_specs | specs), *sets)
+    await _change(call, lambda old: replace(old, extra_specs=old.extra_specs | specs))
     return specs
 
 

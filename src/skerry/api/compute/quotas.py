@@ -82,7 +82,7 @@ async def update_class(call: Call) -> Response:
     request, default, fixed = call.request, _default_class(call), _fixed_in_class(call)
     changes = _changes(request.json(_ClassUpdate).quota_class_set, fixed)
     change = LimitChange(request.caller.token, "", **changes, takes_default=False)
-    limit = await default.change(request.caller, change.applied_to, list(changes))
+    limit = await default.change(request.caller, change.applied_to)
     return json_response({"quota_class_set": _amounts(shown(limit)) | fixed})
 
 

@@ -171,9 +171,7 @@ class AccountRoutes:
         def add(old: Project) -> Project:
             return replace(old, tags=convert(tuple(dict.fromkeys((*old.tags, tag))), Tags, "tags"))
 
-        await self._accounts.update(
-            request.caller, Project, request.params["id"], add, (f"tags.{tag}",)
-        )
+        await self._accounts.update(request.caller, Project, request.params["id"], add)
         return Response(201, headers={"Location": request.base_url + request.path})
 
     async def _remove_tag(self, request: Request) -> Response:
@@ -238,11 +236,7 @@ class AccountRoutes:
 
     async def _update(self, request: Request, kind: type[Account], fields: Json) -> Account:
         return await self._accounts.update(
-            request.caller,
-            kind,
-            request.params["id"],
-            lambda old: replace(old, **fields),
-            tuple(fields),
+            request.caller, kind, request.params["id"], lambda old: replace(old, **fields)
         )
 
     async def _user_fields(self, request: Request) -> Json:

@@ -130,10 +130,6 @@ def patched(image: Image, operations: list[Operation]) -> Image:
     return filled(image, members)
 
 
-def part_set_by(operation: Operation) -> str:
-    return _ATTRIBUTES.get(operation.name) or f"properties.{operation.name}"
-
-
 def _writable(image: Image) -> Json:
     found = image.properties | {name: getattr(image, field) for name, field in _ATTRIBUTES.items()}
     return {name: value for name, value in found.items() if value or name not in _OPTIONAL}

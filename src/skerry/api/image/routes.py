@@ -75,8 +75,7 @@ class ImageRoutes:
 
     async def _patch(self, request: Request) -> Response:
         operations = document.read_patch(request.json(list[dict[str, Any]]))
-        sets = map(document.part_set_by, operations)
-        image = await self._update(request, lambda old: document.patched(old, operations), *sets)
+        image = await self._update(request, lambda old: document.patched(old, operations))
         return json_response(document.view(image))
 
     async def _delete(self, request: Request) -> Response:
@@ -85,7 +84,7 @@ class ImageRoutes:
 
     async def _add_tag(self, request: Request) -> Response:
         tag = request.params["tag"]
-        await self._update(request, lambda old: _with_tags(old, [*old.tags, tag]), f"tags.{tag}")
+        await self._update(request, lambda old: _with_tags(old, [*old.tags, tag]))
         return Response(204)
 
     async def _remove_tag(self, request: Request) -> Response:
@@ -98,11 +97,11 @@ class ImageRoutes:
         return Response(204)
 
     async def _deactivate(self, request: Request) -> Response:
-        await self._update(request, lambda old: replace(old, status="deactivated"), "status")
+        await self._update(request, lambda old: replace(old, status="deactivated"))
         return Response(204)
 
     async def _reactivate(self, request: Request) -> Response:
-        await self._update(request, lambda old: replace(old, status="active"), "status")
+        await self._update(request, lambda old: replace(old, status="active"))
         return Response(204)
 
     async def _list_members(self, request: Request) -> Response:
@@ -123,10 +122,8 @@ class ImageRoutes:
         await self._images.get(request.caller, request.params["id"])
         return Response(204)
 
-    async def _update(
-        self, request: Request, change: Callable[[Image], Image], *sets: str
-    ) -> Image:
-        return await self._images.update(request.caller, request.params["id"], change, sets)
+    async def _update(self, request: Request, change: Callable[[Image], Image]) -> Image:
+        return await self._images.update(request.caller, request.params["id"], change)
 
 
 def _with_tags(image: Image, tags: list[str]) -> Image:

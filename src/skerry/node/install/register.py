@@ -163,6 +163,7 @@ class Register:
         with self.transaction():
             has_enrolled = group.has_enough_keys or self._has_enrolled(group.name)
             group = replace(group, has_enrolled=has_enrolled)
+            group = replace(group, former_housings=self._former_housings(group))
             self._note_former_version(group.name)
             with contextlib.suppress(NotFound):
                 self.founders(group.name)
@@ -179,6 +180,14 @@ class Register:
         self.db.execute("INSERT OR IGNORE INTO founders VALUES (?, ?)", (name, members))
         row = self.db.execute("SELECT members FROM founders WHERE name = ?", (name,)).fetchone()
         return msgspec.json.decode(row[0], type=list[str])
+
+    def _former_housings(self, group: Group) -> tuple[tuple[str, ...], ...]:
+        try:
+            old = self.group(group.name)
+        except NotFound:
+            return ()
+        housings = {*old.former_housings, old.housing} - {group.housing}
+        return tuple(sorted(housings)) if group.kind == "region" and old.is_enrolled else ()
 
     def _has_enrolled(self, name: str) -> bool:
         try:

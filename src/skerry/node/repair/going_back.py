@@ -8,7 +8,6 @@ import asyncio
 import operator
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 
 from skerry.directory.membership import Memberships
 from skerry.directory.placement import home_of
@@ -20,7 +19,7 @@ from skerry.node.operator import MAP_TIMEOUT_S
 from skerry.node.repair import logbook, versions
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.node.repair.logbook import Unfinished
-from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, Unavailable
+from skerry.runtime.errors import Invalid, OutcomeUnknown, Unavailable
 
 NO_WORD = Word()
 
@@ -88,26 +87,6 @@ async def finish(crew: Crew, group: Group, word: Word) -> list[str]:
 
     await crew.until(f"the directory of {group.name}", obstacle)
     return unheard
-
-
-async def take_back(crew: Crew, name: str, word: Word) -> list[str]:
-    """The word on sites that a region went on without. Returns those that it still awaits."""
-    group, named = crew.group(name), {*word.given_up, *word.trusted}
-    check_word(crew, group, word)
-    give = partial(crew.operator.homes.write, name, GIVE_WORD)
-    awaited = [*(await give(NO_WORD)).awaited]
-    if named.isdisjoint(awaited):
-        raise Conflict(
-            f"{name} awaits the changes of {listed(awaited) or 'no site'}. Nothing was changed."
-        )
-
-    async def obstacle() -> str | None:
-        awaited[:] = (await give(word)).awaited
-        left = listed(named.intersection(awaited))
-        return f"It has yet to settle with {left}." if left else None
-
-    await crew.until(f"the directory of {name}", obstacle)
-    return awaited
 
 
 async def _publish_what_differs(crew: Crew, region: Group) -> None:

@@ -5,14 +5,18 @@ alone, and nothing more is begun after a failure, so a bad version stops at one 
 """
 
 import asyncio
+from contextlib import suppress
 
+from skerry.directory.migration import unfinished_restore
+from skerry.directory.taking_back import GIVE_WORD, Word
 from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Inspect, Restart
 from skerry.node.install.inventory import Machine
+from skerry.node.operator import MAP_TIMEOUT_S
 from skerry.node.repair import versions
 from skerry.node.repair.crew import Crew, Failures, first_unwell
 from skerry.node.version import VERSION, is_older
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import Conflict, OutcomeUnknown, SkerryError, Unavailable
 from skerry.store.interface import Status
 
 
@@ -29,6 +33,7 @@ class RollingRestart:
 
     async def run(self, groups: list[Group], at_once: int) -> None:
         await self._check_versions(groups)
+        await asyncio.gather(*map(self._check_restore, self._crew.operator.topology.regions()))
         # Sites first: a bad version costs least there.
         waiting = sorted(groups, key=lambda group: (group.kind != "site", group.name), reverse=True)
         while waiting and not (self.versions or self.failures):
@@ -53,6 +58,13 @@ class RollingRestart:
                 for group in unbuilt:
                     crew.save(crew.group(group.name))
             await crew.publish()
+
+    async def _check_restore(self, region: Group) -> None:
+        with suppress(Unavailable, OutcomeUnknown):
+            homes = self._crew.operator.homes
+            progress = await homes.write(region.name, GIVE_WORD, Word(), MAP_TIMEOUT_S)
+            if sites := [*progress.awaited]:
+                raise Conflict(f"Nothing was restarted. {unfinished_restore(region.name, sites)}")
 
     async def _check_versions(self, groups: list[Group]) -> None:
         """An agent meets only its own site's nodes. Once those are new, a restart is its cure."""
