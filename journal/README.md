@@ -65,6 +65,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A key with no site has one deciding home](design/one-home-for-a-key.md)
 - [Letting an affinity group move, and never split](design/server-groups.md)
 - [How agents follow their site](design/agent-sessions.md)
+- [One file for each kind of step](design/steps.md)
+- [One interface for what a server holds](design/attachments.md)
 - [Real guests](design/real-guests.md)
 - [A site believes one agent for each host](design/host-identity.md)
 - [Moving images and disks](design/moving-disks.md)

@@ -3,6 +3,7 @@
 One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-issues) lists those that are open.
 
 - [A 409 named a stage of a revert that no read shows](refusal-named-a-reverts-stage.md)
+- [A backup of a revert that had lost its former disk could not be restored](restore-of-a-half-lost-revert.md)
 - [A batch made 4 servers where 72 fitted](batch-in-a-cut.md)
 - [A burst of large listings froze its node](listing-burst-froze-its-node.md)
 - [A busy node's listing waited past its deadline for a shared answer](shared-answer-outlasted-a-page.md)

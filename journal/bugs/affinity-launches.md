@@ -6,7 +6,7 @@ Found by a model, testing placement.
 pin, whether or not any member was there.
 
 **Fix.** A member whose boot or evacuation fails while all the others on its host are still booting waits with no claim
-(`compute/waiting_boots.py`). The last to fail is free to choose another host, and the others follow it. A launch with no
+(`compute/steps/boot.py`). The last to fail is free to choose another host, and the others follow it. A launch with no
 site goes to a far pin only to join members, and otherwise moves the group to where it entered.
 
 **Cost.** Moving the empty group takes four more round trips. Joining members takes none.

@@ -5,7 +5,7 @@ Found by models, reading the code and testing real guests.
 **Cause.** A rebuild overwrote them at once. Only the image was put back, and only if the agent reported the failure.
 
 **Fix.** The old ones are kept in a `BeforeRebuild` record until the guest's generation shows whether the new disk was made
-(`compute/rebuilds.py`). A report now says whether a failed instruction took effect in part. After a fence the outcome is
+(`compute/steps/rebuild.py`). A report now says whether a failed instruction took effect in part. After a fence the outcome is
 unknown, so the server shows what was asked for, which an evacuation would build, until its host is heard.
 
 **Cost.** One more record during a rebuild, and a second rebuild gets 409 until the host has said how the first ended. An
