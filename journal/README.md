@@ -53,6 +53,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Taking the detours out of the wait for rights](design/quota-detours.md)
 - [The race for a quota, and the slow 403](design/quota-census.md)
 - [Reserves, and quota as seen during a cut](design/reserves-and-use-in-a-cut.md)
+- [The default quota class is copied into a project when it is made](design/default-quota-class.md)
 - [The shape of the escrow](design/quota-escrow.md). *Superseded by [direct payments](design/quota-direct-payments.md).*
 - [Overlapping quota polls](design/overlapping-polls.md). *Superseded by [direct payments](design/quota-direct-payments.md).*
 - [Where idle rights sit](design/quota-policy.md). *Superseded by [the new placement](design/quota-placement.md).*
@@ -100,6 +101,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Nothing refuses a change that ends access](design/ending-access.md)
 - [Speaking OpenStack without pretending](design/compatibility.md)
 - [Nova's fields that a server's row lacks](design/fields-that-rows-lack.md)
+- [A small answer is given only where it is true](design/small-answers.md)
 
 ## Speed
 
