@@ -1,5 +1,6 @@
 """Every node and agent of a fleet, wired as in production, inside one simulated world."""
 
+from collections import defaultdict
 from typing import Any
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client, flavor_id
@@ -8,6 +9,7 @@ from simulation.fleet.workers import Crew
 from simulation.world import Process, World
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor, Faults
+from skerry.agent.keepsakes import Keepsakes
 from skerry.directory.bootstrap import bootstrap
 from skerry.lab.geography import round_trip_ms
 from skerry.mapper import Homes
@@ -37,6 +39,8 @@ class Fleet:
         self.sites = [name for name, group in self.groups.items() if group.kind == "site"]
         self.regions = [name for name, group in self.groups.items() if group.kind == "region"]
         self.hypervisors: dict[str, FakeHypervisor] = {}
+        # Like the guests, they outlive their agent.
+        self.keepsakes: defaultdict[str, Keepsakes] = defaultdict(Keepsakes)
         self.crews: dict[str, Crew] = {}
         self.anonymous = Client(self, self.sites[0])
         world.internet.round_trip_s = self._round_trip_s
@@ -156,7 +160,8 @@ class Fleet:
 
     async def _run_agent(self, process: Process) -> Agent:
         rpc = Rpc(process.runtime, process.network, self._topology())
-        return Agent(rpc, self.hypervisors[process.identity.site], process.disk)
+        site = process.identity.site
+        return Agent(rpc, self.hypervisors[site], process.disk, keepsakes=self.keepsakes[site])
 
     async def _run_operator(self, process: Process) -> Homes:
         rpc = Rpc(process.runtime, process.network, self._topology())

@@ -49,8 +49,8 @@ def test_after_an_accepted_loss_every_node_agrees_and_the_lost_guest_keeps_its_q
     fleet.world.run_for(10)
     for node in fleet.nodes(SITE):
         shown = [tenant.at(node).show(server_id).status for server_id in (kept, lost, later)]
-        assert shown == [200, 404, 200]
-    assert {server["id"] for server in tenant.list().json["servers"]} == {kept, later}
+        assert shown == [200, 200, 200]
+    assert {server["id"] for server in tenant.list().json["servers"]} == {kept, lost, later}
     assert tenant.launch(site=SITE).status == 403
 
 

@@ -43,6 +43,7 @@ def kinds(site):
     return {finding.subject: finding.kind for finding in site.findings()}
 
 
+@pytest.mark.usefixtures("no_keepsakes")
 def test_guests_that_a_backup_does_not_know_keep_their_room_address_and_quota(site):
     site.configure(network="192.0.2.0/29")
     known = site.tenant.boot(2, networks="auto")
@@ -64,6 +65,7 @@ def test_guests_that_a_backup_does_not_know_keep_their_room_address_and_quota(si
     assert site.cores_that_fit() == 32 - 15
 
 
+@pytest.mark.usefixtures("no_keepsakes")
 def test_an_address_that_passed_to_an_unknown_guest_is_not_freed_with_its_former_server(site):
     site.configure(network="192.0.2.0/29")
     former, *_ = (site.tenant.boot(networks="auto") for _ in range(5))
@@ -79,6 +81,7 @@ def test_an_address_that_passed_to_an_unknown_guest_is_not_freed_with_its_former
     site.tenant.launch(networks="auto").expect(409)
 
 
+@pytest.mark.usefixtures("no_keepsakes")
 def test_an_unknown_guest_goes_only_when_the_operator_says_so(site):
     known, backup = site.tenant.boot(), back_up(site)
     unknown = site.tenant.boot(8, networks="auto")
@@ -94,6 +97,7 @@ def test_an_unknown_guest_goes_only_when_the_operator_says_so(site):
     site.assert_books_balance()
 
 
+@pytest.mark.usefixtures("no_keepsakes")
 def test_a_restore_boots_stops_and_shrinks_nothing(site):
     tenant = site.tenant
     deleted, stopped, grown = tenant.boot(), tenant.boot(), tenant.boot()
@@ -132,6 +136,7 @@ def test_an_instruction_in_the_backup_does_not_undo_later_ones(site):
     site.tenant.wait_for(server_id, "ACTIVE")
 
 
+@pytest.mark.usefixtures("no_keepsakes")
 def test_agents_notice_disks_that_were_all_rolled_back_unannounced(site):
     nodes = site.fleet.nodes(site.name)
 

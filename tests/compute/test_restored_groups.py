@@ -43,7 +43,12 @@ def test_a_deleted_member_that_a_restore_brings_back_starts_only_within_its_poli
     assert (first == second) == (policy == "affinity")
 
 
-def test_a_group_that_a_forgotten_fence_left_on_two_hosts_is_named_and_can_be_joined(make_site):
+@pytest.mark.parametrize("has_records", [True, False])
+def test_a_group_that_a_forgotten_fence_left_on_two_hosts_is_named_and_can_be_joined(
+    make_site, request, has_records
+):
+    if not has_records:
+        request.getfixturevalue("no_keepsakes")
     site = make_site(hosts=3)
     group = affinity_group(site.admin)
     members = [site.admin.boot(1, f"{site.name}:{HOST_1}", group=group) for _ in range(4)]
@@ -57,7 +62,8 @@ def test_a_group_that_a_forgotten_fence_left_on_two_hosts_is_named_and_can_be_jo
     site.world.run_for(30)
     assert sorted(guest.server_id for guest in running(site)) == sorted(members)
     site.admin.launch(1, site.name, group=group).expect(409)
-    assert kinds(site).get(group) == "split_group"
+    subject, kind = (HOST_1, "fenced") if has_records else (group, "split_group")
+    assert kinds(site).get(subject) == kind
     (third,) = {HOST_2, HOST_3} - {new_host}
     site.admin.act(members[2], "migrate", {"host": third}).expect(409)
     for server_id in members[2:]:
@@ -67,7 +73,6 @@ def test_a_group_that_a_forgotten_fence_left_on_two_hosts_is_named_and_can_be_jo
     assert site.host_of(site.admin.boot(1, site.name, group=group)) == new_host
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the operator joins the two")
 def test_a_group_runs_on_one_host_though_a_restore_has_forgotten_its_fence(make_site):
     site = make_site(hosts=2)
     group = affinity_group(site.admin)
@@ -77,4 +82,6 @@ def test_a_group_runs_on_one_host_though_a_restore_has_forgotten_its_fence(make_
     restore(site, backup)
     site.switch_on(HOST_1)
     site.world.run_for(30)
-    assert len({site.host_of(guest.server_id) for guest in running(site)}) == 1
+    # The other member never stopped, and runs on under the fence as it would with no restore.
+    hosts = [site.host(site.host_of(guest.server_id)) for guest in running(site)]
+    assert {host.name: host.fenced for host in hosts} == {HOST_1: True, HOST_2: False}

@@ -223,6 +223,7 @@ def test_a_fence_in_the_backup_does_not_give_up_the_new_end_of_a_move(site, serv
     assert site.host_of(server_id) == HOST_2
 
 
+@pytest.mark.usefixtures("no_keepsakes")
 def test_a_fence_in_the_backup_frees_no_unknown_guest(site):
     site.change(HOST_1, fenced=True)
     backup = back_up(site)
@@ -254,6 +255,7 @@ def test_a_fence_in_the_backup_lets_no_affinity_group_part(site):
     assert site.run(site.hosts.evacuate(None, site.host(HOST_1))).moving == ()
 
 
+@pytest.mark.usefixtures("no_keepsakes")
 def test_a_real_disk_that_grew_after_the_backup_stays_counted_and_shown(site):
     set_drivers(site, SOUND, SOUND, SOUND)
     server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", imageRef=real_image(site))

@@ -255,16 +255,22 @@ def test_a_shrink_that_was_confirmed_since_is_reverted_only_within_the_limit(sto
 
 
 @pytest.mark.parametrize("task", [task for task in TASKS if task.startswith(("resize", "migrate"))])
-def test_a_guest_that_has_shrunk_since_cannot_be_rebooted_to_its_former_size(story, task):
+@pytest.mark.parametrize("has_records", [True, False])
+def test_a_guest_that_has_shrunk_since_cannot_be_rebooted_to_its_former_size(
+    story, task, has_records
+):
     backup = back_up_during(story, task)
     story.settle()
     story.play([CONFIRM] if story.server.move else [])
     story.play([SHRINK, CONFIRM])
     story.spend_elsewhere(4), story.spend_elsewhere(2)
 
+    for host in () if has_records else story.site.guests_of(story.id):
+        story.site.fleet.keepsakes[story.site.name].keep_only(host, ())
     restore(story.site, backup)
     for _ in range(40):
-        story.tenant.act(story.id, *HARD_REBOOT).expect(409, 503)
+        # With its record, the server has the smaller flavor again, and reboots in that.
+        story.tenant.act(story.id, *HARD_REBOOT).expect(409, 503, *[202] * has_records)
         story.site.world.run_for(0.5)
         assert story.cores_here() == 1
 
@@ -288,6 +294,7 @@ def test_a_last_copy_that_a_move_was_removing_is_either_removed_or_shown(story, 
 
 
 @pytest.mark.parametrize("ending", ["reboot", "delete"])
+@pytest.mark.usefixtures("no_keepsakes")
 def test_a_guest_that_has_grown_since_is_charged_until_it_is_smaller(story, ending):
     site, far = story.site, story.tenant.at("site-002")
     story.settle()

@@ -199,7 +199,9 @@ def test_a_busy_leader_gives_its_agents_fewer_and_fuller_answers(make_site, monk
     site.tenant.boot()
     site.world.run_for(1)
     sizes, news = [], Sessions._news
-    monkeypatch.setattr(Sessions, "_news", lambda s, told: sizes.append(len(told)) or news(s, told))
+    monkeypatch.setattr(
+        Sessions, "_news", lambda s, told, kept: sizes.append(len(told)) or news(s, told, kept)
+    )
     launches = []
     for _ in range(40):
         launches.append(site.tenant.launch().expect(202).id)

@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
+from skerry.directory.acceptance import LASTS_S
 from skerry.net.revocation import REVOKED
 from tests.lab.waiting import eventually
 
@@ -10,10 +11,7 @@ SITE = "site-004"
 PAIR = (f"{SITE}/node-2", f"{SITE}/node-3")
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like a cut site")
-
-
-@pytest.mark.parametrize("teller", ["its group", "a region", pytest.param("nobody", marks=UNTOLD)])
+@pytest.mark.parametrize("teller", ["its group", "a region", "nobody"])
 def test_a_revoked_majority_that_returns_acknowledges_nothing(make_office, teller):
     office = make_office(sites=4)
     fleet, tenant = office.fleet, office.fleet.new_tenant("returning")
@@ -63,3 +61,35 @@ def test_a_node_that_was_told_starts_again_only_once_it_has_rejoined(desk):
     eventually(lambda: "is revoked" in desk.attempt("node", "run", config, "--check").stderr)
     desk.rejoin(name)
     desk.until_well("site-002")
+
+
+@pytest.mark.parametrize("has_restarted", [True, False])
+def test_nodes_that_reach_no_host_and_no_region_only_read(make_fleet, has_restarted):
+    fleet = make_fleet(sites=4)
+    tenant, nodes = fleet.tenant.at(SITE), fleet.nodes(SITE)
+    server = tenant.boot(1, SITE)
+    fleet.agent(SITE).kill()  # As if it had rejoined the machines that replace these.
+    fleet.cut(SITE)
+    for node in nodes if has_restarted else ():
+        node.power_off()
+    for node in nodes if has_restarted else ():
+        node.start()
+    fleet.world.run_for(3 if has_restarted else LASTS_S)
+    for node in nodes:
+        assert b"may have been replaced" in tenant.at(node).destroy(server).expect(503).body
+        fleet.anonymous.at(node).try_login("demo", PASSWORD, "demo").expect(503)
+        tenant.at(node).show(server).expect(200)
+
+    fleet.agent(SITE).start()
+    fleet.world.run_for(3)
+    for node in nodes:
+        fleet.anonymous.at(node).try_login("demo", PASSWORD, "demo").expect(201)
+    tenant.destroy(server).expect(204)
+
+
+def test_a_site_with_no_agent_takes_writes_while_a_region_answers(make_fleet):
+    fleet = make_fleet(sites=4)
+    server = fleet.tenant.at(SITE).boot(1, SITE)
+    fleet.agent(SITE).kill()
+    fleet.world.run_for(4 * LASTS_S)
+    fleet.tenant.at(SITE).destroy(server).expect(204)

@@ -31,6 +31,7 @@ from skerry.runtime.workers import Workers
 GRACE_S = 1.0
 DEADLINE_STEP_S = 0.05
 _PUBLIC, _TOKEN = Access.PUBLIC, Access.TOKEN
+_READS = ("GET", "HEAD")
 
 
 class _Visit(msgspec.Struct):
@@ -160,6 +161,8 @@ class Gateway:
             ticket.set(visit.turn)
             if visit.turn.granted:
                 await visit.turn.granted
+            if request.method not in _READS and not self._standing.acceptance.is_current():
+                await self._standing.acceptance.require()
             if route.access is not _PUBLIC:
                 await self._confirm_caller(request, route)
             if (caller := request.authenticated) and self._tokens.is_local(caller):
@@ -241,6 +244,6 @@ class Gateway:
 
 
 def out_of_time(request: Request) -> SkerryError:
-    if request.method in ("GET", "HEAD"):
+    if request.method in _READS:
         return Unavailable("The answer could not be found in time. Try again.")
     return OutcomeUnknown("The request ran out of time. It may have taken effect.")

@@ -9,6 +9,9 @@ from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import SETTING_ASIDE, Claim, Guest
 from skerry.models.servers import Server
 
+# Of those that a server was evacuated from, so that a restored site can fence them again.
+HOSTS_KEPT = 4
+
 
 def leave(tx: Transaction, server: Server, claim: Claim) -> Server:
     """Free a claim on a fenced host, and keep its guest. The newest copy must be left last."""
@@ -16,7 +19,8 @@ def leave(tx: Transaction, server: Server, claim: Claim) -> Server:
         claims.release(tx, claim)
         return server
     claims.entomb(tx, claim, _stopped(claim.guest))
-    return replace(server, left_on=(claim.host, *server.left_on))
+    evacuated_from = ((claim.host, claim.guest.generation), *server.evacuated_from)[:HOSTS_KEPT]
+    return replace(server, left_on=(claim.host, *server.left_on), evacuated_from=evacuated_from)
 
 
 def stop(tx: Transaction, claim: Claim) -> None:

@@ -20,7 +20,7 @@ from skerry.directory import Caller, Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record
 from skerry.models.hosts import Aggregate, KnownAggregate, KnownNetwork, SiteSettings
 from skerry.models.restores import HeardRestore
-from skerry.net.rpc import any_node
+from skerry.net.rpc import nodes_and_operators
 from skerry.net.topology import group_of
 from skerry.recovery import Resource, recover
 from skerry.runtime.backoff import Backoff
@@ -73,7 +73,7 @@ AGGREGATES: Procedure[Signed[list[str]], list[Aggregate]] = admin_procedure(
 def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     """For region nodes."""
     homes.serve_write(TELL, _store, lambda peer: peer.role == "site")
-    homes.serve_read(NETWORKS, _networks, any_node)
+    homes.serve_read(NETWORKS, _networks, nodes_and_operators)
     homes.serve_read(HAS_AGGREGATE, _has_aggregate, lambda peer: peer.role == "site")
     gate = AdminGate(homes, tokens)
     gate.read(AGGREGATES, _aggregates)
@@ -239,7 +239,11 @@ async def named(
         async with asyncio.timeout(HEARD_WITHIN_S):
             while is_outlined:
                 with suppress(SkerryError):
-                    if await homes.read(region, HAS_AGGREGATE, (site, aggregate.name), TIMEOUT_S):
+                    is_listed = await homes.read(
+                        region, HAS_AGGREGATE, (site, aggregate.name), TIMEOUT_S
+                    )
+                    # Its site must know that too, or a cut would keep it from changing the rest.
+                    if is_listed and await is_heard(homes, aggregate) is not False:
                         break
                     is_late = homes.runtime.clock.monotonic() > due_at
                     if is_late and await is_heard(homes, aggregate) is None:

@@ -38,6 +38,18 @@ class Welcome(msgspec.Struct, frozen=True):
     is_after_0_5_0: bool = True
     # There is no session, as another agent answers for a directory with the same identity.
     is_copy: bool = False
+    # The hosts whose keepsakes the site wants back, before they attach.
+    unheard: tuple[str, ...] = ()
+
+
+class Keepsake(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a host keeps of a server for its site, which alone reads `body`."""
+
+    host: str
+    server_id: str
+    # That of its claim.
+    revision: int
+    body: bytes
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -52,6 +64,8 @@ class Inventory(msgspec.Struct, frozen=True):
     unfinished: tuple[str, ...] = ()
     # Servers that the hypervisor knows, although the data directory has nothing of them.
     unrecorded: tuple[str, ...] = ()
+    # The revision of each keepsake that it has, by its server.
+    keepsakes: dict[str, int] = {}
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -81,6 +95,7 @@ class News(msgspec.Struct, frozen=True, array_like=True):
     ratios: Ratios
     # The last transaction's revision. Elections take revisions too, and again after a loss.
     written: int = 0
+    keepsakes: list[Keepsake] = []
 
 
 class Setup(msgspec.Struct, frozen=True):
@@ -153,6 +168,10 @@ class ConsolePoll(msgspec.Struct, frozen=True):
 
 
 HELLO = Method[list[Greeting], Welcome]("agent.hello", list[Greeting], Welcome)
+# Takes the session and one batch.
+GIVE_BACK = Method[tuple[int, list[Keepsake]], None](
+    "agent.give_back", tuple[int, list[Keepsake]], None
+)
 ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
 # Takes a host and a server's id, at any replica. User data is too bulky to ride on the feed.
 SETUP = Method[tuple[str, str], Setup | None]("agent.setup", tuple[str, str], Setup | None)

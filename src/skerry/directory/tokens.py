@@ -36,7 +36,6 @@ from skerry.models.directory import (
     Grant,
     LogPosition,
     Project,
-    Rollback,
     SecretHash,
     User,
 )
@@ -101,7 +100,6 @@ class Tokens:
         self._pauses: dict[str, asyncio.Task[None]] = {}
         self._generation = 0
         homes.watch(LogPosition, self._directory_changed)
-        homes.watch(Rollback, self._directory_changed)
         self.copy.standing.serve(_CHECK, self._check_for)
         homes.topology.watch(self._directory_changed)
         homes.runtime.gauges["cached_tokens"] = self._verified.__len__

@@ -21,7 +21,7 @@ import uvloop
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from skerry.agent import witness
+from skerry.agent import keepsakes, witness
 from skerry.agent.agent import Agent
 from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
@@ -219,7 +219,8 @@ async def _agent(
     disk = DirectoryDisk(config.data_dir / witness.DIRECTORY)
     identity = DirectoryIdentity(runtime, disk)
     await identity.check()
-    agent = Agent(rpc, await _open_driver(config, rpc), disk, identity)
+    kept = keepsakes.Keepsakes(config.data_dir / keepsakes.FILE_NAME)
+    agent = Agent(rpc, await _open_driver(config, rpc), disk, identity, kept)
     caretaker = Caretaker(rpc, network, config, path)
     runtime.spawn(take_orders(rpc, caretaker), "take orders")
 

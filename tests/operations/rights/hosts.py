@@ -3,6 +3,7 @@ from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, OWN_AGENT, P
 RIGHTS = {
     # A site and its hosts.
     "agent.hello": OWN_AGENT,
+    "agent.give_back": OWN_AGENT,
     "agent.attach": OWN_AGENT,
     "agent.exchange": OWN_AGENT,
     "agent.setup": OWN_AGENT,
@@ -34,7 +35,7 @@ RIGHTS = {
     "aggregates.delete": NODES | OPERATOR | ADMIN,
     # Reading the directory, and a site's health and size.
     "hosts.settings": NODES | OPERATOR,
-    "outlines.networks": NODES,
+    "outlines.networks": NODES | OPERATOR,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "outlines.has_aggregate": SITES,
     "outlines.is_heard": PEER | SITES,

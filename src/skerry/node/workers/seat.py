@@ -125,7 +125,8 @@ class Seat:
         piece = None if failure else self._lender.next_piece(self._place)
         packed, replica = PackedError.of(failure) if failure else None, self._replica
         standing = self._node.tokens.copy.standing
-        state = replica.leader, replica.is_stuck, replica.is_served, standing.is_level()
+        has_standing = standing.is_level() and standing.acceptance.is_current()
+        state = replica.leader, replica.is_stuck, replica.is_served, has_standing
         self.line.send(messages.Lent(number, piece, packed, *state))
 
     async def _answer(self, asked: messages.Question) -> None:

@@ -1,0 +1,245 @@
+"""A restored site takes back from its hosts the records that its backup lacks."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from skerry.agent.keepsakes import Keepsakes
+from skerry.compute.protocol import Keepsake
+from skerry.mapper import replace
+from skerry.runtime.errors import Conflict
+from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used, listed, new_flavor
+from tests.compute.test_key_repeats import affinity_group
+from tests.compute.test_restore import back_up, kinds, restore
+from tests.compute.test_restored_guests import do, evacuate_from, migrate, running
+
+USER_DATA = "aGVsbG8="
+
+
+@pytest.fixture
+def site(make_site):
+    site = make_site(hosts=3)
+    site.configure(network="192.0.2.0/29")
+    return site
+
+
+def go_back(site, backup):
+    site.agent.kill()
+    restore(site, backup)
+    site.agent.start()
+    site.world.run_for(30)
+
+
+def shown(site, server_id):
+    server = site.admin.show(server_id).expect(200).server
+    return {
+        name: value
+        for name, value in server.items()
+        if "updated" not in name and "launched" not in name
+    }
+
+
+def test_a_server_that_was_launched_since_the_backup_comes_back_whole(site):
+    backup = back_up(site)
+    server_id = site.tenant.boot(2, networks="auto", user_data=USER_DATA, metadata={"a": "b"})
+    before = shown(site, server_id)
+
+    go_back(site, backup)
+    assert shown(site, server_id) == before
+    assert before["OS-EXT-SRV-ATTR:user_data"] == USER_DATA
+    assert [server["id"] for server in listed(site.tenant)] == [server_id]
+    assert cores_used(site.tenant) == 2
+    others = [site.tenant.boot(networks="auto") for _ in range(4)]
+    assert len({guest.address for guest in running(site)}) == 1 + len(others)
+    site.tenant.launch(networks="auto").expect(409)
+    site.assert_books_balance()
+
+    site.tenant.destroy(server_id).expect(204)
+    site.world.run_for(5)
+    assert cores_used(site.tenant) == len(others)
+    site.tenant.boot(networks="auto")
+
+
+@pytest.mark.parametrize("count", [1, 4])
+def test_its_key_makes_no_second_server(site, count):
+    backup, batch = back_up(site), {"min_count": count, "max_count": count}
+    first = site.tenant.launch(1, site.name, key="k", **batch).expect(202).id
+    site.world.run_for(2)
+
+    go_back(site, backup)
+    assert site.tenant.launch(1, site.name, key="k", **batch).expect(202).id == first
+    site.tenant.launch(2, site.name, key="k", **batch).expect(409)
+    site.world.run_for(5)
+    assert len(running(site)) == count
+
+
+def test_no_server_is_called_absent_while_a_host_that_may_have_it_is_silent(site):
+    gone = site.admin.boot(1, f"{site.name}:{HOST_2}")
+    site.admin.destroy(gone).expect(204)
+    site.world.run_for(2)
+    backup = back_up(site)
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    site.switch_off(HOST_1)
+
+    go_back(site, backup)
+    site.admin.show(gone).expect(404)
+    site.admin.show(server_id).expect(503)
+    site.admin.destroy(server_id).expect(503)
+    site.switch_on(HOST_1)
+    site.admin.fleet.world.run_for(5)
+    assert shown(site, server_id)["status"] == "ACTIVE"
+
+
+@pytest.mark.parametrize("is_in_the_backup", [True, False])
+@pytest.mark.parametrize("agent_is_away", [True, False])
+def test_edits_since_the_backup_come_back(site, is_in_the_backup, agent_is_away):
+    backup = back_up(site)
+    server_id = site.tenant.boot()
+    backup = back_up(site) if is_in_the_backup else backup
+    if agent_is_away:
+        site.agent.kill()
+    path = f"{COMPUTE}/servers/{server_id}"
+    site.tenant.put(path, {"server": {"name": "renamed"}}).expect(200)
+    site.tenant.put(f"{path}/tags/kept").expect(201)
+    site.tenant.act(server_id, "lock", {"locked_reason": "precious"}).expect(202)
+    if agent_is_away:
+        site.agent.start()
+    site.world.run_for(2)
+    before = shown(site, server_id)
+
+    go_back(site, backup)
+    assert shown(site, server_id) == before
+    site.tenant.destroy(server_id).expect(409)
+
+
+def test_an_edit_waits_for_the_host_that_may_hold_a_later_one(site):
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    backup = back_up(site)
+    site.switch_off(HOST_1)
+    go_back(site, backup)
+    site.admin.put(f"{COMPUTE}/servers/{server_id}", {"server": {"name": "new"}}).expect(503)
+
+
+@pytest.mark.parametrize("is_in_the_backup", [True, False])
+def test_a_server_has_the_flavor_of_its_last_resize(site, is_in_the_backup):
+    flavor, backup = new_flavor(site.fleet, "wide", vcpus=3, disk=100), back_up(site)
+    server_id = site.tenant.boot(1)
+    backup = back_up(site) if is_in_the_backup else backup
+    do(site, server_id, "resize", {"flavorRef": flavor}, "VERIFY_RESIZE")
+    do(site, server_id, "confirmResize")
+    before = shown(site, server_id)
+
+    go_back(site, backup)
+    assert (shown(site, server_id), cores_used(site.tenant)) == (before, 3)
+    site.assert_books_balance()
+
+
+@pytest.mark.parametrize("is_in_the_backup", [True, False])
+def test_a_delete_that_its_host_had_not_finished_is_finished(site, is_in_the_backup):
+    backup = back_up(site)
+    server_id = site.tenant.boot()
+    backup = back_up(site) if is_in_the_backup else backup
+    site.misbehave(remove_ms=600_000)
+    site.tenant.destroy(server_id).expect(204)
+    site.world.run_for(1)
+    site.misbehave()
+
+    go_back(site, backup)
+    site.tenant.show(server_id).expect(404)
+    assert (running(site), cores_used(site.tenant)) == ([], 0)
+
+
+@pytest.mark.parametrize("late", [HOST_1, HOST_2])
+def test_of_two_copies_the_newer_is_the_server_whichever_is_heard_first(site, late):
+    backup = back_up(site)
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}", networks="auto")
+    migrate(site, server_id, HOST_2)
+    site.switch_off(late)
+
+    go_back(site, backup)
+    site.switch_on(late)
+    site.world.run_for(10)
+    assert (shown(site, server_id)["status"], site.host_of(server_id)) == ("ACTIVE", HOST_2)
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "running"}
+    assert kinds(site) == {server_id: "unknown_guest"}
+
+
+def test_a_server_that_is_deleted_after_the_restore_is_not_brought_back_by_a_late_host(site):
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    backup = back_up(site)
+    migrate(site, server_id, HOST_2)
+    do(site, server_id, "confirmResize")
+    site.switch_off(HOST_2)
+    go_back(site, backup)
+    site.admin.destroy(server_id).expect(204)
+    site.world.run_for(5)
+
+    site.switch_on(HOST_2)
+    site.world.run_for(10)
+    site.admin.show(server_id).expect(404)
+
+
+def test_a_guest_that_came_with_no_record_gets_one_when_its_host_attaches(site):
+    backup = back_up(site)
+    server_id = site.tenant.boot()
+    site.agent.kill()
+    site.fleet.keepsakes[site.name] = Keepsakes()
+    site.agent.start()
+    site.world.run_for(3)
+
+    go_back(site, backup)
+    assert shown(site, server_id)["status"] == "ACTIVE"
+
+
+@pytest.mark.parametrize("damage", ["garbage", "another's"])
+def test_a_record_that_is_not_its_guests_is_not_adopted(site, damage):
+    backup, keepsakes = back_up(site), site.fleet.keepsakes[site.name]
+    for host in (HOST_1, HOST_2):
+        site.admin.boot(1, f"{site.name}:{host}")
+    (own,), (other,) = keepsakes.on(HOST_1), keepsakes.on(HOST_2)
+    keepsakes.keep([replace(own, body=b"\x93?" if damage == "garbage" else other.body)])
+
+    go_back(site, backup)
+    assert kinds(site) == {own.server_id: "unknown_guest"}
+
+
+@pytest.mark.parametrize("is_in_the_backup", [True, False])
+@pytest.mark.parametrize("late", [HOST_1, None])
+def test_a_host_that_was_evacuated_is_fenced_again(site, is_in_the_backup, late):
+    group, backup = affinity_group(site.admin), back_up(site)
+    members = [site.admin.boot(1, f"{site.name}:{HOST_1}", group=group) for _ in range(2)]
+    backup = back_up(site) if is_in_the_backup else backup
+    evacuate_from(site, members[0], HOST_1)
+    if not late:
+        site.switch_on(HOST_1)
+        site.world.run_for(5)
+
+    go_back(site, backup)
+    site.switch_on(HOST_1)
+    site.world.run_for(10)
+    assert [site.host(name).fenced for name in (HOST_1, HOST_2, HOST_3)] == [True, False, False]
+    with pytest.raises(Conflict, match="affinity"):
+        site.change(HOST_1, fenced=False)
+
+
+def test_one_that_has_been_back_in_service_is_not(site):
+    backup = back_up(site)
+    evacuate_from(site, site.admin.boot(1, f"{site.name}:{HOST_1}"), HOST_1)
+    site.switch_on(HOST_1)
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(5)
+
+    go_back(site, backup)
+    site.assert_books_balance()
+
+
+def test_keepsakes_outlive_their_process_and_a_torn_line(tmp_path):
+    path, first = tmp_path / "keepsakes", Keepsake("h", "a", 1, b"\x00\n")
+    keepsakes = Keepsakes(path)
+    keepsakes.keep([first, Keepsake("h", "b", 1, b"old")])
+    keepsakes.keep([newer := Keepsake("h", "b", 2, b"new")])
+    path.write_bytes(path.read_bytes() + b'["h", "c", 3')
+
+    keepsakes = Keepsakes(path)
+    keepsakes.keep([later := Keepsake("h", "d", 4, b"")])
+    assert Keepsakes(path).on("h") == [first, newer, later]
+    assert path.stat().st_mode & 0o077 == 0
