@@ -60,7 +60,8 @@ class GuestsScenario:
         self._hypervisor = fleet.hypervisors[SITE]
         self._is_real, self._image_id = self._chance.random() < 0.3, IMAGE_ID
         if self._is_real:
-            real = {"real_guests": True, "hypervisor": Hypervisor(True, True, address="fake:1")}
+            machine = Hypervisor(True, True, address="fake:1", filter_trouble=None)
+            real = {"real_guests": True, "hypervisor": machine}
             self._hypervisor.hosts = [replace(spec, **real) for spec in self._hypervisor.hosts]
         self._specs = list(self._hypervisor.hosts)
         self._disks = Disks(list(fleet.hypervisors.values()), LIMIT)

@@ -12,11 +12,20 @@ import pytest
 
 from skerry.compute.protocol import ImageSource
 from skerry.lab.real_guests import socket_in, why_no_real_guests
+from skerry.lab.switches import why_no_switches
 from tests.lab.waiting import eventually
 
 
 def need_real_guests():
-    if lack := why_no_real_guests():
+    _need(why_no_real_guests())
+
+
+def need_networks():
+    _need(why_no_switches())
+
+
+def _need(lack):
+    if lack:
         (pytest.fail if os.environ.get("SKERRY_NEED_LIBVIRT") else pytest.skip)(lack)
 
 

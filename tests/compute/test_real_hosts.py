@@ -9,7 +9,7 @@ from skerry.models.hosts import Hypervisor
 from skerry.models.servers import Shape
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, new_flavor
 
-SOUND = Hypervisor(has_kvm=True, has_network=True, address="127.0.0.1:1")
+SOUND = Hypervisor(has_kvm=True, has_network=True, address="127.0.0.1:1", filter_trouble=None)
 
 
 def set_drivers(site, *machines):

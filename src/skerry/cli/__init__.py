@@ -24,6 +24,7 @@ COMMANDS = {
     "rejoin": ("skerry.cli.rejoin:rejoin", "Give this machine new keys, and keep its data."),
     "node": ("skerry.cli.run:node", "Run a site's or a region's node."),
     "agent": ("skerry.cli.run:agent", "Run a host's agent."),
+    "guard": ("skerry.cli.run:guard", "Run the root service that filters a host's guests."),
 }
 
 

@@ -94,6 +94,9 @@ def _drivers(reader: Reader) -> Steps:
         if image.location:
             real_images.add(image.id)
         yield None
+    for host in (host for host in hosts if host.filter_trouble and not host.fenced):
+        message = f"{host.filter_trouble}. It boots no guest with a NIC, and holds {host.guests}."
+        yield Finding("unfiltered", host.name, message)
     for host in (host for host in hosts if not host.real_guests):
         if has_real_hosts and host.takes_guests:
             yield Finding("fake_host", host.name, "It has the fake driver, beside real hosts.")

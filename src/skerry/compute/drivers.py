@@ -18,7 +18,7 @@ DESCRIPTIONS: dict[RunsOn, str] = {
     "": "the fake driver, which alone takes an image with no location",
     "fake": "the fake driver",
     "real": "the libvirt driver",
-    "networked": "the libvirt driver and a `bridge`",
+    "networked": "the libvirt driver and a `bridge` that it can filter",
 }
 # Extra specs that would tune a guest or limit it.
 _TUNING_SPECS = ("hw:", "hw_", "quota:")
@@ -38,6 +38,8 @@ def unreal_parts(flavor: ServerFlavor) -> list[str]:
 
 def can_run(host: Host, runs_on: RunsOn) -> bool:
     if runs_on == "networked" and host.hypervisor and not host.hypervisor.has_network:
+        return False
+    if runs_on == "networked" and host.filter_trouble:
         return False
     return host.real_guests != (runs_on in ("", "fake"))
 

@@ -4,7 +4,8 @@ from msgspec import UNSET
 
 from skerry.compute.limits import check_labels
 from skerry.compute.orders import Edit
-from skerry.mapper import replace
+from skerry.mapper import Reader, replace
+from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict, NotFound
 
@@ -24,6 +25,16 @@ def touches_metadata(edit: Edit) -> bool:
     return bool(edit.metadata is not UNSET or edit.merge_metadata or edit.remove_metadata)
 
 
+def check_is_enforced(reader: Reader, server: Server, edit: Edit) -> None:
+    """A change of security groups must not show what the server's host would not do."""
+    touches_groups = edit.left_default_group is not UNSET or edit.join_group or edit.leave_group
+    host = reader.get(Host, server.host) if touches_groups and server.host else None
+    if host and host.real_guests and server.address and (host.filter_trouble or not host.up):
+        raise Conflict(
+            f"The host of instance {server.id} cannot change its filters now. Nothing was done."
+        )
+
+
 def edited(server: Server, edit: Edit) -> Server:
     given = {name: value for name in _REPLACEABLE if (value := getattr(edit, name)) is not UNSET}
     if edit.name not in (UNSET, server.name):
@@ -32,7 +43,10 @@ def edited(server: Server, edit: Edit) -> Server:
         raise NotFound(f"Server {server.id} is not in the default security group.")
     if edit.add_tag in server.tags:
         raise Conflict(f"Server {server.id} already has that tag.", has_tag=True)
-    server = replace(server, **given)
+    if edit.leave_group not in (None, *server.other_groups):
+        raise NotFound(f"Server {server.id} is not in the security group {edit.leave_group}.")
+    groups = {*server.other_groups, edit.join_group} - {edit.leave_group}
+    server = replace(server, **given, other_groups=tuple(sorted(filter(None, groups))))
     metadata = server.metadata | edit.merge_metadata
     if edit.remove_metadata is not None and metadata.pop(edit.remove_metadata, None) is None:
         raise NotFound(f"Server {server.id} has no metadata item {edit.remove_metadata!r}.")

@@ -12,6 +12,7 @@ from skerry.compute.affinity import Affinity
 from skerry.compute.aggregates import Aggregates, serve_aggregates
 from skerry.compute.blueprints import serve_blueprints
 from skerry.compute.consoles import CONSOLE, Consoles
+from skerry.compute.filters import FilterFeed
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.images import serve_images
 from skerry.compute.key_claims import KeyClaims
@@ -84,6 +85,7 @@ class Compute:
         Actions(homes, tokens, progress)
         sessions = Sessions(homes, tokens, progress, Reconciler(progress))
         serve_blueprints(homes, tokens)
+        FilterFeed(homes)
         serve_images(homes, gate, progress)
         Consoles(homes, tokens)
         Upkeep(homes, progress)

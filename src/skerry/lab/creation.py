@@ -10,7 +10,6 @@ from typing import Any
 from msgspec.structs import replace
 
 from skerry.agent.fake import Faults
-from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.lab import real_guests
 from skerry.lab.folder import Folder
 from skerry.lab.plan import Plan, extend, region_sizes
@@ -72,11 +71,9 @@ def enrol(
             fleet_map = directory / os.path.relpath(folder.fleet_map, directory)
             settings: dict[str, Any] = {"fleet_map": fleet_map}
             if machine.role == "agent" and plan.settings.driver == "libvirt":
-                socket = real_guests.socket_in(folder.machines / real_guests.daemon_of(machine))
-                socket = directory / os.path.relpath(socket, directory)
-                libvirt = LibvirtSettings(
-                    socket=socket, unplugged=True, source_host=source_ips[machine.site]
-                )
+                home = folder.machines / real_guests.daemon_of(machine)
+                home = directory / os.path.relpath(home, directory)
+                libvirt = real_guests.settings_in(home, source_ips[machine.site])
                 settings |= {"driver": "libvirt", "libvirt": libvirt}
             elif machine.role == "agent":
                 settings |= {"driver": "fake", "faults": Faults(boot_ms=plan.settings.boot_ms)}

@@ -1,5 +1,6 @@
 #!/bin/busybox sh
-# All that the lab's guest runs: it prints what it was given, and waits for the power button.
+# All that the lab's guest runs. It prints what it was given, takes its address, runs its user
+# data, and waits for the power button.
 /bin/busybox --install -s /bin
 mount -t devtmpfs none /dev
 mount -t proc none /proc
@@ -17,6 +18,12 @@ echo "displays: $(cat /sys/bus/pci/devices/*/class | grep -c 0x0300)"
 for name in meta_data.json network_data.json user_data; do
     echo "$name: $(cat "/config/openstack/latest/$name" 2>/dev/null)"
 done
+given() { sed -n "s/.*\"$1\": \"\([0-9.]*\)\"$2.*/\1/p" /config/openstack/latest/network_data.json; }
+if [ -e /sys/class/net/eth0 ]; then
+    ifconfig lo up
+    ifconfig eth0 "$(given ip_address)" netmask "$(given netmask ', "routes')"
+    route add default gw "$(given gateway)"
+fi
 for input in /dev/input/event*; do
     (dd if="$input" of=/dev/null bs=24 count=1 2>/dev/null && poweroff -f) &
 done

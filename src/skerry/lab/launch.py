@@ -236,6 +236,7 @@ def _start_new_processes(lab: Lab, tell: Progress, barred: list[str]) -> None:
     for role, label in (
         ("relay", "WAN relays"),
         ("images", "image servers"),
+        ("switch", "switches"),
         ("libvirt", "libvirt daemons"),
         ("region", "region nodes"),
         ("site", "site nodes"),

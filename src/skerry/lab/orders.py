@@ -33,7 +33,7 @@ Order = Reserve | Act | ReadPlan | Down
 
 class Process(Struct):
     name: str
-    role: Literal["site", "region", "agent", "relay", "libvirt", "images"]
+    role: Literal["site", "region", "agent", "relay", "libvirt", "images", "switch"]
     site: str
     pid: int | None = None
     state: Literal["stopped", "starting", "running"] = "stopped"

@@ -5,28 +5,39 @@ import http.server
 import os
 import re
 import shutil
+import stat
 import subprocess
+import sys
 import time
 from contextlib import suppress
 from http import HTTPStatus
+from importlib import resources
 from importlib.util import find_spec
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.lab import switches
 from skerry.lab.folder import Folder
 from skerry.lab.guest_image import build_image
 from skerry.lab.reservations import AddressBlock
 from skerry.lab.wan.control import load_wan
 from skerry.node import process as node
+from skerry.node.config import AgentConfig, load_config
 from skerry.node.install.inventory import Machine
+from skerry.node.private_files import make_private_directory
 from skerry.runtime.errors import Conflict, Invalid
 
 IMAGE_SERVER = "images"
 IMAGE_FILE = "busybox.raw"
 LIBVIRTD = "/usr/sbin/libvirtd"
 LOOK_EVERY_S = 0.05
+MEND_EVERY_S = 0.5
 CHUNK_BYTES = 1 << 20
 # Any but root's, so that libvirt runs a session and touches nothing of the machine's own.
 SESSION_USER = 65534
+_DIES_WITH_PARENT = ("setpriv", "--pdeathsig", "KILL")
 
 
 def why_no_real_guests() -> str | None:
@@ -99,36 +110,92 @@ def socket_in(directory: Path) -> Path:
     return directory / "run" / "libvirt" / "libvirt-sock"
 
 
+def guard_socket_in(directory: Path) -> Path:
+    return directory / "guard" / "socket"
+
+
+def settings_in(directory: Path, source_host: str) -> LibvirtSettings:
+    """For the agent of the machine in that directory."""
+    common = LibvirtSettings(socket=socket_in(directory), source_host=source_host)
+    if switches.why_no_switches():
+        return replace(common, unplugged=True)
+    return replace(common, bridge=switches.BRIDGE, guard=guard_socket_in(directory))
+
+
+def is_plugged_in(folder: Folder, agent: str) -> bool:
+    settings = load_config(folder.config(agent), AgentConfig).libvirt
+    return settings is not None and settings.bridge is not None
+
+
 def start_libvirt(directory: Path) -> subprocess.Popen[bytes]:
-    """Start a daemon with a process namespace of its own, which is the machine that guests run on.
+    """Start a session daemon, which needs no root."""
+    # libvirt keeps sockets below its home, and a socket's path may have only 107 bytes.
+    home = "/proc/1/cwd"
+    homes = {name: home for name in ("HOME", "XDG_CONFIG_HOME")}
+    homes |= {"XDG_RUNTIME_DIR": f"{home}/run", "XDG_CACHE_HOME": f"{home}/cache"}
+    user = [f"--map-user={SESSION_USER}", f"--map-group={SESSION_USER}"]
+    return _start_machine(directory, user, homes)
+
+
+def start_system_libvirt(directory: Path, data_dir: Path) -> subprocess.Popen[bytes]:
+    """Start a system daemon that sees its own files in place of this machine's."""
+    closed = [path for path in data_dir.parents if not path.stat().st_mode & stat.S_IXOTH]
+    places = {"DATA": str(data_dir), "CLOSED": str(closed[-1]) if closed else ""}
+    script = resources.files(__package__).joinpath("system_libvirt.sh").read_text()
+    return _start_machine(directory, [], places, script)
+
+
+def _start_machine(
+    directory: Path, user: list[str], variables: dict[str, str], preparation: str = ""
+) -> subprocess.Popen[bytes]:
+    """The daemon has a process namespace of its own, which is the machine that guests run on.
 
     They all die with the returned process or with this one, as in a power cut.
     """
     shutil.rmtree(directory / "run", ignore_errors=True)
     (directory / "run").mkdir(parents=True)
-    # libvirt keeps sockets below its home, and a socket's path may have only 107 bytes.
-    home = "/proc/1/cwd"
+    # The shell reaps guests that have ended, and restarts the daemon as a host's unit does.
+    loop = f"while :; do {LIBVIRTD}; [ $? -gt 128 ] || exit; done"
     machine = subprocess.Popen(
         [
-            *("setpriv", "--pdeathsig", "KILL"),
-            *("unshare", f"--map-user={SESSION_USER}", f"--map-group={SESSION_USER}"),
-            *("--pid", "--mount-proc", "--kill-child"),
-            # The shell reaps guests that have ended, and restarts the daemon as a host's unit does.
-            *("sh", "-c", f"while :; do {LIBVIRTD}; [ $? -gt 128 ] || exit; done"),
+            *_DIES_WITH_PARENT,
+            *("unshare", *user, "--pid", "--mount-proc", "--kill-child"),
+            *("sh", "-c", f'sh -ec "$PREPARATION" || exit; {loop}'),
         ],
         cwd=directory,
-        env={"PATH": os.environ["PATH"], "XDG_RUNTIME_DIR": f"{home}/run"}
-        | {name: home for name in ("HOME", "XDG_CONFIG_HOME")}
-        | {"XDG_CACHE_HOME": f"{home}/cache"},
+        umask=0o022,
+        env={"PATH": os.environ["PATH"], "PREPARATION": preparation} | variables,
     )
     while not socket_in(directory).exists():
         if machine.poll() is not None:
-            raise Conflict("libvirt did not start. It needs user namespaces.")
+            raise Conflict("libvirt did not start. It needs namespaces of its own.")
         time.sleep(LOOK_EVERY_S)
     return machine
 
 
-def run_libvirt(directory: Path) -> None:
-    machine = start_libvirt(directory)
-    node.notify(node.READY)
-    machine.wait()
+def run_libvirt(folder: Folder, name: str, site: str) -> None:
+    directory, agent = folder.machines / name, name.replace("/libvirt", "/agent")
+    if not is_plugged_in(folder, agent):
+        machine = start_libvirt(directory)
+        node.notify(node.READY)
+        machine.wait()
+        return
+    report_ready = switches.enter_own_network()
+    socket = guard_socket_in(directory)
+    make_private_directory(socket.parent)
+    socket.unlink(missing_ok=True)
+    guard = _start_guard(socket)
+    machine = start_system_libvirt(directory, make_private_directory(folder.data_dir(agent)))
+    while not socket.exists() and guard.poll() is None:
+        time.sleep(LOOK_EVERY_S)
+    report_ready()
+    while machine.poll() is None:
+        switches.plug_in(folder, site)
+        if guard.poll() is not None:
+            guard = _start_guard(socket)
+        time.sleep(MEND_EVERY_S)
+
+
+def _start_guard(socket: Path) -> subprocess.Popen[bytes]:
+    command = sys.executable, "-P", "-m", "skerry", "guard", "run", "--socket", socket
+    return subprocess.Popen([*_DIES_WITH_PARENT, *command], env=os.environ | {"NOTIFY_SOCKET": ""})

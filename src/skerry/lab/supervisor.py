@@ -22,7 +22,7 @@ from typing import NoReturn
 
 import msgspec
 
-from skerry.lab import real_guests, sockets
+from skerry.lab import real_guests, sockets, switches
 from skerry.lab.cluster_file import write_cluster_file
 from skerry.lab.folder import Folder
 from skerry.lab.orders import Act, Answer, Down, Order, Process, ReadPlan, Reserve
@@ -118,6 +118,8 @@ class Supervisor:
         if self._plan.settings.driver == "libvirt":
             here.append(Process(real_guests.IMAGE_SERVER, "images", ""))
             for agent in (p for p in self._plan.on_machine(self._machine) if p.role == "agent"):
+                if real_guests.is_plugged_in(self._folder, agent.name):
+                    here.append(Process(switches.name_at(agent.site), "switch", agent.site))
                 here.append(Process(daemon := real_guests.daemon_of(agent), "libvirt", agent.site))
                 self._of_host |= {host.name: (daemon, agent.name) for host in agent.hosts}
         for process in relays + here:
@@ -209,7 +211,9 @@ class Supervisor:
             assert self._plan is not None
             real_guests.serve_images(self._folder, self._plan.block)
         elif process.role == "libvirt":
-            real_guests.run_libvirt(self._folder.machines / process.name)
+            real_guests.run_libvirt(self._folder, process.name, process.site)
+        elif process.role == "switch":
+            switches.run_switch(self._folder, process.site)
         elif process.role == "agent":
             node.run_agent(self._folder.config(process.name))
         else:

@@ -40,6 +40,7 @@ ADVICE = {
     "If what it lacks is gone for good: `skerry host accept-disk`.",
     "second_agent": "Switch the copy off, and erase it. Enrol each machine as a host of its own.",
     "fake_host": "Give it the libvirt driver, as docs/guests.md says, or disable it.",
+    "unfiltered": "Give it a guard and a system libvirt daemon, as docs/guests.md says.",
     "fake_guest": "It has never run. Stop its host's agent, fence and evacuate it, or delete it.",
     "fenced": "See `skerry host evacuate`.",
     "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",

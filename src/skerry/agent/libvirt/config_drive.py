@@ -3,7 +3,7 @@
 import base64
 import io
 import json
-from ipaddress import IPv4Address, IPv4Network
+from ipaddress import IPv4Network
 from typing import Any
 
 import pycdlib
@@ -13,17 +13,12 @@ from skerry.models.hosts import Guest
 from skerry.models.servers import hostname_of
 
 
-def mac_of(address: str) -> str:
-    """A site's network is at most a /16, so no two of its guests get the same."""
-    return "fa:16:3e:" + IPv4Address(address).packed[1:].hex(":")
-
-
 def config_drive(guest: Guest, blueprint: Blueprint, setup: Setup | None, has_nic: bool) -> bytes:
     setup = setup or Setup(None, None, None)
     address = guest.address if has_nic else None
     files = {
         "meta_data.json": json.dumps(_meta_data(guest, blueprint, setup)).encode(),
-        "network_data.json": json.dumps(_network_data(address, blueprint)).encode(),
+        "network_data.json": json.dumps(_network_data(address, guest.mac, blueprint)).encode(),
     }
     if setup.user_data is not None:
         files["user_data"] = base64.b64decode(setup.user_data)
@@ -55,11 +50,11 @@ def _meta_data(guest: Guest, blueprint: Blueprint, setup: Setup) -> dict[str, An
     return found
 
 
-def _network_data(address: str | None, blueprint: Blueprint) -> dict[str, Any]:
+def _network_data(address: str | None, mac: str | None, blueprint: Blueprint) -> dict[str, Any]:
     if address is None:
         return {"links": [], "networks": [], "services": []}
     network = IPv4Network(blueprint.network)
-    link = {"id": "nic0", "type": "phy", "ethernet_mac_address": mac_of(address)}
+    link = {"id": "nic0", "type": "phy", "ethernet_mac_address": mac}
     static = {
         "id": "network0",
         "type": "ipv4",

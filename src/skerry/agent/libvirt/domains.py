@@ -17,7 +17,8 @@ from xml.sax.saxutils import quoteattr
 import libvirt
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.libvirt.config_drive import mac_of
+from skerry.agent.guard.protocol import short_path, tap_of
+from skerry.agent.libvirt import users
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.models.hosts import Guest
@@ -50,13 +51,20 @@ class Domains:
 
     @cached_property
     def connection(self) -> libvirt.virConnect:
-        # A socket's path may have only 107 bytes.
-        directory = os.open(self._settings.socket.parent, os.O_PATH)
+        return self._open("session")  # A system daemon answers to this name too.
+
+    def has_users(self) -> bool:
+        """Whether it can run each QEMU as another user, which only a system daemon can."""
         try:
-            socket = f"/proc/self/fd/{directory}/{self._settings.socket.name}"
-            return libvirt.open(f"qemu+unix:///session?socket={socket}")
-        finally:
-            os.close(directory)
+            self._open("system").close()
+        except libvirt.libvirtError:
+            self.ping()
+            return False
+        return True
+
+    def _open(self, kind: str) -> libvirt.virConnect:
+        with short_path(self._settings.socket) as socket:
+            return libvirt.open(f"qemu+unix:///{kind}?socket={socket}")
 
     def ping(self) -> None:
         self.connection.getLibVersion()
@@ -75,6 +83,8 @@ class Domains:
         log.write_bytes(b"")
         name = f"<name>skerry-probe-{os.getpid()}</name>"
         xml = _domain_xml(kind, name, 1, 32, _disk_xml(disk, "raw", "vda"), log)
+        if self.has_users():
+            xml = _as_user(xml, users.admit_probe(disk))
         with contextlib.suppress(libvirt.libvirtError):
             probe = connection.createXML(xml, libvirt.VIR_DOMAIN_START_AUTODESTROY)
             try:
@@ -200,14 +210,15 @@ class Domains:
         devices += _disk_xml(files.config_drive, "raw", "vdb", "<readonly/>")
         if self._settings.bridge and guest.address:
             devices += f"""
-                <interface type="bridge">
-                  <source bridge={quoteattr(self._settings.bridge)}/>
-                  <mac address="{mac_of(guest.address)}"/>
+                <interface type="ethernet">
+                  <target dev="{tap_of(guest.server_id)}" managed="no"/>
+                  <mac address="{guest.mac}"/>
+                  <rom enabled="no"/>
                   <model type="virtio"/>
                 </interface>"""
         elif self._settings.unplugged and guest.address:
             # libvirt has no kind of interface that leads nowhere.
-            nic = f"virtio-net-pci,mac={mac_of(guest.address)},addr=0x10"
+            nic = f"virtio-net-pci,mac={guest.mac},addr=0x10"
             identity += f"""
                 <q:commandline xmlns:q="http://libvirt.org/schemas/domain/qemu/1.0">
                   <q:arg value="-device"/><q:arg value="{nic}"/>
@@ -215,9 +226,10 @@ class Domains:
         # Nobody sees it, but GRUB in Debian's images hangs without one.
         devices += '<video><model type="vga"/></video>'
         shape = guest.shape
-        return _domain_xml(
-            self.kind, identity, shape.vcpus, shape.ram_mb, devices, files.console_log
-        )
+        log = files.console_log
+        xml = _domain_xml(self.kind, identity, shape.vcpus, shape.ram_mb, devices, log)
+        will_run = guest.power != "stopped"
+        return _as_user(xml, users.admit(files)) if will_run and self.has_users() else xml
 
 
 def _is_off(domain: libvirt.virDomain) -> bool:
@@ -236,6 +248,16 @@ def _destroy(domain: libvirt.virDomain) -> None:
 def _drop_saved_memory(domain: libvirt.virDomain) -> None:
     if domain.hasManagedSaveImage():
         domain.managedSaveRemove()
+
+
+def _as_user(xml: str, user: int) -> str:
+    domain, add = ElementTree.fromstring(xml), ElementTree.SubElement
+    label = add(domain, "seclabel", type="static", model="dac", relabel="yes")
+    add(label, "label").text = f"+{user}:+{user}"
+    # Or libvirt would take a disk from the agent, and its image from other guests.
+    for source in domain.findall("devices/*/source"):
+        add(source, "seclabel", model="dac", relabel="no")
+    return ElementTree.tostring(domain, "unicode")
 
 
 def _disk_xml(path: Path, disk_format: str, device: str, more: str = "") -> str:

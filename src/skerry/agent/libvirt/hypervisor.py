@@ -30,6 +30,7 @@ from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.images import ImageCache
 from skerry.agent.libvirt.neighbours import Neighbours
+from skerry.agent.libvirt.ports import Ports
 from skerry.agent.libvirt.power import Key, PowerSwitch
 from skerry.agent.libvirt.records import Records
 from skerry.agent.libvirt.room import Room
@@ -68,7 +69,8 @@ class LibvirtHypervisor:
         self._specs, self._names = hosts, [host.name for host in hosts]
         self._runtime, self._directory, self._settings = runtime, directory, settings
         self._daemon = Daemon(settings, self._note_news)
-        self._power = PowerSwitch(runtime, self._daemon, settings.shutdown_s)
+        self._ports = Ports(runtime, settings, self._held, self._note_news)
+        self._power = PowerSwitch(runtime, self._daemon, self._ports, settings.shutdown_s)
         self._cache = ImageCache(
             runtime, directory / "images", settings.cache_mb << 20, settings.source_host
         )
@@ -94,7 +96,7 @@ class LibvirtHypervisor:
     def hosts(self) -> list[HostSpec]:
         has_kvm, has_network = self._daemon.kind == "kvm", self._settings.has_network
         machine = Hypervisor(has_kvm, has_network, self._daemon.trouble, self._address)
-        machine = replace(machine, foreign=self._room.foreign)
+        machine = replace(machine, foreign=self._room.foreign, filter_trouble=self._ports.trouble)
         return [replace(spec, real_guests=True, hypervisor=machine) for spec in self._specs]
 
     async def open(self) -> None:
@@ -106,6 +108,7 @@ class LibvirtHypervisor:
                 self._daemon.kind = "kvm"
             else:
                 log.warning("KVM does not work here, so guests are emulated, which is slow")
+            await self._ports.open(await self._daemon.call(Domains.has_users))
             for host in self._names:
                 folder = self._directory / "guests" / host
                 for path in sorted(folder.glob("*")):
@@ -143,7 +146,7 @@ class LibvirtHypervisor:
             log.warning("%s has no record. Its power is cut, and its disk is in %s", key[1], kept)
 
     async def join(self, rpc: Rpc) -> None:
-        """Begin to exchange images and disks with the site's other hosts."""
+        """Begin to follow the site's filters, and to exchange images and disks with its hosts."""
         self._neighbours = Neighbours(rpc, self._cache, self.guest, self._files)
         try:
             self._address = await self._neighbours.listen(
@@ -155,6 +158,7 @@ class LibvirtHypervisor:
             ) from None
         links = self._directory / "staged"
         Staging(rpc, self._names, self._cache, links, self._awaiting_image)
+        self._ports.follow(rpc, self._names)
 
     def guests(self, host: str) -> list[Guest]:
         return [
@@ -259,6 +263,8 @@ class LibvirtHypervisor:
         found = self._guests.get(key)
         if found is None and wanted.address and not self._settings.has_network:
             raise GuestFailure("The host has no `bridge`, so the guest would have no NIC.")
+        if wanted.task in _RESTARTS and wanted.power != "stopped":
+            await self._ports.require(wanted)  # Before it loses its power.
         await self._await_daemon(may_give_up=found is None)
         async with AsyncExitStack() as held:
             draft = None
@@ -555,6 +561,9 @@ class LibvirtHypervisor:
 
     async def _hold_room_for_snapshot(self, key: Key) -> None:
         self._room.hold_for_snapshot(key, (await in_thread(self._files(key).disk.stat)).st_size)
+
+    def _held(self) -> set[str]:
+        return {server_id for _, server_id in (*self._guests, *self._unrecorded)}
 
     def _needs(self) -> dict[Key, Shape]:
         return {key: room for key, (room, _) in self._jobs.items()}

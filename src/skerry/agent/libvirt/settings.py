@@ -6,15 +6,18 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from skerry.agent.guard.protocol import DEFAULT_SOCKET, LinkName
+
 
 class LibvirtSettings(
     Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 ):
-    # Of a session daemon that runs as the agent's user.
     socket: Path
-    bridge: Annotated[str, Meta(pattern=r"^[A-Za-z0-9._-]{1,15}$")] | None = None
+    bridge: LinkName | None = None
+    # The socket of the root service that joins guests to that bridge.
+    guard: Path = DEFAULT_SOCKET
     # Gives guests a NIC that leads nowhere, in place of one on a bridge. It is off because nobody
-    # can reach their addresses. Turn it on for a lab or a trial (journal/real-guests.md).
+    # can reach their addresses. Turn it on for a trial (journal/design/real-guests.md).
     unplugged: bool = False
     cache_mb: Annotated[int, Meta(gt=0)] = 20_480
     # How long a guest has to obey its power button, before its power is cut.

@@ -65,10 +65,12 @@ def guest_of(
     """The instruction for the server's current generation."""
     flavor, options = flavor or server.flavor, None
     is_plain = not (flavor.extra_specs or flavor.rxtx_factor or server.config_drive)
-    if not is_plain or server.disk_config != "MANUAL":
+    if not is_plain or server.disk_config != "MANUAL" or server.has_project_mac:
         specs = tuple(sorted(flavor.extra_specs.items()))
         factor = flavor.rxtx_factor or 1.0
-        options = GuestOptions(server.config_drive, server.disk_config, factor, specs)
+        options = GuestOptions(
+            server.config_drive, server.disk_config, factor, specs, server.has_project_mac
+        )
     return Guest(
         server.id,
         server.project_id,

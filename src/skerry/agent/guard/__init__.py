@@ -1,0 +1,1 @@
+"""The root service that connects a host's guests to their site, and filters what they send."""

@@ -1,0 +1,63 @@
+"""What an agent asks of its guard: a connection carries one order, and then its outcome."""
+
+import asyncio
+import hashlib
+import os
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from skerry.models.filters import Filters
+
+TAP_PREFIX = "skt"
+MAX_ORDER_BYTES = 16 << 20
+ANSWER_WITHIN_S = 10.0
+DEFAULT_SOCKET = Path("/var/lib/skerry-guard/socket")
+
+LinkName = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._-]{1,15}\Z")]
+
+
+class Order(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    site_bridge: LinkName
+    # None leaves them as they are.
+    filters: Filters | None = None
+    # Servers that the site says nothing of, as after a restore. Their ports stay as they are.
+    kept: frozenset[str] = frozenset()
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    # None if the filters are in force.
+    error: str | None = None
+    # The servers whose taps are ready.
+    ports: frozenset[str] = frozenset()
+
+
+def tap_of(server_id: str) -> str:
+    """An interface's name has at most 15 characters."""
+    return TAP_PREFIX + hashlib.sha256(server_id.encode()).hexdigest()[:12]
+
+
+@contextmanager
+def short_path(socket: Path) -> Iterator[str]:
+    """A socket's path may have only 107 bytes."""
+    directory = os.open(socket.parent, os.O_PATH)
+    try:
+        yield f"/proc/self/fd/{directory}/{socket.name}"
+    finally:
+        os.close(directory)
+
+
+async def enforce(socket: Path, order: Order) -> Outcome:
+    try:
+        async with asyncio.timeout(ANSWER_WITHIN_S):
+            with short_path(socket) as path:
+                reader, writer = await asyncio.open_unix_connection(path)
+            with closing(writer):
+                writer.write(msgspec.msgpack.encode(order))
+                writer.write_eof()
+                return msgspec.msgpack.decode(await reader.read(), type=Outcome)
+    except (OSError, msgspec.DecodeError):
+        return Outcome("Its guard does not answer")

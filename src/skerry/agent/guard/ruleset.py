@@ -1,0 +1,163 @@
+"""Filters as nftables rules.
+
+Bridge hooks know a frame's ports but track no connections, and IP hooks do the reverse. So the
+bridge table writes both ports into the frame's mark, and the IP table judges by that. A frame that
+is allowed gets the mark PASSED, without which `links.py` lets nothing leave the bridge.
+
+Every packet is matched against the rules, and not only a connection's first. So a connection ends
+when the rule that allowed it goes.
+"""
+
+from collections.abc import Iterable, Iterator
+from ipaddress import IPv4Address, IPv4Network
+
+from skerry.agent.guard.links import BRIDGE, INNER_END, OUTER_END, PASSED
+from skerry.agent.guard.protocol import TAP_PREFIX, tap_of
+from skerry.models.filters import MAC_PREFIXES, Direction, Filters, Port, Rule
+
+# A mark holds the sender's slot, and above it the receiver's.
+SLOT_BITS = 12
+SLOT_MASK = (1 << SLOT_BITS) - 1
+UPLINK_SLOT = 1
+MAX_PORTS = SLOT_MASK - UPLINK_SLOT
+# Keeps guests' connections apart from the host's own.
+ZONE = 0x534B
+_WAYS: tuple[Direction, ...] = ("ingress", "egress")
+_ARP = "ether type arp arp htype 1 arp ptype ip arp hlen 6 arp plen 4"
+
+
+def ruleset(filters: Filters) -> str:
+    """One transaction, which replaces both tables."""
+    open_ports = [(tap_of(key), port) for key, port in sorted(filters.ports.items()) if port.groups]
+    slots = dict(enumerate(open_ports, UPLINK_SLOT + 1))
+    tables = {"bridge": _bridge_table(slots), "ip": _ip_table(slots, filters)}
+    lines = []
+    for family, body in tables.items():
+        table = f"table {family} skerry"
+        lines += [table, f"delete {table}", f"{table} {{", *body, "}"]
+    return "\n".join(lines) + "\n"
+
+
+def _bridge_table(slots: dict[int, tuple[str, Port]]) -> Iterator[str]:
+    for slot, (_, port) in slots.items():
+        address, mac = IPv4Address(port.nic.address), port.nic.mac
+        yield _chain(
+            f"from_{slot}",
+            f"ether saddr != {mac} drop",
+            f"meta mark set {slot}",
+            f"ether type ip ip saddr {address} accept",
+            "ether type ip ip saddr 0.0.0.0 udp sport 68 udp dport 67 accept",
+            f"{_ARP} arp saddr ether {mac} arp saddr ip {address} accept",
+            "drop",
+        )
+        # The bridge floods a frame for an address that it has not learned.
+        yield _chain(
+            f"to_{slot}",
+            f"ether daddr != {mac} ether daddr & 01:00:00:00:00:00 == 00:00:00:00:00:00 drop",
+            f"meta mark set meta mark & {SLOT_MASK} | {slot << SLOT_BITS} goto by_type",
+        )
+    yield _chain(
+        "by_type",
+        "ether type ip accept",
+        f"ether type arp meta mark set {PASSED} accept",
+        "drop",
+    )
+    # Before the bridge learns from the frame.
+    yield _base_chain(
+        "sender",
+        "prerouting priority -300",
+        f'iifname "{INNER_END}" meta mark set {UPLINK_SLOT} accept',
+        _switch("iifname", {f'"{tap}"': f"from_{slot}" for slot, (tap, _) in slots.items()}),
+        f'iifname "{TAP_PREFIX}*" drop',
+    )
+    yield _base_chain(
+        "receiver",
+        "forward priority -200",
+        f'oifname "{INNER_END}" meta mark set meta mark & {SLOT_MASK} | '
+        f"{UPLINK_SLOT << SLOT_BITS} goto by_type",
+        _switch("oifname", {f'"{tap}"': f"to_{slot}" for slot, (tap, _) in slots.items()}),
+        f'oifname "{TAP_PREFIX}*" drop',
+    )
+    # Other hosts' guests are known by their MAC addresses, which their own hosts have checked.
+    yield _base_chain(
+        "host",
+        "input priority -200",
+        f'iifname "{TAP_PREFIX}*" drop',
+        f'iifname {{ "{INNER_END}", "{OUTER_END}" }} drop',
+        *(_from_prefix(prefix) + " drop" for prefix in MAC_PREFIXES),
+    )
+
+
+def _from_prefix(prefix: str) -> str:
+    octets = prefix.split(":")
+    rest = ["00"] * (6 - len(octets))
+    return f"ether saddr & {':'.join(['ff'] * len(octets) + rest)} == {':'.join(octets + rest)}"
+
+
+def _ip_table(slots: dict[int, tuple[str, Port]], filters: Filters) -> Iterator[str]:
+    numbers = {name: number for number, name in enumerate(sorted(filters.groups))}
+    for name, number in numbers.items():
+        group = filters.groups[name]
+        members = ", ".join(f"{IPv4Address(nic.address)} . {nic.mac}" for nic in group.members)
+        elements = f"elements = {{ {members} }};" if members else ""
+        yield f"set members_{number} {{ type ipv4_addr . ether_addr; {elements} }}"
+        for way in _WAYS:
+            yield _chain(f"{way}_{number}", *_allowing(group.rules, way, numbers))
+    for slot, (_, port) in slots.items():
+        for way in _WAYS:
+            jumps = [f"jump {way}_{numbers[name]}" for name in port.groups if name in numbers]
+            yield _chain(f"{way}_of_{slot}", *jumps, "drop")
+    yield _chain("pass", f"meta mark set {PASSED} accept")
+    receivers = {UPLINK_SLOT: "pass"} | {slot: f"ingress_of_{slot}" for slot in slots}
+    by_mark = {str(slot << SLOT_BITS): chain for slot, chain in receivers.items()}
+    yield _chain("sent", _switch(f"meta mark & {SLOT_MASK << SLOT_BITS}", by_mark), "drop")
+    yield _base_chain("zone", "prerouting priority -300", f'iifname "{BRIDGE}" ct zone set {ZONE}')
+    yield _base_chain(
+        "judge",
+        "forward priority 0",
+        f'iifname != "{BRIDGE}" accept',
+        "ct state invalid,untracked drop",
+        f"meta mark & {SLOT_MASK} == {UPLINK_SLOT} goto sent",
+        "udp sport 67 udp dport 68 drop",
+        _switch(f"meta mark & {SLOT_MASK}", {str(slot): f"egress_of_{slot}" for slot in slots}),
+        "drop",
+    )
+
+
+def _allowing(rules: Iterable[Rule], way: Direction, numbers: dict[str, int]) -> Iterator[str]:
+    """For packets that go that way: those of its own rules, and replies to the other way's."""
+    peer, verdict = ("saddr", "goto pass") if way == "ingress" else ("daddr", "goto sent")
+    # Such as "fragmentation needed", about a connection that the receiver has sent on.
+    for has_sent in ("ct direction reply", "ct status seen-reply"):
+        yield f"ct state related meta l4proto icmp {has_sent} {verdict}"
+    for rule in rules:
+        if rule.remote_group is not None and rule.remote_group not in numbers:
+            continue
+        is_reply = rule.direction != way
+        match = [f"ct direction {'reply' if is_reply else 'original'}"]
+        if rule.prefix is not None:
+            match.append(f"ip {peer} {IPv4Network(rule.prefix)}")
+        if rule.remote_group is not None:
+            match.append(f"ip {peer} . ether {peer} @members_{numbers[rule.remote_group]}")
+        if rule.protocol is not None:
+            match.append(f"meta l4proto {rule.protocol}")
+        if rule.ports is not None:
+            match.append(f"th {'sport' if is_reply else 'dport'} {{ {_range(*rule.ports)} }}")
+        yield " ".join([*match, verdict])
+
+
+def _range(first: int, last: int) -> str:
+    return str(first) if first == last else f"{first}-{last}"
+
+
+def _switch(key: str, chains: dict[str, str]) -> str:
+    cases = ", ".join(f"{value}: goto {chain}" for value, chain in chains.items())
+    return f"{key} vmap {{ {cases} }}" if cases else ""
+
+
+def _chain(name: str, *rules: str) -> str:
+    return "\n".join([f"chain {name} {{", *rules, "}"])
+
+
+def _base_chain(name: str, hook: str, *rules: str) -> str:
+    return _chain(name, f"type filter hook {hook};", *rules)

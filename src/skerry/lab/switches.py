@@ -1,0 +1,94 @@
+"""A site's wire for real guests. Its switch and each host have a network namespace of their own.
+
+None of them has a way to this machine's own network. The switch has the gateway's address.
+"""
+
+import ctypes
+import functools
+import os
+import shutil
+import socket
+import struct
+import subprocess
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from ipaddress import IPv4Network
+from pathlib import Path
+
+from skerry.agent.guard.protocol import short_path
+from skerry.agent.guard.service import BRIDGE_HOOKS
+from skerry.compute.attachments.addresses.network import default_network
+from skerry.lab.folder import Folder
+from skerry.net.topology import Topology
+from skerry.node import process as node
+from skerry.node.config import load_fleet_map
+from skerry.runtime.errors import Invalid
+
+BRIDGE, UPLINK = "site0", "uplink"
+_CLONE_NEWNET = 0x40000000
+
+
+@functools.cache
+def why_no_switches() -> str | None:
+    """What this machine lacks, if anything. A lab's NICs then lead nowhere."""
+    lacking = [name for name in ("nft", "ip", "tc") if shutil.which(name) is None]
+    if not BRIDGE_HOOKS.exists():
+        lacking.append("the kernel's br_netfilter")
+    if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
+        lacking.append("root")
+    return f"Guests' networks need {', '.join(lacking)}. See docs/guests.md." if lacking else None
+
+
+def name_at(site: str) -> str:
+    return f"{site}/switch"
+
+
+def enter_own_network() -> Callable[[], None]:
+    """Leave this machine's network for one that has only a bridge. Returns how to report ready."""
+    # The supervisor's socket belongs to the old network, in which this thread stays.
+    left_behind = ThreadPoolExecutor(1)
+    left_behind.submit(os.getpid).result()
+    if ctypes.CDLL(None).unshare(_CLONE_NEWNET):
+        raise Invalid("This lab's guests have networks, so start it as root.")
+    _ip("link", "add", BRIDGE, "up", "type", "bridge")
+    return lambda: left_behind.submit(node.notify, node.READY).result()
+
+
+def run_switch(folder: Folder, site: str) -> None:
+    """Whoever connects to its socket learns its process id, and so finds its namespace."""
+    report_ready = enter_own_network()
+    number = Topology(load_fleet_map(folder.fleet_map)).group(site).number
+    network = IPv4Network(default_network(number))
+    _ip("address", "add", f"{network[1]}/{network.prefixlen}", "dev", BRIDGE)
+    (path := _socket_of(folder, site)).unlink(missing_ok=True)
+    with socket.socket(socket.AF_UNIX) as listener:
+        with short_path(path) as short:
+            listener.bind(short)
+        listener.listen()
+        report_ready()
+        while True:
+            listener.accept()[0].close()
+
+
+def plug_in(folder: Folder, site: str) -> None:
+    """For a host that has entered its own network. Its cable goes when the switch does."""
+    if UPLINK in (name for _, name in socket.if_nameindex()):
+        return
+    with suppress(OSError, subprocess.CalledProcessError), socket.socket(socket.AF_UNIX) as switch:
+        with short_path(_socket_of(folder, site)) as short:
+            switch.connect(short)
+        peer = switch.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+        pid, far_end = str(struct.unpack("3i", peer)[0]), f"host{os.getpid()}"
+        cable = "type", "veth", "peer", far_end, "netns", pid
+        _ip("link", "add", UPLINK, "up", "master", BRIDGE, *cable)
+        plug = "ip", "link", "set", far_end, "up", "master", BRIDGE
+        subprocess.run(["nsenter", "--net", "--target", pid, *plug], check=True)
+
+
+def _socket_of(folder: Folder, site: str) -> Path:
+    return folder.run / f"{site}.switch.sock"
+
+
+def _ip(*words: str) -> None:
+    subprocess.run(["ip", *words], check=True)

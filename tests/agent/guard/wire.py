@@ -1,0 +1,139 @@
+"""A guard in a network namespace of its own, with frames written straight into its taps.
+
+The namespace has no way out. The tap `wire` on its site's bridge stands for the rest of the site.
+"""
+
+import asyncio
+import fcntl
+import itertools
+import os
+import select
+import socket
+import struct
+import subprocess
+import sys
+import time
+
+from skerry.agent.guard.protocol import Order, enforce, tap_of
+from skerry.models.filters import ICMP, TCP, UDP, Nic
+from tests.lab.waiting import eventually
+
+EVERYONE = "ff:ff:ff:ff:ff:ff"
+HOST = Nic("10.0.0.250", "02:00:00:00:00:fa")
+IPV4, ARP, IPV6, VLAN = 0x0800, 0x0806, 0x86DD, 0x8100
+_TUNSETIFF, _BARE_TAP = 0x400454CA, 0x1002
+_OPEN_TUN = """
+import os, socket
+socket.send_fds(socket.socket(fileno=0), [b"!"], [os.open("/dev/net/tun", os.O_RDWR)])
+"""
+_tags = itertools.count()
+
+
+def _mac(text):
+    return bytes.fromhex(text.replace(":", ""))
+
+
+def _summed(data, offset, prefix=b""):
+    total = sum(struct.unpack(f"!{len(prefix + data) // 2}H", prefix + data)) % 0xFFFF
+    return data[:offset] + (0xFFFF - total).to_bytes(2) + data[offset + 2 :]
+
+
+def _tag():
+    return b"tag %012d" % next(_tags)
+
+
+def frame(sender, mac, kind, body):
+    return _mac(mac) + _mac(sender.mac) + kind.to_bytes(2) + body
+
+
+def packet(sender, receiver, protocol=UDP, port=80, source_port=None):
+    """It opens a connection, and ends in a tag by which it is known."""
+    ends = socket.inet_aton(sender.address) + socket.inet_aton(receiver.address)
+    ports = struct.pack("!HH", source_port or 20_000 + next(_tags), port)
+    if protocol == TCP:
+        body = ports + struct.pack("!IIBBHHH", 1, 0, 5 << 4, 2, 1000, 0, 0) + _tag()
+        body = _summed(body, 16, ends + struct.pack("!HH", TCP, len(body)))
+    elif protocol == ICMP:
+        body = _summed(b"\x08\0\0\0" + ports + _tag(), 2)
+    else:
+        body = ports + struct.pack("!HH", 24, 0) + _tag()
+    return _in_ip(sender, receiver, protocol, body)
+
+
+def complaint(sender, receiver, about):
+    """An ICMP error, which quotes that frame's packet."""
+    return _in_ip(sender, receiver, ICMP, _summed(b"\3\4" + bytes(6) + about[14:], 2))
+
+
+def _in_ip(sender, receiver, protocol, body):
+    ends = socket.inet_aton(sender.address) + socket.inet_aton(receiver.address)
+    header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(body), 0, 64, protocol, 0) + ends
+    return frame(sender, receiver.mac, IPV4, _summed(header, 10) + body)
+
+
+def arp(sender, wanted, claimed=None):
+    claimed = claimed or sender
+    body = struct.pack("!HHBBH", 1, IPV4, 6, 4, 1) + _mac(claimed.mac)
+    body += socket.inet_aton(claimed.address) + bytes(6) + socket.inet_aton(wanted.address)
+    return frame(sender, EVERYONE, ARP, body + _tag())
+
+
+class Wire:
+    def __init__(self, directory):
+        self.socket, self.guard, self._taps = directory / "socket", None, {}
+        self._holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "echo; exec cat"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        assert self._holder.stdout.readline()
+        self._inside = ["nsenter", "--net", "--target", str(self._holder.pid)]
+        self.shell(f"""
+            ip link add site0 address {HOST.mac} up type bridge
+            ip address add {HOST.address}/24 dev site0
+            ip tuntap add wire mode tap; ip link set wire up master site0""")
+        self.start_guard()
+
+    def close(self):
+        self.kill_guard()
+        for tap in self._taps.values():
+            os.close(tap)
+        self._holder.communicate()
+
+    def shell(self, script):
+        return subprocess.check_output([*self._inside, "sh", "-ec", script], text=True)
+
+    def start_guard(self):
+        self.socket.unlink(missing_ok=True)
+        command = sys.executable, "-m", "skerry", "guard", "run", "--socket", self.socket
+        self.guard = subprocess.Popen([*self._inside, *command])
+        eventually(self.socket.exists)
+
+    def kill_guard(self):
+        self.guard.kill()
+        self.guard.wait()
+
+    def order(self, filters, kept=(), bridge="site0"):
+        outcome = asyncio.run(enforce(self.socket, Order(bridge, filters, frozenset(kept))))
+        if fresh := {"wire", *outcome.ports} - self._taps.keys():
+            self._taps |= {name: self._attach(name) for name in fresh}
+            eventually(lambda: "disabled" not in self.shell("bridge link"))
+        return outcome
+
+    def _attach(self, name):
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            subprocess.run([*self._inside, sys.executable, "-c", _OPEN_TUN], stdin=theirs)
+            (tap,) = socket.recv_fds(ours, 1, 1)[1]
+        link = name if name == "wire" else tap_of(name)
+        fcntl.ioctl(tap, _TUNSETIFF, struct.pack("16sH22x", link.encode(), _BARE_TAP))
+        return tap
+
+    def send(self, name, sent, looked_for=None):
+        """The taps at which it arrives, or else anything that holds `looked_for`."""
+        os.write(self._taps[name], sent)
+        names, reached = {tap: name for name, tap in self._taps.items()}, set()
+        deadline = time.monotonic() + 0.05
+        while ready := select.select(names, [], [], max(0, deadline - time.monotonic()))[0]:
+            reached |= {names[t] for t in ready if (looked_for or sent[-16:]) in os.read(t, 9000)}
+        return reached

@@ -1,0 +1,3 @@
+from tests.operations.rights.callers import OWN_AGENT
+
+RIGHTS = {"agent.filters": OWN_AGENT}
