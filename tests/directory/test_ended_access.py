@@ -178,6 +178,26 @@ def restore(fleet, site, backup):
     fleet.world.run_until(lambda: all(node.program for node in nodes))
 
 
+@pytest.mark.parametrize("role", ["member", "admin"])
+def test_a_site_restored_in_a_cut_logs_in_no_user_that_it_knew_to_be_deleted(make_fleet, role):
+    fleet, site = make_fleet(sites=4, hosts=1), "site-004"
+    operator, gone = fleet.operator, fleet.new_tenant("gone")
+    grants = f"/identity/v3/projects/{gone.project_id}/users/{gone.user_id}/roles"
+    fleet.admin.put(f"{grants}/{role}").expect(204)
+    fleet.world.run_for(5)
+    backup = operator.run(download_backup(operator.runtime, operator.program.rpc, site))
+    fleet.admin.delete(f"/identity/v3/users/{gone.user_id}").expect(204)
+    fleet.world.run_for(5)
+    fleet.cut(site)
+    restore(fleet, site, backup)
+    fleet.world.run_for(30)
+    for node in fleet.nodes(site):
+        fleet.anonymous.at(node).try_login("gone", PASSWORD, "gone").expect(503)
+    fleet.heal()
+    fleet.world.run_for(10)
+    fleet.anonymous.at(site).try_login("gone", PASSWORD, "gone").expect(401)
+
+
 @pytest.mark.parametrize("is_cut", [True, False])
 def test_a_restored_site_takes_no_token_that_was_revoked_since_its_backup(make_fleet, is_cut):
     fleet, site = make_fleet(sites=4, hosts=1), "site-004"
@@ -192,7 +212,8 @@ def test_a_restored_site_takes_no_token_that_was_revoked_since_its_backup(make_f
     asked = [client.begin("GET", FLAVORS) for client in (revoked, good)]
     assert [each.result().status for each in asked] == ([503, 503] if is_cut else [401, 200])
     exchange(revoked).expect(503 if is_cut else 401)
-    good.login("demo", PASSWORD, "demo").get(FLAVORS).expect(200)
+    good.try_login("demo", PASSWORD, "demo").expect(503 if is_cut else 201)
+    good.login("admin", PASSWORD, "admin").get(FLAVORS).expect(200)
 
     fleet.heal()
     fleet.world.run_for(10)

@@ -32,8 +32,8 @@ def wipe_store(drive, wipe):
 
 
 def log_in(fleet):
-    """A restored site that is cut takes no older token."""
-    fleet.tenant = fleet.anonymous.at(SITE).login("demo", PASSWORD, "demo")
+    """A restored site that is cut takes no older token, and logs in only the first admin."""
+    fleet.tenant = fleet.anonymous.at(SITE).login("admin", PASSWORD, "admin")
     fleet.world.run_for(1)
 
 

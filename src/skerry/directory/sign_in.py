@@ -174,6 +174,7 @@ class SignIn:
         else:
             claims, secret = await self._prove_credential(claims, login)
         claims = replace(await self._scope(claims), restored_at=self._homes.local.restored_at)
+        self._copy.standing.require_remembered(claims.user_id, claims.project_id)
         if claims.elevated:
             claims = _capped(claims, now_s + ELEVATED_TOKEN_LIFE_S)
         if secret is None:
