@@ -4,7 +4,7 @@ import hashlib
 
 import pytest
 
-from simulation.fleet import PASSWORD
+from simulation.fleet import COMPUTE, PASSWORD
 from skerry.directory import log, sign_in, ticks, upgrade
 from skerry.directory.editor import Editor
 from skerry.directory.feed import FeedReader
@@ -147,7 +147,7 @@ def test_a_site_that_lacks_a_new_user_catches_up_and_answers(wide, monkeypatch, 
     if call == "its own request":
         client.at("site-008").get(FLAVORS).expect(200)
     elif call == "a forwarded read":
-        client.show(server_id).expect(200)
+        client.get(f"{COMPUTE}/servers/{server_id}/os-instance-actions").expect(200)
     else:
         client.destroy(server_id).expect(204)
 

@@ -1,10 +1,14 @@
 """No limit refuses a change that ends access, and what such changes store is bounded."""
 
+from contextlib import suppress
+
 import pytest
 
 from simulation.fleet import PASSWORD
-from skerry.directory import revocations, rules
+from skerry.directory import passwords, revocations, rules
+from skerry.directory.placement import home_of
 from skerry.models.directory import Revocation
+from skerry.runtime.errors import Overloaded, Unauthenticated
 from skerry.store import transactions
 from tests.directory.test_stolen_keys import credential_login
 from tests.directory.test_trust import FLAVORS, V3, exchange
@@ -87,3 +91,33 @@ def test_a_project_is_deleted_however_much_goes_with_it(fleet, monkeypatch):
     monkeypatch.setattr(rules, "MAX_CASUALTIES", 8)
     fleet.admin.delete(f"{V3}/projects/{tenant.project_id}").expect(204)
     assert statuses(fleet, tenant, *jobs) == {401}
+
+
+@pytest.mark.parametrize("method", ["PATCH", "DELETE"])
+def test_a_user_who_keeps_changing_the_password_is_still_shut_out(wide, method):
+    tenant, topology = wide.tenant, wide.operator.program.topology
+    path, home = f"{V3}/users/{tenant.user_id}", home_of(topology, tenant.user_id)
+    far = topology.nearest(home.name, topology.sites())[-1].name
+    node = wide.leader(home.name)
+    sign_in = node.program.directory.sign_in
+
+    async def keep_changing():
+        for _ in range(10_000):
+            with suppress(Overloaded):
+                await sign_in.change_password(tenant.user_id, PASSWORD, PASSWORD)
+
+    changing = node.begin(keep_changing())
+    wide.world.run_for(1)
+    assert not changing.done
+    body = {"user": {"enabled": False}} if method == "PATCH" else None
+    wide.admin.at(far).request(method, path, body).expect(200, 204)
+    with pytest.raises(Unauthenticated):
+        changing.result()
+
+
+def test_an_admin_resets_a_password_while_every_login_is_shed(fleet, monkeypatch):
+    monkeypatch.setattr(passwords, "MAX_WAITING", 0)
+    fleet.anonymous.try_login("demo", "a guess", "demo").expect(429)
+    path = f"{V3}/users/{fleet.tenant.user_id}"
+    fleet.admin.request("PATCH", path, {"user": {"password": "new"}}).expect(200)
+    assert statuses(fleet, fleet.tenant) == {401}

@@ -49,5 +49,8 @@ def admin(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
         return path
 
     path = with_crew(fleet_dir, work)
-    text = f"{name} is an admin in the project {name}. Its password is in {path}."
+    text = (
+        f"{name} is an admin in the project {name}, at every connected site within 5 s. "
+        f"Its password is in {path}."
+    )
     finish(as_json, text, user=name, project=name, password_file=str(path))

@@ -25,6 +25,7 @@ from skerry.directory.procedures import (
     Stored,
     may_read,
 )
+from skerry.directory.right_of_way import RightOfWay
 from skerry.directory.taking_back import unheard_name_holders
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
@@ -36,6 +37,7 @@ class DirectoryHome:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._topology, self._tokens = homes.topology, tokens
         self._origin = homes.topology.group(homes.group).number
+        self._right_of_way = RightOfWay(homes.runtime.clock.monotonic)
         homes.serve_read(FETCH, self._fetch, may_read)
         homes.serve_read(CLAIMANT, self._claimant, may_read)
         homes.serve_read(READ_LOG, self._read_log, may_read)
@@ -67,10 +69,12 @@ class DirectoryHome:
         if change.basis is None and before is not None:
             raise Conflict(f"The {_noun(kind)} {key[-1]!r} already exists.", exists=True)
         if change.basis not in (None, version := log.version(tx, self._origin, kind, key)):
+            self._right_of_way.note_loss(context, change.address)
             found = [None if before is None else encode_record(before), version]
             raise Conflict(
                 f"The {_noun(kind)} was changed meanwhile. Try again.", stale=True, found=found
             )
+        self._right_of_way.take_turn(context, change.address)
         after = None if change.body is None else _decode(kind, key, change.body, before)
         if before is None and after is None:
             raise NotFound(f"There is no such {_noun(kind)}.")

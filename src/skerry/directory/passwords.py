@@ -33,6 +33,7 @@ class Passwords:
     def __init__(self, runtime: Runtime, cost: int = DEFAULT_COST) -> None:
         self._runtime, self._cost = runtime, cost
         self._threads = asyncio.Semaphore(MAX_HASHING)
+        self._urgent_thread = asyncio.Lock()
         self._running: dict[bytes, asyncio.Task[bytes | None]] = {}
         self._running_for: Counter[bytes] = Counter()
         # The stock client logs in for every command, so right answers are remembered, under a
@@ -40,11 +41,18 @@ class Passwords:
         self._memory_key = runtime.secret_bytes(32)
         self._known_good: dict[bytes, bytes] = {}
 
-    async def hash(self, password: str, cost: int | None = None) -> SecretHash:
+    async def hash(
+        self, password: str, cost: int | None = None, is_urgent: bool = False
+    ) -> SecretHash:
+        """An urgent one has a thread of its own, so that no storm of logins can refuse it."""
         if not 0 < len(password) <= MAX_PASSWORD_CHARS:
             raise Invalid(f"A password must have 1 to {MAX_PASSWORD_CHARS} characters.")
         salt, cost = self._runtime.secret_bytes(16), cost or self._cost
-        derived = await self._derive(salt, password, salt, cost)
+        if is_urgent:
+            async with self._urgent_thread:
+                derived = await self._runtime.offload(_scrypt, _utf8(password), salt, cost)
+        else:
+            derived = await self._derive(salt, password, salt, cost)
         key = Ed25519PrivateKey.from_private_bytes(derived[32:])
         return SecretHash(cost, salt, derived[:32], key.public_key().public_bytes_raw())
 

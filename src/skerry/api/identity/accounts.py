@@ -245,7 +245,9 @@ class AccountRoutes:
         if user.project_id is not None:
             fields.setdefault("default_project_id", user.project_id)
         if fields.get("password") is not None:
-            fields["password"] = await self._directory.passwords.hash(fields["password"])
+            is_reset = request.method == "PATCH"  # It ends the user's tokens.
+            passwords = self._directory.passwords
+            fields["password"] = await passwords.hash(fields["password"], is_urgent=is_reset)
         return fields
 
 
