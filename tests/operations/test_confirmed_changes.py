@@ -117,6 +117,7 @@ def test_a_change_that_one_site_holds_is_not_confirmed_and_ends_the_same_everywh
 
     def changes():
         admin.delete(f"{USERS}/{gone.user_id}").expect(504)
+        admin.delete(f"{USERS}/{gone.user_id}").expect(503)
         admin.set_limits(gone.project_id, cores=2).expect(504)
 
     office.run(lose_while_apart(office, by_restore, others, [entry], changes))

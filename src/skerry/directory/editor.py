@@ -111,6 +111,7 @@ class Editor:
                 await turn.acquire()
         except TimeoutError:
             raise _contended(kind) from None
+        absence = None
         try:
             before, version = await self.fetch(kind, key)
             while True:
@@ -125,10 +126,22 @@ class Editor:
                 if runtime.clock.monotonic() > begin_by:
                     raise _contended(kind)
                 before, version = _read(kind, *found) if found else await self.fetch(kind, key)
+        except NotFound as error:
+            absence = error
         finally:
             turn.release()
-        await confirm(partial(_is_same, stored))
-        return stored
+        if absence is None:
+            await confirm(partial(_is_same, stored))
+            return stored
+        # To a caller who repeats a deletion that got 504, this says that it has succeeded.
+        try:
+            await confirm(partial(_is_same, before))
+        except OutcomeUnknown:
+            raise Unavailable(
+                f"{absence} But too few groups have copied that, so a restore could bring it back. "
+                "Nothing was done. Try again."
+            ) from None
+        raise absence
 
     async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
         address = Address(kind.schema.name, key)

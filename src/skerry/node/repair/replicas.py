@@ -9,11 +9,10 @@ from skerry.net.topology import Group, Member, group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.new_groups import check_addresses
 from skerry.node.install.token_keys import signing_with
-from skerry.node.repair import going_back, logbook, versions
+from skerry.node.repair import going_back, logbook
 from skerry.node.repair.crew import Crew, first_unwell, listed
 from skerry.node.repair.going_back import NO_WORD
 from skerry.node.repair.logbook import Leap
-from skerry.node.version import is_older
 from skerry.runtime.errors import Conflict, Invalid, NotFound, OutcomeUnknown, Unavailable
 from skerry.store.founding import leap
 from skerry.store.interface import Status
@@ -106,7 +105,6 @@ async def hand_over(crew: Crew, name: str, to: str | None) -> str:
 
 async def add(crew: Crew, machine: Machine) -> None:
     """Make room in the map for a replica. It counts for nothing until it is promoted."""
-    is_marked = machine.role == "region" and await _keep_marks(crew)
     with crew.register.transaction():
         group = crew.group(machine.group)
         is_repeat = machine in crew.register.machines(unenrolled=True)
@@ -115,14 +113,8 @@ async def add(crew: Crew, machine: Machine) -> None:
                 raise Conflict(f"{machine.name} exists. To move it, see `skerry group replace`.")
             if len(group.members) >= MAX_VOTERS:
                 raise Conflict(f"A group has at most {MAX_VOTERS} replicas. Remove one first.")
-            _place(crew, group, machine, machine.keeps_index, is_marked)
+            _place(crew, group, machine, machine.keeps_index, machine.role == "region")
     await _spread_if_possible(crew, group.name)
-
-
-async def _keep_marks(crew: Crew) -> bool:
-    """A region on 0.5.0 drops the mark, and witnesses whose maps differ refuse every poll."""
-    found = await versions.of_nodes(crew, crew.operator.topology.regions())
-    return not any(is_older(version, "0.6.0") for version in found.values())
 
 
 async def promote(crew: Crew, name: str) -> Status:
@@ -171,7 +163,7 @@ def _was_removed(crew: Crew, name: str) -> bool:
 async def _take_out(crew: Crew, name: str) -> None:
     group = crew.group(node_named(crew, name).group)
     removal = MemberChange("remove", name, MIN_VOTERS)
-    # The leader checks this again as it commits, unless it runs 0.5.0.
+    # The leader checks this again as it commits.
     refuse_too_few_voters((await _leader(crew, group.name)).voters, removal)
     keepers = {member.name for member in group.members if member.keeps_index}
     if name in keepers and not any(m.name in keepers - {name} for m in crew.machines([group])):
