@@ -190,7 +190,9 @@ class GuestsScenario:
             "os-resetState": ("os-resetState", {"state": "active"}),
         }.get(verb, (verb, None))
         live = disks.live_host(server_id)
-        if verb == "hard" and shown["OS-EXT-STS:power_state"] == 0:
+        # A host that is down also shows a power state of 0, so the record decides.
+        record = self._fleet.leader(SITE).program.homes.local.get(Server, server_id)
+        if verb == "hard" and record and record.power == "absent":
             disks.asked_to_build(server_id)
         status = admin.act(server_id, *action).status
         if status < 300 and verb == "revertResize" and live == host:

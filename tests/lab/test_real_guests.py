@@ -75,9 +75,10 @@ def test_a_cut_site_boots_a_second_guest_from_its_cache(make_guests):
     source = image_source(guests.lab.folder, Plan.load(guests.lab.folder).block)
     body = source | {"skerry_sha256": "0" * 64, "disk_format": "raw", "visibility": "public"}
     corrupt = guests.admin.send("POST", "/image/v2/images", body).expect(201).json["id"]
-    first, second = guests.launch(image=corrupt), guests.launch(image=IMAGES["cirros"])
+    first = guests.launch(image=corrupt)
     assert "its checksum is" in guests.fault(first)
-    assert "no location" in guests.fault(second)
+    refused = guests.tenant.at(SITE).launch("vm", "42", IMAGES["cirros"], SITE).expect(409)
+    assert "no location" in refused.json["conflictingRequest"]["message"]
     booted = guests.boot()
 
     guests.lab.cut(SITE)
@@ -86,7 +87,7 @@ def test_a_cut_site_boots_a_second_guest_from_its_cache(make_guests):
     assert "user_data: from the cache" in guests.console(cached)
     third = guests.launch(image=corrupt)
     assert "refused" in guests.fault(third)
-    for server_id in (first, second, third):
+    for server_id in (first, third):
         guests.tenant.delete(SITE, server_id)
     guests.assert_only(booted, cached)
 

@@ -36,6 +36,7 @@ def test_host_status_follows_the_host_in_every_reply(fleet):
         return {row["host_status"] for row in rows}
 
     assert statuses() == {"UP"}
+    assert "host_status" not in fleet.tenant.show(server_id).server | listed(fleet.tenant, "")[0]
     rebuilding = admin.act(server_id, "rebuild", {"imageRef": IMAGE_ID}).server
     assert rebuilding["host_status"] == "UP" and ATTR + "user_data" not in rebuilding
     fleet.tenant.wait_for(server_id, "ACTIVE")
@@ -50,9 +51,10 @@ def test_host_status_follows_the_host_in_every_reply(fleet):
         assert admin.show(server_id).server["host_status"] == status
         fleet.world.run_for(3.5)
         assert statuses() == {status}
-    for client in (fleet.tenant, admin.using("2.15")):
-        assert "host_status" not in client.show(server_id).server
-    assert "host_status" not in listed(fleet.tenant, "")[0]
+    for client in (fleet.tenant, admin):
+        assert "host_status" not in client.using("2.15").show(server_id).server
+    for row in (fleet.tenant.show(server_id).server, listed(fleet.tenant, "")[0]):
+        assert row["host_status"] == "UNKNOWN"
 
 
 def test_a_cut_makes_host_status_unknown_and_keeps_the_page_within_its_age(fleet):

@@ -284,10 +284,12 @@ class LibvirtHypervisor:
         while True:
             await self._stop_unrecorded()
             await asyncio.sleep(LOOK_EVERY_S)
-            with suppress(GuestFailure, TimeoutError):
-                async with asyncio.timeout(LOOK_EVERY_S):
-                    await self._count_foreign()
-            for key in list(self._guests) if await self._daemon.answers() else ():
+            # Each call to a daemon that hangs would leave a thread behind.
+            if answers := await self._daemon.answers():
+                with suppress(GuestFailure, TimeoutError):
+                    async with asyncio.timeout(LOOK_EVERY_S):
+                        await self._count_foreign()
+            for key in list(self._guests) if answers else ():
                 if key in self._guests and key not in self._jobs:
                     try:
                         # A slow look goes on by itself, and holds up no other.
