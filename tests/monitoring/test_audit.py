@@ -1,4 +1,5 @@
 import logging
+import os
 from urllib.parse import urlencode
 
 import pytest
@@ -10,7 +11,6 @@ from skerry.compute.orders import HostChange
 from skerry.monitoring import request_log
 from skerry.monitoring.audit import shelves
 from skerry.monitoring.audit.search import Search, search_groups
-from skerry.monitoring.audit.trail import WRITE_AFTER_S
 from skerry.store.operations import HAND_OVER, STATUS
 
 SECRET = "c2VjcmV0LXNlY3JldA=="
@@ -119,7 +119,6 @@ def test_a_storm_of_failures_is_logged_in_part_and_counted_in_full(fleet, caplog
 def test_a_search_pages_back_in_time_and_names_the_nodes_that_are_missing(fleet):
     for number in range(5):
         fleet.tenant.launch(site="site-001", name=f'paged "{number}"')
-        fleet.world.run_for(WRITE_AFTER_S + 1)
     fleet["site-001/node-3"].kill()
     names, query = [], {"text": 'paged "', "limit": 2}
     for _ in range(3):
@@ -133,7 +132,6 @@ def test_a_search_pages_back_in_time_and_names_the_nodes_that_are_missing(fleet)
 @pytest.fixture
 def node_with_files(make_fleet, tmp_path):
     fleet = make_fleet(sites=1)
-    fleet.world.run_for(WRITE_AFTER_S + 1)
     fleet["site-001/node-1"].program.monitoring.trail.keep_in(tmp_path / "audit")
     return fleet, tmp_path / "audit"
 
@@ -145,7 +143,6 @@ def test_a_tenants_flood_is_bounded_and_pushes_out_no_admins_entry(node_with_fil
     fleet.admin.set_limits(fleet.tenant.project_id, cores=77)
     for number in range(10):
         fleet.tenant.destroy(f"flood-{number}")
-        fleet.world.run_for(WRITE_AFTER_S + 1)
     assert len(list(directory.glob("tenants-*"))) <= 3
     assert {path.stat().st_mode & 0o077 for path in (directory, *directory.iterdir())} == {0}
     assert search(fleet, "flood-9").entries
@@ -165,7 +162,33 @@ def test_a_broken_audit_disk_costs_counted_entries_and_no_request(node_with_file
     fleet, directory = node_with_files
     directory.write_text("a file where the directory should be")
     fleet.tenant.launch().expect(202)
-    fleet.world.run_for(WRITE_AFTER_S + 1)
     assert fleet["site-001/node-1"].runtime.counts["audit_entries_lost"] == 1
     directory.unlink()
     assert search(fleet, fleet.tenant.launch().id).entries
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_an_entry_is_in_its_file_before_the_reply(make_fleet, tmp_path, workers):
+    fleet = make_fleet(sites=1, workers=workers)
+    node = fleet["site-001/node-1"]
+    node.program.monitoring.trail.keep_in(tmp_path)
+    for worker in fleet.workers(node):
+        worker.kill()
+    fleet.world.run_for(15)
+    server_id = fleet.tenant.through([node, *fleet.workers(node)][workers]).launch().expect(202).id
+    node.kill()
+    assert server_id in (tmp_path / "tenants-00000001.jsonl").read_text()
+
+
+def test_processes_that_share_the_files_lose_and_leave_unsynced_no_line(tmp_path, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(shelves, "FILE_BYTES", 20)
+    monkeypatch.setattr(os, "fdatasync", lambda file: synced.add(os.fstat(file).st_ino))
+    busy, idle = shelves.FileShelf(tmp_path), shelves.FileShelf(tmp_path)
+    lines = [b"line %d\n" % number for number in range(30)]
+    for number, line in enumerate(lines):
+        (busy if number % 10 else idle).append("tenants", line)
+    assert b"".join(reversed(list(busy.blocks("tenants")))) == b"".join(lines)
+    for shelf in (busy, idle):
+        shelf.sync("tenants")
+    assert synced == {path.stat().st_ino for path in tmp_path.iterdir()}

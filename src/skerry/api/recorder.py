@@ -56,8 +56,7 @@ class Recorder:
         method, path, status = request.method, request.path, response.status
         change = ApiChange(self._wall(), request.id, caller, method, path, status, body, reply)
         change.timing = request.reply_headers.get("Server-Timing")
-        size = len(body) + len(reply) + len(path)
-        self._trail.add("admins" if caller and caller.is_admin else "tenants", change, size)
+        self._trail.add("admins" if caller and caller.is_admin else "tenants", change)
 
     def _write_log(self, request: Request, response: Response, took_s: float) -> None:
         status, caller = response.status, request.authenticated

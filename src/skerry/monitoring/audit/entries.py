@@ -47,7 +47,7 @@ class Entry(msgspec.Struct, kw_only=True, omit_defaults=True, gc=False):
 
 
 class ApiChange(msgspec.Struct, gc=False):
-    """What the gateway hands over. It becomes an entry later, off the request's path."""
+    """What the gateway hands over."""
 
     at: float
     request_id: str

@@ -19,6 +19,8 @@ from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 
 MAX_ENTRIES = 1000
 MAX_SEARCHES_AT_ONCE = 4
+# Entries that other processes may write between the dating and the writing of one.
+OUT_OF_ORDER = 256
 GROUPS_AT_ONCE = 128
 NODE_TIMEOUT_S = 3.0
 GROUP_TIMEOUT_S = 6.0
@@ -99,7 +101,8 @@ class Searches:
 
 def _scan(shelf: Shelf, search: Search) -> Found:
     wanted = SERIES[:1] if search.only_admins else SERIES
-    found = (Found(list(islice(_matches(shelf, s, search), search.limit)), []) for s in wanted)
+    count = search.limit + OUT_OF_ORDER
+    found = (Found(list(islice(_matches(shelf, s, search), count)), []) for s in wanted)
     return _merged(found, search.limit)
 
 

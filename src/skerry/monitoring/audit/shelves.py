@@ -5,26 +5,27 @@ Admins' and operators' entries have a series of their own, so that no tenant can
 
 import contextlib
 import os
-import threading
 from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal, Protocol
+from typing import BinaryIO, Literal, Protocol
 
-from skerry.runtime.disk import private_opener
+from skerry.runtime.disk import private_opener, sync_directory
 
 Series = Literal["admins", "tenants"]
 SERIES: tuple[Series, ...] = ("admins", "tenants")
 
 FILE_BYTES = 8 << 20
 FILES_KEPT = {"admins": 8, "tenants": 32}
-BLOCKS_IN_MEMORY = 256
+BLOCKS_IN_MEMORY = 4096
 
 
 class Shelf(Protocol):
-    """Both calls may wait for a disk."""
+    """Only `append` is quick enough for the event loop."""
 
     def append(self, series: Series, lines: bytes) -> None: ...
+
+    def sync(self, series: Series) -> None: ...
 
     def blocks(self, series: Series) -> Iterator[bytes]:
         """Runs of lines, the newest run first."""
@@ -39,54 +40,77 @@ class MemoryShelf:
     def append(self, series: Series, lines: bytes) -> None:
         self._blocks[series].appendleft(lines)
 
+    def sync(self, series: Series) -> None:
+        """It has no disk."""
+
     def blocks(self, series: Series) -> Iterator[bytes]:
         return iter(list(self._blocks[series]))
 
 
 class FileShelf:
-    """A file is never renamed, so a log shipper can follow DIRECTORY/*.jsonl."""
+    """A node and its workers append to the same files.
+
+    A file is never renamed, so a log shipper can follow DIRECTORY/*.jsonl.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._current: dict[Series, Path] = {}
-        self._lock = threading.Lock()
+        self._open: dict[Series, BinaryIO] = {}
+        # What was open at the last sync, and each file that has been opened since.
+        self._unsynced = {series: deque([""]) for series in SERIES}
 
     def append(self, series: Series, lines: bytes) -> None:
-        with self._lock:
-            # After a failure, as after a start, the file is looked for and checked again.
-            path = self._current.pop(series, None) or self._resume(series)
-            with open(path, "ab", buffering=0, opener=private_opener) as file:
-                if file.write(lines) != len(lines):
-                    raise OSError(f"{path} took only part of a write")
-                if series == "admins":
-                    os.fdatasync(file.fileno())
-                is_full = file.tell() >= FILE_BYTES
-            self._current[series] = self._begin(series) if is_full else path
+        # After a failure, as after a start, the file is looked for and checked again.
+        file = self._open.pop(series, None)
+        try:
+            if file and _is_spent(file):
+                file.close()
+                file = None
+            file = file or self._resume(series)
+            if file.write(lines) != len(lines):
+                raise OSError(f"{file.name} took only part of a write")
+        except OSError:
+            if file:
+                file.close()
+            raise
+        self._open[series] = file
+
+    def sync(self, series: Series) -> None:
+        names = self._unsynced[series]
+        for name in (written := list(names)):
+            with contextlib.suppress(FileNotFoundError), open(name, "rb") as file:
+                os.fdatasync(file.fileno())
+        if written[1:]:
+            sync_directory(self._directory)
+        for _ in written[1:]:
+            names.popleft()
 
     def blocks(self, series: Series) -> Iterator[bytes]:
         for path in reversed(self._files(series)):
             with contextlib.suppress(FileNotFoundError):
                 yield path.read_bytes()
 
-    def _resume(self, series: Series) -> Path:
+    def _resume(self, series: Series) -> BinaryIO:
         self._directory.mkdir(mode=0o700, exist_ok=True)
         files = self._files(series)
-        if not files:
-            return self._begin(series)
-        with files[-1].open("r+b") as file:
-            if file.seek(0, os.SEEK_END):
-                file.seek(-1, os.SEEK_END)
-                # A torn last line must not swallow the next one.
-                if file.read(1) != b"\n":
-                    file.write(b"\n")
-        return files[-1]
-
-    def _begin(self, series: Series) -> Path:
-        files = self._files(series)
-        for old in files[: 1 - FILES_KEPT[series]]:
-            old.unlink(missing_ok=True)
-        number = int(files[-1].stem.rpartition("-")[2]) + 1 if files else 1
-        return self._directory / f"{series}-{number:08d}.jsonl"
+        number = int(files[-1].stem.rpartition("-")[2]) if files else 1
+        if files and files[-1].stat().st_size >= FILE_BYTES:
+            number += 1
+            for old in files[: 1 - FILES_KEPT[series]]:
+                old.unlink(missing_ok=True)
+        path = self._directory / f"{series}-{number:08d}.jsonl"
+        with open(path, "a+b", buffering=0, opener=private_opener) as file:
+            # A torn last line must not swallow the next one.
+            if (size := file.tell()) and os.pread(file.fileno(), 1, size - 1) != b"\n":
+                file.write(b"\n")
+        self._unsynced[series].append(str(path))
+        return open(path, "ab", buffering=0, opener=private_opener)
 
     def _files(self, series: Series) -> list[Path]:
         return sorted(self._directory.glob(f"{series}-{'[0-9]' * 8}.jsonl"))
+
+
+def _is_spent(file: BinaryIO) -> bool:
+    """Another process may have filled it, or somebody may have removed it."""
+    status = os.fstat(file.fileno())
+    return status.st_size >= FILE_BYTES or not status.st_nlink

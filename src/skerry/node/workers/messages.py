@@ -130,6 +130,12 @@ class Mapped(_Message):
     group: Group
 
 
+class AuditIn(_Message):
+    """The node's directory for its audit trail, which the worker then writes to itself."""
+
+    directory: str
+
+
 class RollCall(_Message):
     number: int
 
@@ -145,4 +151,4 @@ class Leave(_Message):
 
 
 ToNode = Noted | Follow | Write | Read | Call | CallGroup | Handle | Audited | Report
-ToWorker = Noted | Welcome | Lent | Answer | Handled | Mapped | RollCall | Shed | Leave
+ToWorker = Noted | Welcome | Lent | Answer | Handled | Mapped | AuditIn | RollCall | Shed | Leave

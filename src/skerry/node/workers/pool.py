@@ -183,6 +183,8 @@ class Pool:
             seat = Seat(
                 self._node, self._lender, self._tasks, child, self._share_note, self._forget
             )
+            if directory := self._node.monitoring.trail.directory:
+                seat.line.send(messages.AuditIn(str(directory)))
             self.seats.append(seat)
 
     def _forget(self, seat: Seat) -> None:

@@ -9,6 +9,7 @@ also levels the copy. While the node may not answer from its own copy, it is pas
 import asyncio
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import Protocol
 
 import msgspec
@@ -202,6 +203,8 @@ class Worker:
                 self.services.listing.forwarded.put(note)
             case messages.Mapped(group):
                 self.services.homes.topology.put(group)
+            case messages.AuditIn(directory):
+                self.services.monitoring.trail.keep_in(Path(directory))
             case messages.RollCall(number):
                 self._roll_call = number
                 self._report()
