@@ -51,8 +51,14 @@ class Seekers:
         load, client = self._load, self._load.somewhere(self.owner)
         # Some tools list everything, and search that themselves.
         query = load.chance.choice((f"name={LANDMARK}", f"name=^{LANDMARK}$", ""))
+        # Only with one of these must the landmark's own site answer, whatever it knows of others.
+        more = load.chance.choice(("", "", "&freshness=true", f"&availability_zone={self._home}"))
+        query += more
+        is_local = load.site_of(client) == self._home
 
         def judge(_: float, reply: Reply) -> None:
+            if is_local and (more or b"Name a zone" not in reply.body):
+                load.require_served(f"{client.endpoint}: seek {query}", reply)
             is_due = self._landmark not in self._records.rewound_at
             if reply.status == 200 and is_due and self._landmark.encode() not in reply.body:
                 named = reply.headers["skerry-unavailable-sites"]
@@ -60,8 +66,7 @@ class Seekers:
                 raise Violation("absence is never a guess", evidence)
 
         pending = client.begin("GET", f"{COMPUTE}/servers?{query}")
-        is_local = load.site_of(client) == self._home
-        load.follow(f"seek {query}", client, pending, (200,), judge, is_local)
+        load.follow(f"seek {query}", client, pending, (200,), judge)
 
     def _poll(self) -> None:
         load, chain = self._load, self._load.chance.choice(self._chains)

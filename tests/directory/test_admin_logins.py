@@ -25,7 +25,7 @@ def test_a_token_from_a_cut_gets_401_for_the_fleets_lists_once_it_has_healed(mak
     server_id = fleet.tenant.boot(site=site)
     fleet.cut(site)
     admin = fleet.anonymous.at(site).login("admin", PASSWORD, "admin")
-    lists = [f"{COMPUTE}/servers?all_tenants=1", f"{COMPUTE}/os-hypervisors"]
+    lists = [f"{COMPUTE}/servers?all_tenants=1&freshness=true", f"{COMPUTE}/os-hypervisors"]
     assert [admin.get(path).status for path in lists] == [200, 200]
 
     fleet.heal()

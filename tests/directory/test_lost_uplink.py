@@ -5,6 +5,7 @@ import pytest
 from simulation.fleet import COMPUTE
 from skerry.directory.feed import POLL
 from skerry.directory.placement import home_of
+from skerry.net.rpc import Rpc
 
 SITE = "site-004"
 
@@ -77,16 +78,22 @@ def test_sites_that_reach_both_regions_hear_of_a_revocation_while_those_are_apar
     delete_a_user_across(fleet, deaf, after_s)
 
 
-def test_sites_go_around_their_region_only_while_it_is_deaf(make_fleet):
+def test_sites_go_around_their_region_only_while_it_is_deaf(make_fleet, monkeypatch):
     fleet = make_fleet(sites=8, regions=2, hosts=1)
+    call_group, answered = Rpc.call_group, []
+
+    async def noted(rpc, group, method, *rest, **more):
+        reply = await call_group(rpc, group, method, *rest, **more)
+        answered.append((rpc.site, group, method.name))
+        return reply
+
+    monkeypatch.setattr(Rpc, "call_group", noted)
     delete_a_user_across(fleet, fleet.nodes("region-02"))
     fleet.heal()
     fleet.world.run_for(15)
-    answered_at = fleet.leader("site-008").program.homes.rpc.answered_at
-    polls = [(node.name, POLL.name) for node in fleet.nodes("region-01")]
-    before = [answered_at.get(poll) for poll in polls]
+    before = answered.count(way_round := ("site-008", "region-01", POLL.name))
     fleet.world.run_for(15)
-    assert any(before) and [answered_at.get(poll) for poll in polls] == before
+    assert answered.count(way_round) == before > 0
 
 
 def test_a_cut_between_regions_and_its_healing_move_no_leader(make_fleet):

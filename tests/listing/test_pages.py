@@ -98,6 +98,7 @@ def test_bare_id_is_a_marker_in_any_order(fleet):
 
 def test_listing_of_one_site_comes_from_that_site(fleet):
     fleet.tenant.at("site-001").boot()
+    fleet.world.run_for(5)  # Or the last site would not know the user yet.
     server_id = fleet.tenant.at("site-002").launch().expect(202).id
     for node in fleet.nodes("region-01"):
         node.kill()
