@@ -8,6 +8,7 @@ import click
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import confirm, finish, publishes_map, with_crew, yes_option
+from skerry.compute.attachments.addresses.network import usable
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import SettingsChange
 from skerry.node.repair import removal
@@ -30,7 +31,10 @@ def site() -> None:
 @click.option("--disk-ratio", type=float, help="How far its disk may.")
 @click.option("--confirm-resize-after-s", type=int, help="0, the default, leaves it to tenants.")
 @click.option("--network", metavar="CIDR", help="Guests' addresses. In use, it can only grow.")
-def settings(fleet_dir: Path, as_json: bool, name: str, **given: Any) -> None:
+# It lets sites reuse addresses. It is off because two servers then share one. Use it only for
+# networks that are never routed to each other (journal/bugs/overlapping-networks.md).
+@click.option("--allow-overlap", is_flag=True, help="Take a network that overlaps another site's.")
+def settings(fleet_dir: Path, as_json: bool, name: str, allow_overlap: bool, **given: Any) -> None:
     """Show the settings of SITE, after changing those that are given.
 
     \b
@@ -41,8 +45,11 @@ def settings(fleet_dir: Path, as_json: bool, name: str, **given: Any) -> None:
     async def work(crew: Crew) -> dict[str, object]:
         admin, change = HostAdmin(crew.operator.homes), SettingsChange(**given)
         crew.site(name)
+        if change.network is not None:
+            usable(change.network)
+            crew.register.note_network(change.network)
         if change != SettingsChange():
-            await admin.configure(None, name, change)
+            await admin.configure(None, name, change, allow_overlap)
         found = await admin.settings(name)
         values = {key: getattr(found, key) for key in SettingsChange.__struct_fields__}
         values["confirm_resize_after_s"] = found.confirm_timer_s

@@ -4,8 +4,9 @@ import asyncio
 import re
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
-from skerry.compute import cross_check, emptying, host_identity, hosts, settings
+from skerry.compute import cross_check, emptying, host_identity, hosts, overlaps, settings
 from skerry.compute.admin_calls import (
     AdminCalls,
     AdminGate,
@@ -91,6 +92,11 @@ def serve_host_admin(
         sessions.check_liveness(tx, name)
         return host_identity.accept_disk(tx, name)
 
+    def configure(tx: Transaction, change: SettingsChange) -> SiteSettings:
+        if change.network is not None:
+            overlaps.end_change(tx, site.name, change.network)
+        return settings.configure(tx, site, change)
+
     async def check(peer: Identity, ask: Signed[None]) -> list[Finding]:
         gate.admit(Reader(homes.replica.view, peer), ask)
         async with one_check:
@@ -111,7 +117,8 @@ def serve_host_admin(
     gate.read(OUTCOME, lambda view, body: emptying.outcome(view, *body))
     gate.write(REMOVE, hosts.remove)
     gate.write(REMOVE_UNKNOWN, lambda tx, body: hosts.remove_unknown_guest(tx, books, *body))
-    gate.write(CONFIGURE, lambda tx, change: settings.configure(tx, site, change))
+    gate.write(CONFIGURE, configure)
+    overlaps.serve_overlaps(gate, site)
     homes.rpc.serve(CROSS_CHECK, check, nodes_and_operators)
     homes.serve_read(
         SETTINGS, lambda view, _: settings.settings_of(view, site.name), nodes_and_operators
@@ -210,9 +217,13 @@ class HostAdmin:
         return known | {here: own}
 
     async def configure(
-        self, caller: Caller | None, site: str, change: SettingsChange
+        self, caller: Caller | None, site: str, change: SettingsChange, may_overlap: bool = False
     ) -> SiteSettings:
-        return await self._calls.write(caller, site, CONFIGURE, change)
+        write = partial(self._calls.write, caller, site, CONFIGURE, change)
+        if (cidr := change.network) is None:
+            return await write()
+        async with overlaps.changing(self._homes, self._calls, caller, site, cidr, may_overlap):
+            return await write()
 
     async def cross_check(self, caller: Caller | None, site: str) -> list[Finding]:
         """Has the agents list their guests again, then checks the site's books."""

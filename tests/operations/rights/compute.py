@@ -1,4 +1,4 @@
-from tests.operations.rights.callers import NODES, OPERATOR, PEER, REGIONS, SITES, USER
+from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, REGIONS, SITES, USER
 
 RIGHTS = {
     # Inside one group.
@@ -30,4 +30,7 @@ RIGHTS = {
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "compute.tell_revision": SITES,
     "compute.known_revision": SITES,
+    "compute.want_network": NODES | OPERATOR | ADMIN,
+    "compute.give_up_network": NODES | OPERATOR | ADMIN,
+    "compute.taken_networks": NODES | OPERATOR | ADMIN,
 }

@@ -2,11 +2,15 @@
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from ipaddress import IPv4Network
+from itertools import count
 from statistics import fmean
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
+from skerry.compute.attachments.addresses.network import default_network
 from skerry.net.topology import Group, Member
 from skerry.node.install.index_places import choose_index_regions
 from skerry.node.install.inventory import (
@@ -20,11 +24,12 @@ from skerry.node.install.inventory import (
 from skerry.runtime.errors import Conflict, Invalid
 
 INDEX_NODES = 2
+DEFAULT_NETWORKS = 1024
 _KINDS = ("site", "region")
 
 
 def plan_additions(
-    groups: list[Group], machines: list[Machine], inventory: Inventory
+    groups: list[Group], machines: list[Machine], inventory: Inventory, networks: Iterable[str] = ()
 ) -> tuple[list[Group], list[Machine]]:
     """What the fleet already has must be unchanged, so a longer inventory can be imported whole."""
     known = {group.name: group for group in groups}
@@ -72,12 +77,21 @@ def plan_additions(
                 Group(region, "region", numbers["region"], region, members, not groups, centre)
             )
     added = _with_indexes(groups, added, len(site_names))
-    for number, site in enumerate(new_sites, numbers["site"] + 1):
+    for number, site in zip(_site_numbers(numbers["site"], networks), new_sites, strict=False):
         members = _members(site.name, nodes[site.name], is_region=False)
         added.append(Group(site.name, "site", number, site.region, members, False, site.position))
     if not groups and not added:
         raise Invalid("A fleet needs at least one site.")
     return added, new_machines
+
+
+def _site_numbers(last: int, networks: Iterable[str]) -> Iterator[int]:
+    """It passes over those whose default networks overlap these, until the defaults repeat."""
+    taken = list(map(IPv4Network, networks))
+    for number in count(last + 1):
+        default = IPv4Network(default_network(number))
+        if number > DEFAULT_NETWORKS or not any(map(default.overlaps, taken)):
+            yield number
 
 
 def _new_machines(machines: list[Machine], inventory: Inventory) -> list[Machine]:

@@ -38,6 +38,7 @@ PRAGMA user_version = {FORMAT_VERSION};
 # Made on first use, as registers from earlier releases lack it and a copy may be read-only.
 _FORMER = "CREATE TABLE IF NOT EXISTS former (name TEXT, version INT, PRIMARY KEY (name, version))"
 _FOUNDERS = "CREATE TABLE IF NOT EXISTS founders (name TEXT PRIMARY KEY, members BLOB NOT NULL)"
+_NETWORKS = "CREATE TABLE IF NOT EXISTS networks (cidr TEXT PRIMARY KEY)"
 
 
 class Register:
@@ -138,12 +139,20 @@ class Register:
     def add(self, inventory: Inventory) -> list[Machine]:
         """Add what is new in an inventory, and return its new machines."""
         with self.transaction():
-            groups, machines = plan_additions(self.groups(), self.machines(), inventory)
+            self.db.execute(_NETWORKS)
+            networks = [cidr for (cidr,) in self.db.execute("SELECT cidr FROM networks")]
+            groups, machines = plan_additions(self.groups(), self.machines(), inventory, networks)
             for group in groups:
                 self.put_group(group)
             for machine in machines:
                 self.put_machine(machine, founds=machine.role != "agent")
         return machines
+
+    def note_network(self, cidr: str) -> None:
+        """A site may have been given it, so no later site's default network may overlap it."""
+        with self.transaction():
+            self.db.execute(_NETWORKS)
+            self.db.execute("INSERT OR IGNORE INTO networks VALUES (?)", (cidr,))
 
     def groups(self, *, unpublished: bool = False) -> list[Group]:
         rows = self.db.execute(
