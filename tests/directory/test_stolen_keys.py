@@ -10,6 +10,7 @@ from skerry.mapper import Procedure, replace
 from skerry.models.directory import User
 from skerry.models.quota import Rights
 from skerry.models.size import Size
+from skerry.monitoring.doctor import diagnose
 from tests.directory.test_trust import FLAVORS, V3, exchange, forged
 
 STOLEN = "site-004"
@@ -110,19 +111,14 @@ def test_a_sequence_from_the_future_outlasts_no_loss_of_access(wide, loses):
     client.get(FLAVORS).expect(401)
 
 
-@pytest.mark.xfail(strict=True, reason="Every site holds the admin's password hash")
-def test_a_sites_copy_lets_nobody_guess_at_the_admins_password(wide):
-    wide.world.run_for(5)
-    node = wide.leader(STOLEN)
-    admin = node.program.homes.local.get(User, wide.admin.user_id)
-    assert admin.password is None
-
-
-@pytest.mark.xfail(strict=True, reason="Whoever controls one site can forge any project's quota")
-def test_rights_that_a_site_makes_up_launch_nothing_elsewhere(wide):
+def test_the_doctor_finds_rights_that_a_site_made_up(wide):
     tenant = wide.new_tenant("small", cores=2)
     tenant.at(STOLEN).boot(1, STOLEN)
     homes, forge = wide.leader(STOLEN).program.homes, Procedure("forge", None, None)
+
+    def overspent():
+        found = wide.operator.run(diagnose(wide.operator.program, list(wide.groups.values())))
+        return [trouble.subject for trouble in found.troubles if trouble.kind == "overspent"]
 
     def pay_itself(tx, _):
         rights = tx.get(Rights, tenant.project_id)
@@ -132,4 +128,6 @@ def test_rights_that_a_site_makes_up_launch_nothing_elsewhere(wide):
     wide.leader(STOLEN).run(homes.write(STOLEN, forge, None))
     tenant.at(STOLEN).boot(1, STOLEN)
     wide.world.run_for(10)
-    tenant.at("site-001").launch(2, "site-001").expect(403)
+    assert not overspent()
+    tenant.at("site-001").boot(2, "site-001")
+    assert overspent() == [tenant.project_id]

@@ -26,7 +26,7 @@ GRACE_MS = 86_400_000
 def is_revoked(reader: Reader, claims: Claims) -> bool:
     logged_in_at = claims.proof.home_sequence if claims.proof else 0
     for audit_id in (*claims.audit_ids, *claims.between):
-        if reader.row(Revocation, claims.user_id, audit_id):
+        if reader.get(Revocation, claims.user_id, audit_id):
             return True
         share = reader.get(Revocation, claims.user_id, _share_id(claims.credential_id, audit_id))
         if share and (logged_in_at < share.logins_from or audit_id in dict(share.shared_by)):

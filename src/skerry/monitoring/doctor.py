@@ -12,6 +12,7 @@ from skerry.listing.protocol import SUMMARIES
 from skerry.mapper import Homes, replace
 from skerry.models.quota import NOTHING
 from skerry.monitoring.books import INSPECT, Inspection, Stranded
+from skerry.monitoring.overspending import find_overspending
 from skerry.monitoring.reports import Ask, ask_group
 from skerry.monitoring.troubles import Trouble, group_troubles, is_stale, stale_listing
 from skerry.net.topology import Group
@@ -71,6 +72,8 @@ class _Examination:
             sites = [group for group in serving if group.kind == "site"]
             self._progress(f"Comparing claims, quota and guests at {len(sites)} sites")
             await self._for_each(sites, self._cross_check, "its claims and guests")
+            ask_each = partial(self._for_each, [*regions, *sites], what="its quota's use")
+            self._troubles += await find_overspending(self._homes, ask_each)
         stranded = [s for s in self._stranded.values() if s.held.at_least(NOTHING)]
         stranded.sort(key=lambda s: (s.site, -s.held.cores))
         troubles = [*self._troubles, *self._stale.values(), *_sum_up(stranded)]

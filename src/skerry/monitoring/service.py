@@ -9,6 +9,7 @@ from skerry.monitoring.audit.witness import Witness
 from skerry.monitoring.books import serve_books
 from skerry.monitoring.headroom import serve_headroom
 from skerry.monitoring.metrics import Meter
+from skerry.monitoring.overspending import serve_amounts
 from skerry.monitoring.overview import RegionSurveyor
 from skerry.monitoring.reports import Reporter
 from skerry.monitoring.request_log import RequestLog
@@ -24,6 +25,7 @@ class Monitoring:
         Searches(homes, onlookers, self.trail)
         Reporter(homes, onlookers)
         serve_books(homes)
+        serve_amounts(homes)
         if homes.rpc.identity.role == "region":
             RegionSurveyor(homes, onlookers)
         else:

@@ -29,6 +29,7 @@ ADVICE = {
     "index": "Listings use another index node meanwhile. If it lasts, check its link.",
     "stranded_rights": "They return when it does. If it is gone for good: `skerry site retire`.",
     "pending_limit": "The limit takes effect once those sites are reached or retired.",
+    "overspent": "A site may have made up rights. After a break-in, see `skerry revoke --site`.",
     "restoring": "To give an option, run its `group restore` or `group vouch` again.",
     "lost_changes": "Run `skerry group take-back REGION`, with --trust SITE or --give-up SITE.",
     "outdated_site": "Install this version there, and run `skerry restart`.",

@@ -3,6 +3,7 @@ from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER
 RIGHTS = {
     # Repairs and keys.
     "monitoring.books": OPERATOR,
+    "monitoring.amounts": OPERATOR,
     # Inside one group.
     "monitoring.node": PEER,
     "monitoring.audit_node": PEER,
