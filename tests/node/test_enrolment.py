@@ -19,7 +19,7 @@ from skerry.net.topology import Identity
 from skerry.node.config import NodeConfig, load_config
 from skerry.node.install.enrolment import issue_secret, redeem
 from skerry.node.install.enrolment_service import apply, enrolment_service, parse_token, token_text
-from skerry.node.install.machine import MachineKeys
+from skerry.node.install.machine import CONFIG_FILE, MachineKeys, install
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
 from skerry.node.process import boot_memory_path
@@ -70,6 +70,15 @@ def test_a_node_that_enrols_again_does_not_found_its_group_again(register):
     )
     assert first.founders == ["oslo/node-1", "oslo/node-2", "oslo/node-3"]
     assert second.founders == []
+
+
+def test_a_host_does_not_start_with_the_fake_driver_unless_that_is_chosen(register, tmp_path):
+    keys, directory = MachineKeys(), tmp_path / "host"
+    grant = redeem(register, keys.application(issue_secret(register, "oslo-host-01")))
+    assert asyncio.run(install(grant, keys, directory, directory / "data")).driver == "libvirt"
+    command = [sys.executable, "-m", "skerry", "agent", "run", directory / CONFIG_FILE]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert done.returncode and "no `libvirt` table" in done.stderr
 
 
 def test_the_secret_is_sent_only_to_an_operator_of_the_tokens_own_fleet(register, tmp_path):
@@ -124,7 +133,8 @@ def test_a_fleet_is_installed_and_grown_with_the_commands_in_the_manual(tmp_path
     def enrol_everyone() -> None:
         for line in skerry("fleet", "token", "--all", "--address", address).splitlines():
             name = line.split()[0]
-            eventually(lambda line=line, name=name: skerry("enrol", name, typed=line))
+            command = "enrol", name, "--driver", "fake"
+            eventually(lambda line=line, command=command: skerry(*command, typed=line))
             if "/" in name:
                 config = load_config(tmp_path / name / "skerry.toml", NodeConfig)
                 stack.callback(boot_memory_path(config).unlink)
