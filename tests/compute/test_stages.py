@@ -2,8 +2,9 @@
 
 import pytest
 
-from skerry.compute.steps import engine
+from skerry.compute.steps import engine, power
 from skerry.mapper import replace
+from skerry.models.operations import Operation
 from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_restore import back_up, restore
@@ -104,5 +105,14 @@ def test_a_backup_of_a_revert_that_found_the_older_disk_gone_is_restored(
 
 def test_a_fence_can_answer_for_every_stage_that_awaits_a_host():
     for name, stage in engine.STAGES.items():
-        events = {event for each, event in engine.NEXT if each == name}
+        events = {event for each, event in engine.NEXT if each == name} - {"forgotten"}
         assert stage.task is None or events >= {"done", "failed"} or events == {"removed"}, name
+
+
+def test_an_agent_refuses_an_operation_of_a_later_release(site, server_id, monkeypatch):
+    later = power._STAGES["stop"]._replace(operation=Operation("freezing"))
+    monkeypatch.setitem(power._STAGES, "stop", later)
+    site.admin.act(server_id, "os-stop").expect(202)
+    fault = site.admin.wait_for(server_id, "ERROR").server["fault"]
+    assert fault["message"] == "The host's agent is too old for freezing. Upgrade it."
+    assert site.powers_of(server_id) == {HOST_1: "running"}

@@ -3,14 +3,14 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from skerry.compute import addresses
+from skerry.compute import attachments
 from skerry.compute.claims import claims_of, is_unheard
 from skerry.compute.groups import is_deleted
 from skerry.compute.orders import Finding
-from skerry.compute.stages import is_awaited
+from skerry.compute.steps.stage import is_awaited
 from skerry.mapper import Reader
 from skerry.models.directory import Image
-from skerry.models.hosts import Address, Claim, Host
+from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
 
@@ -47,7 +47,7 @@ def findings(reader: Reader, quota_used: dict[str, Size], now_ms: int) -> Steps:
         if len(names) > 1:
             message = f"This affinity group has members on {' and '.join(sorted(names))}."
             yield Finding("split_group", group_id, message)
-    yield from _leaked_addresses(reader)
+    yield from attachments.check(reader)
     for project_id in sorted({*charged, *quota_used}):
         recorded, counted = quota_used.get(project_id, Size()), charged[project_id]
         if recorded != counted:
@@ -132,7 +132,6 @@ def _claim(reader: Reader, claim: Claim) -> Iterator[Finding]:
                 "may hold the newest copy. Its room and quota stay held."
             )
         yield Finding("unknown_guest", claim.server_id, message)
-        yield from _unclaimed(reader, claim.guest.address if claim.guest else None, claim.server_id)
     elif not claim.tombstone:
         server = reader.get(Server, claim.server_id)
         if server is None or claim not in claims_of(reader, server):
@@ -148,7 +147,6 @@ def _server(reader: Reader, server: Server) -> Iterator[Finding]:
             yield Finding("missing_claim", server.id, f"It has no room claimed on {server.host}.")
         if server.power == "absent":
             yield Finding("missing_guest", server.id, f"{server.host} does not have its guest.")
-    yield from _unclaimed(reader, server.address, server.id)
 
 
 def _binds_its_group(reader: Reader, server: Server) -> bool:
@@ -157,24 +155,3 @@ def _binds_its_group(reader: Reader, server: Server) -> bool:
     if rule is None or rule.policy != "affinity" or host is None or host.fenced:
         return False
     return server.power != "absent" and server.move is None and not is_deleted(reader, rule)
-
-
-def _unclaimed(reader: Reader, address: str | None, server_id: str) -> Iterator[Finding]:
-    if address and not addresses.is_held_for(reader, address, server_id):
-        yield Finding("unclaimed_address", address, f"{server_id} has it without a claim.")
-
-
-def _leaked_addresses(reader: Reader) -> Steps:
-    of_unknown_guests = set()
-    for claim in reader.query(Claim):
-        if claim.unknown and claim.guest:
-            of_unknown_guests.add((claim.guest.address, claim.server_id))
-        yield None
-    for held in reader.query(Address):
-        address, server_id = held.address, held.server_id
-        server = reader.get(Server, server_id)
-        is_used = server and server.address == address
-        is_used = is_used or addresses.is_on_a_spare(reader, address, server_id)
-        if server_id and not (is_used or (address, server_id) in of_unknown_guests):
-            yield Finding("leaked_address", address, f"It is held for {server_id}, which lacks it.")
-        yield None

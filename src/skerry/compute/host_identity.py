@@ -6,9 +6,8 @@ refused before it has listed a guest or had an instruction, and its host is down
 """
 
 from skerry.compute import claims, hosts
-from skerry.compute.lifecycle import MAY_BUILD
 from skerry.compute.protocol import Inventory
-from skerry.compute.stages import is_awaited
+from skerry.compute.steps.stage import is_awaited
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Host, Refusal
 from skerry.models.servers import Server
@@ -45,7 +44,7 @@ def _existed_at(reader: Reader, claim: Claim) -> int | None:
     if server is None or server.power == "absent":
         return None
     if is_awaited(server, claim):
-        return None if claim.guest.task in MAY_BUILD else 1
+        return None if claim.guest.operation.may_build else 1
     return claim.instructed_at
 
 

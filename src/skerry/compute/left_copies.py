@@ -6,7 +6,8 @@ one, and the host comes back into service, the server returns to that disk.
 
 from skerry.compute import claims, groups
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.hosts import SETTING_ASIDE, Claim, Guest
+from skerry.models.hosts import Claim, Guest
+from skerry.models.operations import SET_ASIDE
 from skerry.models.servers import Server
 
 # Of those that a server was evacuated from, so that a restored site can fence them again.
@@ -56,4 +57,4 @@ def to_return_to(reader: Reader, server: Server) -> Claim | None:
 
 
 def _stopped(guest: Guest) -> Guest:
-    return replace(guest, power="stopped", task=SETTING_ASIDE)
+    return replace(guest, power="stopped", task=SET_ASIDE.code)

@@ -11,9 +11,8 @@ from functools import partial
 
 import msgspec
 
-from skerry.compute import addresses
-from skerry.compute.addresses import Network
 from skerry.compute.admin_calls import AdminGate, Signed, admin_procedure, signed
+from skerry.compute.attachments.addresses.network import Network, network_of
 from skerry.compute.region_witness import serve_site_revisions
 from skerry.compute.settings import settings_of
 from skerry.directory import Caller, Tokens
@@ -164,7 +163,7 @@ class Outliner:
             if self._is_in_doubt:
                 told, self._is_in_doubt = None, False
             site, aggregates = homes.topology.group(homes.site), homes.local.query(Aggregate).all()
-            network = addresses.network_of(settings_of(homes.local, site.name), site.number)
+            network = network_of(settings_of(homes.local, site.name), site.number)
             revisions = {aggregate.id: aggregate.revision for aggregate in aggregates}
             self._heard = {
                 (each.id, each.name)
@@ -202,7 +201,7 @@ async def known_networks(homes: Homes) -> dict[str, Network]:
     sites = defaultdict(list)
     for site in topology.sites():
         if not topology.may_have_served(site):
-            found[site.name] = addresses.network_of(SiteSettings(site=site.name), site.number)
+            found[site.name] = network_of(SiteSettings(site=site.name), site.number)
         elif site.name != homes.site:
             sites[site.region].append(site)
     await asyncio.gather(*map(ask, sites))

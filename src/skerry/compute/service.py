@@ -23,10 +23,10 @@ from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
 from skerry.compute.outlines import Outliner
 from skerry.compute.placement import Scheduler
-from skerry.compute.progress import Progress
 from skerry.compute.reconcile import Reconciler
 from skerry.compute.sessions import Sessions
 from skerry.compute.siting import MIN_ATTEMPT_S, Siting
+from skerry.compute.steps.books import Books
 from skerry.compute.upkeep import Upkeep
 from skerry.directory import Caller, Directory, Tokens
 from skerry.directory.placement import home_of
@@ -79,20 +79,20 @@ class Compute:
         self.aggregates = Aggregates(homes, tokens.copy)
 
         scheduler = Scheduler(homes.site)
-        progress = Progress(quota, scheduler)
+        books = Books(quota, scheduler)
         gate = AdminGate(homes, tokens)
         Launches(homes, tokens, quota, scheduler)
-        Actions(homes, tokens, progress)
-        sessions = Sessions(homes, tokens, progress, Reconciler(progress))
+        Actions(homes, tokens, books)
+        sessions = Sessions(homes, tokens, books, Reconciler(books))
         serve_blueprints(homes, tokens)
         FilterFeed(homes)
-        serve_images(homes, gate, progress)
+        serve_images(homes, gate, books)
         Consoles(homes, tokens)
-        Upkeep(homes, progress)
+        Upkeep(homes, books)
         KeyLife(homes)
         KeyPasswords(homes, tokens)
         Outliner(homes)
-        serve_host_admin(homes, gate, progress, quota, sessions)
+        serve_host_admin(homes, gate, books, quota, sessions)
         serve_aggregates(gate, homes.topology.group(homes.site))
 
     async def launch(

@@ -6,7 +6,8 @@ has that address already. A superseded one is kept stopped.
 
 from skerry.compute import addresses, claims
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.hosts import SETTING_ASIDE, Claim, Guest, Host, SpareAddress
+from skerry.models.hosts import Claim, Guest, Host, SpareAddress
+from skerry.models.operations import SET_ASIDE
 from skerry.models.servers import Server
 from skerry.quota import SiteQuota
 
@@ -26,7 +27,7 @@ class Strays:
         """It is stopped under its own generation, or it would become the newest copy."""
         copy = replace(guest, address=None, task="")
         if is_seen and guest.is_on:
-            copy = replace(copy, power="stopped", task=SETTING_ASIDE)
+            copy = replace(copy, power="stopped", task=SET_ASIDE.code)
         self.hold(tx, host, copy)
         keep_address(tx, host, guest)
 

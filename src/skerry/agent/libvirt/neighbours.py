@@ -26,11 +26,11 @@ from skerry.agent.libvirt.downloads import (
 )
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.images import ImageCache, NoRoom
-from skerry.compute.lifecycle import STEPS
 from skerry.compute.protocol import BLUEPRINT, Blueprint, ImageSource, Neighbour
 from skerry.compute.sessions import is_agent_of, speaks_for
 from skerry.models.directory import Sha256
 from skerry.models.hosts import Guest
+from skerry.models.operations import RESIZE
 from skerry.net.addresses import facing
 from skerry.net.direct import Line, line_to
 from skerry.net.rpc import Method, Rpc
@@ -171,7 +171,7 @@ class Neighbours:
         if target is not None and not speaks_for(peer, frozenset([target])):
             raise Forbidden(f"That guest is not moving to {peer.name}.")
         guest = self._guest(*key)
-        is_leaving = guest and (guest.task, guest.power) == (STEPS["migrate"].task, "stopped")
+        is_leaving = guest and guest.operation is RESIZE and guest.power == "stopped"
         if target is None or guest is None or not is_leaving:
             raise Conflict(f"{key[0]} has no such guest that has stopped for a move.")
         offer = self._offers.get(key)

@@ -20,7 +20,7 @@ from skerry.api.network.selection import (
 )
 from skerry.api.routing import Access, Handler, Routes
 from skerry.api.services import Services
-from skerry.compute.addresses import Network, usable
+from skerry.compute.attachments.addresses.network import Network, usable
 from skerry.directory.placement import UUID_ID
 from skerry.mapper import Reader, replace
 from skerry.mapper.ages import some_of

@@ -12,12 +12,13 @@ from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server
 
 _KINDS = (boot, power, rebuild, move, confirm, revert, delete, upgrade)
+_UNLESS_LISTED: dict[Event, Follow] = {"forgotten": found.drop_task}
 STAGES = {stage.name: stage for kind in _KINDS for stage in kind.NEXT}
 NEXT: dict[tuple[str, Event], Follow] = {
     (stage.name, event): follow
     for kind in _KINDS
     for stage, row in kind.NEXT.items()
-    for event, follow in row.items()
+    for event, follow in (_UNLESS_LISTED | row).items()
 }
 assert len(STAGES) == sum(len(kind.NEXT) for kind in _KINDS), "two stages have one name"
 
@@ -63,9 +64,13 @@ def take_report(tx: Transaction, books: Books, report: Report) -> None:
         ):
             event = "doubtful"
         answer = Answer(claim, report.power, report.error or "", report.has_taken_effect)
-        save(tx, books, advance(tx, books, server, event, answer))
+        take(tx, books, server, event, answer)
         if server.group is not None and boot.is_being_built(server):
             resume_boots(tx, books, server.group.id)
+
+
+def take(tx: Transaction, books: Books, server: Server, event: Event, answer: Answer) -> Server:
+    return save(tx, books, advance(tx, books, server, event, answer))
 
 
 def advance(tx: Transaction, books: Books, server: Server, event: Event, answer: Answer) -> Server:
@@ -100,7 +105,7 @@ def staged(reader: Reader, server: Server, awaited: Claim) -> tuple[Server, Stag
 def _answer_for_fenced(tx: Transaction, books: Books, server: Server, claim: Claim) -> Server:
     server, stage = staged(tx, server, claim)
     if claim.instructed_at < tx.restored_at and stage is not delete.REMOVING:
-        server = found.drop_task(tx, books, server)
+        server = advance(tx, books, server, "forgotten", Answer(claim, server.power))
         return server if server.move else in_error(tx, server, _FENCED)
     if claim.is_removal:
         return advance(tx, books, server, "removed", Answer(claim, "absent"))

@@ -4,8 +4,7 @@ from skerry.compute import claims
 from skerry.compute.steps import confirm
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.power import erase_password
-from skerry.compute.steps.stage import at_rest, guest_of, kept_power, settled
-from skerry.compute.steps.upgrade import with_stage
+from skerry.compute.steps.stage import Answer, at_rest, guest_of, kept_power, settled
 from skerry.mapper import Transaction, replace
 from skerry.models import operations
 from skerry.models.hosts import Claim, Guest, Stranded
@@ -66,14 +65,9 @@ def note(tx: Transaction, books: Books, server: Server, guest: Guest) -> Server:
     return found
 
 
-def drop_task(tx: Transaction, books: Books, server: Server) -> Server:
+def drop_task(tx: Transaction, books: Books, server: Server, _: Answer) -> Server:
     """Give no further instruction for it. A move keeps both ends, until one is found empty."""
-    if server.task is None:
-        return server
-    move, held = with_stage(tx, server).move, claims.claims_of(tx, server)
-    if move and move.goes_back:
-        move = move.reversed()
-    server = at_rest(replace(server, move=move))
+    move, held, server = server.move, claims.claims_of(tx, server), at_rest(server)
     for claim in held:
         is_left = move is not None and len(held) == 2 and claim.host == move.source
         power = "stopped" if is_left else kept_power(server)

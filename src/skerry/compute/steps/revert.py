@@ -4,7 +4,7 @@ A revert that fails leaves both copies as they were, even if their hosts are fen
 """
 
 from skerry.compute import claims, left_copies
-from skerry.compute.steps import confirm
+from skerry.compute.steps import confirm, found
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (
     Answer,
@@ -97,9 +97,18 @@ def _not_restarted(tx: Transaction, books: Books, server: Server, answer: Answer
     return in_error(tx, server, answer.error)
 
 
+def _drop(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+    return found.drop_task(tx, books, replace(server, move=move_of(server).reversed()), answer)
+
+
 NEXT: Table = {
-    TURNING: {"done": start_older, "failed": _not_stopped},
-    RETURNING: {"done": confirm.erase_source, "failed": _not_returned, "doubtful": confirm.doubt},
-    RESUMING: {"done": _await, "failed": confirm.keep_both},
+    TURNING: {"done": start_older, "failed": _not_stopped, "forgotten": _drop},
+    RETURNING: {
+        "done": confirm.erase_source,
+        "failed": _not_returned,
+        "doubtful": confirm.doubt,
+        "forgotten": _drop,
+    },
+    RESUMING: {"done": _await, "failed": confirm.keep_both, "forgotten": _drop},
     STAYING: {"done": _stay, "failed": _not_restarted},
 }

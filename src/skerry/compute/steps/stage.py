@@ -35,7 +35,9 @@ class Answer(msgspec.Struct, frozen=True, gc=False):
 
 
 # "doubtful" is an arrival whose guest may have run, and which did not end as it was told to.
-Event = Literal["done", "failed", "removed", "doubtful"]
+# "forgotten" is an instruction from before a restore, of which nothing is known. A stage that does
+# not list it is ended by `found.drop_task`.
+Event = Literal["done", "failed", "removed", "doubtful", "forgotten"]
 Follow = Callable[[Transaction, Books, Server, Answer], Server]
 Table = dict[Stage, dict[Event, Follow]]
 
