@@ -86,10 +86,15 @@ class Effects:
             is_repeat = self._made_by.setdefault(launch, after.request_id) != after.request_id
             if is_repeat and launch not in self._records.forgotten_keys:
                 raise Violation("one key has one effect", f"launch {launch} was made twice")
-            self._batches[launch, after.request_id].append(after.id)
+            batch = self._batches[launch, after.request_id]
+            if not (after.id in batch and after.id in self._records.rewound_at):
+                batch.append(after.id)  # Or else a restored site has adopted it.
             self._land(after.request_id)
         elif after and before and after.name != before.name:
-            if after.name in self._landed:
+            # A host gives back a later edit than the backup's, which keeps its own revision.
+            is_old_edit = before.edited_at < after.edited_at < after.revision
+            is_taken_back = is_old_edit and after.id in self._records.rewound_at
+            if after.name in self._landed and not is_taken_back:
                 raise Violation("one request has one effect", f"renamed to {after.name} again")
             self._land(after.name)
 
