@@ -85,7 +85,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Index nodes that stayed behind their peers](design/listing-lag.md). *Its rules are superseded by [fewer rules](design/listing-failover.md).*
 - [Taking over a site inside the bound](design/listing-takeover.md). *Its rules are superseded by [fewer rules](design/listing-failover.md).*
 - [Keeping a cut site's rows across a restart of the index](design/listing-archive.md)
-- [Absence at a cut site](design/absence-at-a-cut-site.md)
+- [Absence at a cut site](design/absence-at-a-cut-site.md). *Partly superseded by the next.*
+- [Kept rows in the store](design/kept-rows-in-the-store.md)
 - [Polls from the index](design/polls-from-the-index.md)
 - [Polling for changes](design/polling-for-changes.md). *Superseded by [polls from the index](design/polls-from-the-index.md).*
 - [What a page costs](design/listing-cost.md)

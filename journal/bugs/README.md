@@ -11,6 +11,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](old-copy-misses-an-agent.md)
+- [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)
 - [A credential or a grant outlived the deletion that should have ended it](cascade-skipped.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
@@ -147,6 +148,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [An endpoint did not show its own writes](endpoint-forgets-writes.md)
 - [An endpoint listed only part of a batch that it had forwarded](old-endpoint-lists-one-of-a-batch.md)
 - [An evacuation trusted a fence that came with a backup](evacuation-trusted-the-backups-fence.md)
+- [An id as a marker still skipped rows, whatever a site remembered](markers-with-no-state.md)
 - [An index dropped a replica's first push, and waited a round for the next](first-push-overtook-its-answer.md)
 - [An index node's troubles named healthy sites](index-troubles-named-healthy-sites.md)
 - [An interrupted restore could not be finished](interrupted-restore.md)
@@ -197,6 +199,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [Two floods took more than their share of a core](floods-pass-their-share.md)
 - [Two pulls of one copy ended each other for ever](pulls-end-each-other.md)
 - [Two replaced nodes came back and served as their site](replaced-nodes-return-and-serve.md)
+- [Two sites gave out one address](overlapping-networks.md)
 - [User data with a no-break space was accepted, and failed on its host](user-data-with-a-no-break-space.md)
 - [Whether a site had enrolled was guessed](enrolment-was-guessed.md)
 - [With any site cut, a list of ports that had a limit failed](paged-ports-end-in-503.md)

@@ -1,5 +1,7 @@
 # A deleted marker skipped the rest of a listing
 
+*The remembered places are superseded by [markers with no state](markers-with-no-state.md).*
+
 **Found by** a model, testing listings on real processes.
 
 **How it showed.** A client paged by `updated_at`, deleted the page, and went on from its last id. It got 200 and none of the other servers.

@@ -1,5 +1,7 @@
 # A search found a name free on the word of processes that had restarted
 
+*What each node kept and watched here is superseded by [kept rows in the store](../design/kept-rows-in-the-store.md).*
+
 **Found by** a model, reading the code. The simulator showed each case.
 
 **How it showed.** `?name=web` gave 200 and no server, after the same site had listed `web`.

@@ -1,5 +1,7 @@
 # A search found a name free by rows that were not the last
 
+*What each node kept and watched here is superseded by [kept rows in the store](../design/kept-rows-in-the-store.md).*
+
 **Found by** a model, checking a record of clients' requests under faults on real processes.
 
 **How it showed.** `?name=web` gave 200 and no server, long after the same site had listed `web`. Tools then make a twin.

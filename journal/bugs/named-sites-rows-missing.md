@@ -1,5 +1,7 @@
 # A named site's servers were missing from a listing
 
+*What each node kept and watched here is superseded by [kept rows in the store](../design/kept-rows-in-the-store.md).*
+
 **Found by** the project's own runs at the peak, and by a model that ran Ansible's `server_info` at a cut site.
 
 **How it showed.** The reply names the site in a header, which stock clients do not read, and lacked some of its servers.

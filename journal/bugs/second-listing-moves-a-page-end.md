@@ -1,5 +1,7 @@
 # A walk by id markers skipped servers once a marker's old place was lost
 
+*The remembered places are superseded by [markers with no state](markers-with-no-state.md).*
+
 **Found by** a model, testing the fixes to listings on real nodes.
 
 **How it showed.** A page sorted by name or by `updated_at` ended with a server that then changed. The same user listed in that order again,

@@ -1,5 +1,7 @@
 # Absence at a cut site
 
+*Who keeps the rows, and which pages are refused, is superseded by [kept rows in the store](kept-rows-in-the-store.md).*
+
 **Decision.** A site keeps its projects' rows by waiting on an index, which answers when they change. Only rows that are
 current can show that a name is free; otherwise a search that finds nothing gets 503.
 

@@ -1,5 +1,7 @@
 # An audit trail that a launch does not wait for
 
+*The batches are superseded by [writing each entry before its reply](../bugs/crash-lost-audit-entries.md).*
+
 **Decision.** Audit entries go to a list that a thread writes every 5 s, outside the transaction. Admins' and operators'
 entries are synced at once.
 

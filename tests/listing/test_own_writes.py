@@ -177,7 +177,7 @@ def test_a_new_worker_lists_more_launches_than_its_node_could_remember(make_flee
     old.kill()
     fleet.world.run_for(0.1)
     (new,) = fleet.workers(node)
-    reply = fleet.tenant.through(new).list()
+    reply = fleet.tenant.through(new).list("freshness=true")
     assert len(ids(reply)) == 5 or reply.headers["skerry-unavailable-sites"] != "0"
 
 
