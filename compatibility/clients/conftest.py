@@ -65,7 +65,7 @@ def wait_until_healed(lab) -> Callable[[str, str, str], None]:
             try:
                 (server,) = compute.servers(name=f"^{name}$")
             except HttpException as error:
-                assert error.status_code == 503 and "may exist there" in str(error)
+                assert error.status_code == 503 and "Nothing recent is known of" in str(error)
             else:
                 if server.status == status:
                     return

@@ -53,7 +53,7 @@ def test_a_play_with_no_zone_at_a_cut_site_makes_no_twin(
     # No index node stands at site-001, and it forwarded none of those calls.
     with lab.cut("site-001"):
         assert play("site-001", zone="") == {"changed": 0, "failed": 1}
-        with pytest.raises(HttpException, match="may exist there"):
+        with pytest.raises(HttpException, match="Nothing recent is known of"):
             list(there.servers(name="^shop$"))
         assert list(there.servers(availability_zone="site-001", name="^shop$")) == []
     wait_until_healed("site-001", "shop", "SHUTOFF")
