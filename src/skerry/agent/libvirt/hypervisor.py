@@ -37,10 +37,10 @@ from skerry.agent.libvirt.room import Room
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.staging import Staging
 from skerry.compute.drivers import beyond_libvirt
-from skerry.compute.lifecycle import ARRIVING, RETURNING, STEPS
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
-from skerry.models.hosts import SETTING_ASIDE, Guest, GuestOptions, Hypervisor, Ratios
+from skerry.models.hosts import Guest, GuestOptions, Hypervisor, Ratios
+from skerry.models.operations import HARD_REBOOT, RETURN, SET_ASIDE, STOP
 from skerry.models.servers import Power, Shape
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
@@ -50,11 +50,6 @@ from skerry.runtime.errors import Unavailable, cause_of
 Draft = Callable[[], None]
 
 LOOK_EVERY_S = 1.0
-_REBUILD, _RESIZE, _REVERT = (STEPS[verb].task for verb in ("rebuild", "resize", "revert"))
-_STOP = STEPS["stop"].task
-_SHUTS_DOWN = (_STOP, STEPS["reboot"].task, _RESIZE, _REVERT)
-_HARD_REBOOT = STEPS["hard_reboot"].task
-_RESTARTS = (*_SHUTS_DOWN, _HARD_REBOOT, _REBUILD)
 # The directories of an absolute path, but not of a URL.
 _DIRECTORIES = re.compile(r"""(?<![\w/.\]-])(?:/[^\s/'"]+)+/""")
 _CALLED_OFF = "The step was called off."
@@ -193,7 +188,7 @@ class LibvirtHypervisor:
         return await in_thread(self._files((host, server_id)).read_console)
 
     async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:
-        cuts_power = then is not None and (then.power == "absent" or then.task == _HARD_REBOOT)
+        cuts_power = then is not None and (then.power == "absent" or then.operation is HARD_REBOOT)
         await asyncio.sleep(0)  # For a job whose caller has just been cancelled to hear of that.
         if then is not None and _gives_up(then) and (host, server_id) in self._abandoned:
             self._unwanted.add((host, server_id))
@@ -219,7 +214,7 @@ class LibvirtHypervisor:
                 log.warning("%s stays on %s after a failure: %s", key[1], host, failure)
                 return
             # A report tells no size, and the site heeds none that is listed during a move.
-            self._has_news |= key in self._records.true_shapes or wanted.task in (_RESIZE, _REVERT)
+            self._has_news |= key in self._records.true_shapes or wanted.operation.resizes
             raise self._for_tenant(key, failure) from None
 
     async def check_disk(self, host: str, wanted: Guest) -> None:
@@ -230,7 +225,7 @@ class LibvirtHypervisor:
             # A kill or a power cut may have left the guest with another power than its record's.
             await self._daemon.wait()
             await self.settle(*key)
-            if wanted.task == RETURNING:
+            if wanted.operation is RETURN:
                 # So that its site can start the other copy again.
                 self._guests[key] = replace(self._guests[key], power="stopped")
             await self._run(key, Shape(), self._restore(key, wanted))
@@ -246,7 +241,7 @@ class LibvirtHypervisor:
     def _has_arrived(self, key: Key, wanted: Guest) -> bool:
         found = self._guests.get(key)
         is_recorded = found is not None and found.generation == wanted.generation
-        return is_recorded and wanted.task == ARRIVING
+        return is_recorded and wanted.operation.disk == "fetch"
 
     async def _apply(
         self, key: Key, wanted: Guest, setup: Setup | None, blueprint: Blueprint | None
@@ -263,15 +258,15 @@ class LibvirtHypervisor:
         found = self._guests.get(key)
         if found is None and wanted.address and not self._settings.has_network:
             raise GuestFailure("The host has no `bridge`, so the guest would have no NIC.")
-        if wanted.task in _RESTARTS and wanted.power != "stopped":
+        if wanted.operation.stops and wanted.power != "stopped":
             await self._ports.require(wanted)  # Before it loses its power.
         await self._await_daemon(may_give_up=found is None)
         async with AsyncExitStack() as held:
             draft = None
-            if found is None and wanted.task == ARRIVING:
+            if found is None and wanted.operation.disk == "fetch":
                 draft = await self._fetch_disks(held, key, wanted)
             elif found is None or (
-                wanted.task == _REBUILD and found.generation != wanted.generation
+                wanted.operation.disk == "replace" and found.generation != wanted.generation
             ):
                 draft = await self._fetch_image(held, key, wanted, blueprint, setup)
             if draft is not None:
@@ -404,7 +399,7 @@ class LibvirtHypervisor:
 
     async def _is_repeated_growth(self, key: Key, wanted: Guest) -> bool:
         has_grown = self._files(key).has_grown
-        return wanted.task == _RESIZE and await in_thread(has_grown, wanted.generation)
+        return wanted.operation.disk == "grow" and await in_thread(has_grown, wanted.generation)
 
     async def _has_run_on_arrival(self, key: Key, wanted: Guest) -> bool:
         if not self._has_arrived(key, wanted):
@@ -430,31 +425,31 @@ class LibvirtHypervisor:
     async def _change(
         self, key: Key, found: Guest | None, wanted: Guest, has_new_disks: bool
     ) -> None:
-        files = self._files(key)
+        files, operation = self._files(key), wanted.operation
         if files.is_going_back and not has_new_disks:
-            await self._finish_going_back(files, keeps_size=wanted.task != _REVERT)
-        if found and found.generation != wanted.generation and wanted.task in _RESTARTS:
+            await self._finish_going_back(files, keeps_size=operation.disk != "undo_growth")
+        if found and found.generation != wanted.generation and operation.stops:
             old_gb, new_gb = found.shape.disk_gb, wanted.shape.disk_gb
             true_gb = self._records.true_shapes.get(key, found.shape).disk_gb
             if true_gb > old_gb and not await in_thread(files.has_grown, wanted.generation):
                 old_gb = true_gb
-            if wanted.task == _RESIZE and 0 < new_gb < old_gb:
+            if operation.disk == "grow" and 0 < new_gb < old_gb:
                 raise GuestFailure("A real guest's disk cannot shrink.")
-            grows = wanted.task == _RESIZE and new_gb > old_gb
+            grows = operation.disk == "grow" and new_gb > old_gb
             if grows:
                 await self._hold_room_for_snapshot(key)
-            if wanted.task in _SHUTS_DOWN:
+            if operation.stops == "cleanly":
                 await self._power.shut_down(key, lambda: key not in self._abandoned)
             await self._power.cut(key)
             # A fence may have written off a revert, so that the site still shows the larger disk.
             shown_gb = old_gb if grows or has_new_disks else max(true_gb, new_gb)
             # A disk of its image's size is measured in whole gigabytes, and may be smaller.
-            if (true_gb < shown_gb or wanted.task == _RESIZE) and wanted.task != _REVERT:
+            if operation.disk == "grow" or (true_gb < shown_gb and not operation.resizes):
                 await in_thread(files.extend_disk, shown_gb)
             if grows:
                 await self._hold_room_for_snapshot(key)  # The guest may have written more.
                 await in_thread(files.grow_disk, new_gb, wanted.generation)
-            elif wanted.task == _REVERT:
+            elif operation.disk == "undo_growth":
                 self._require_wanted(key)
                 await in_thread(files.undo_growth)
             elif not has_new_disks:
@@ -468,7 +463,7 @@ class LibvirtHypervisor:
                 # A domain, or its saved memory, may have outlived the disk that it belongs to.
                 await self._power.cut(key)
             await in_thread(files.install_disks)
-            if found or wanted.task == ARRIVING:
+            if found or operation.disk == "fetch":
                 # A rebuild's old disk is gone, and what an arrival writes must outlive a kill.
                 self._guests[key] = replace(wanted, power="stopped")
                 await self._records.store_step(key, self._guests[key])
@@ -489,9 +484,9 @@ class LibvirtHypervisor:
         with suppress(GuestFailure):
             await in_thread(files.tidy)
         with suppress(GuestFailure):
-            if failed.task in (_RESIZE, _REVERT):
+            if failed.operation.resizes:
                 await self._restore_size(key, failed)
-            if failed.task != _STOP:
+            if failed.operation is not STOP:
                 before_running = partial(self._before_old_guest_runs, key)
                 await self._power.set(key, self._guests[key], files, before_running)
         with suppress(GuestFailure):
@@ -508,7 +503,7 @@ class LibvirtHypervisor:
         if await in_thread(files.has_grown, failed.generation):
             await self._power.cut(key)
             await in_thread(files.keep_growth if key in self._may_have_run else files.undo_growth)
-        elif failed.task == _REVERT and (
+        elif failed.operation.disk == "undo_growth" and (
             files.is_going_back or (await in_thread(files.footprint)).disk_gb < shape.disk_gb
         ):
             # Its disk has begun to go back, which cannot be undone, so the site must hear that.
@@ -575,7 +570,7 @@ class LibvirtHypervisor:
 
 
 def _gives_up(wanted: Guest) -> bool:
-    return wanted.power == "absent" or wanted.task == SETTING_ASIDE
+    return wanted.power == "absent" or wanted.operation is SET_ASIDE
 
 
 def _check_supported(wanted: Guest, blueprint: Blueprint) -> None:
