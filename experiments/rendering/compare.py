@@ -39,6 +39,7 @@ def page() -> list[Server]:
                 created_at=at,
                 updated_at=at + 900,
                 launched_at=at + 900,
+                other_groups=(),
             )
         )
     return servers

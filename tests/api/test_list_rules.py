@@ -304,7 +304,7 @@ def test_the_domain_does_not_pass_for_a_project_that_has_its_name(fleet):
 
 
 def test_an_admin_finds_the_security_group_of_any_project(fleet):
-    (group,) = fleet.tenant.get(f"{NETWORK}/security-groups").json["security_groups"]
+    (group,) = fleet.tenant.get(f"{NETWORK}/security-groups?name=default").json["security_groups"]
     rules, stranger = group["security_group_rules"], fleet.new_tenant("stranger")
     for query in (f"id={group['id']}", f"project_id={group['project_id']}"):
         url = f"{NETWORK}/security-groups?{query}"

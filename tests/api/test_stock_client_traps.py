@@ -61,7 +61,7 @@ def test_making_sure_of_an_aggregate_during_a_cut_leaves_one(make_fleet):
 
 
 def test_a_security_group_is_gone_if_its_delete_succeeds(fleet):
-    (group,) = fleet.tenant.get(f"{NETWORK}/security-groups").json["security_groups"]
+    (group,) = fleet.tenant.get(f"{NETWORK}/security-groups?name=default").json["security_groups"]
     path = f"{NETWORK}/security-groups/{group['id']}"
     assert fleet.admin.delete(path).status >= 400 or fleet.admin.get(path).status == 404
 
@@ -70,7 +70,7 @@ def test_a_deleted_security_group_has_a_successor_that_its_servers_are_in(fleet)
     tenant, url = fleet.tenant, f"{NETWORK}/security-groups"
     server_id, seen = tenant.boot(networks="auto"), []
     for _ in range(2):
-        (group,) = tenant.get(url).json["security_groups"]
+        (group,) = tenant.get(f"{url}?name=default").json["security_groups"]
         (port,) = tenant.get(f"{NETWORK}/ports?device_id={server_id}").json["ports"]
         assert port["security_groups"] == [group["id"]] and group["id"] not in seen
         tenant.launch(security_groups=[{"name": group["id"]}]).expect(202)
@@ -83,7 +83,7 @@ def test_a_deleted_security_group_has_a_successor_that_its_servers_are_in(fleet)
 @pytest.mark.parametrize("site", [None, "site-002"])
 def test_a_keyed_launch_is_repeated_after_its_security_group_is_deleted(fleet, site):
     tenant, url = fleet.tenant, f"{NETWORK}/security-groups"
-    (group,) = tenant.get(url).json["security_groups"]
+    (group,) = tenant.get(f"{url}?name=default").json["security_groups"]
     named = [{"name": group["id"]}]
     first = tenant.launch(1, site, "key", name="vm", security_groups=named).expect(202)
     fleet.admin.delete(f"{url}/{group['id']}").expect(204)

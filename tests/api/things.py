@@ -122,8 +122,8 @@ class Things:
         body = {"name": "own", "visibility": "private", "tags": ["tag"], "key": "value"}
         return self._owner.post("/image/v2/images", body).expect(201).json["id"]
 
-    def _first(self, collection: str) -> str:
-        reply = self._owner.get(f"{NETWORK}/{collection}").expect(200)
+    def _first(self, collection: str, query: str = "") -> str:
+        reply = self._owner.get(f"{NETWORK}/{collection}{query}").expect(200)
         return reply.json[collection.replace("-", "_")][0]["id"]
 
     @cached_property
@@ -132,5 +132,6 @@ class Things:
 
     network = cached_property(lambda self: self._first("networks"))
     subnet = cached_property(lambda self: self._first("subnets"))
-    security_group = cached_property(lambda self: self._first("security-groups"))
-    rule = cached_property(lambda self: self._first("security-group-rules"))
+    _own = property(lambda self: f"?project_id={self._owner.project_id}")
+    security_group = cached_property(lambda self: self._first("security-groups", self._own))
+    rule = cached_property(lambda self: self._first("security-group-rules", self._own))

@@ -96,9 +96,14 @@ def with_launch_time_like(stored, view):
 
 
 def as_shown_today(stored):
-    """Up to 0.4.0, a server that named no security group showed none, and lists went by name."""
+    """Up to 0.4.0, a server that named no security group showed none, and lists went by name.
+
+    Up to 0.6.0 no host filtered, so those servers keep their open ports.
+    """
     if stored.get("server", {}).get("security_groups") == []:
         stored["server"]["security_groups"] = [{"name": "default"}]
+    if "server" in stored:
+        stored["server"]["security_groups"].append({"name": "skerry-open"})
     for accounts in ("projects", "users"):
         stored.get(accounts, []).sort(key=lambda row: row["id"])
     return stored

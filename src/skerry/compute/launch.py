@@ -18,6 +18,7 @@ from skerry.directory import Caller, Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.schema import encode_record
+from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.hosts import Host
 from skerry.models.servers import (
     GroupRule,
@@ -213,7 +214,7 @@ class Launches:
         index: int,
         name: str,
     ) -> Server:
-        order, now_ms = launch.order, tx.now_ms
+        order, now_ms, groups = launch.order, tx.now_ms, launch.order.security_groups
         has_setup = not (order.user_data is None and launch.public_key is None and sealed is None)
         server = Server(
             id=server_id,
@@ -237,7 +238,7 @@ class Launches:
             description=order.description,
             metadata=order.metadata,
             tags=order.tags and tuple(dict.fromkeys(order.tags)),
-            security_groups=order.security_groups,
+            security_groups=groups,
             access_ipv4=order.access_ipv4,
             access_ipv6=order.access_ipv6,
             disk_config=order.disk_config,
@@ -246,6 +247,9 @@ class Launches:
             has_setup=has_setup,
             image_minimum=launch.image_minimum,
             launch_key=order.idempotency_key,
+            left_default_group=bool(groups) and DEFAULT_GROUP not in groups,
+            other_groups=groups and tuple(name for name in groups if name != DEFAULT_GROUP),
+            has_project_mac=host.real_guests and order.wants_address,
         )
         server = tx.add(attachments.reserve(tx, server, offers))
         hold_for(tx, host, server, server.flavor, guest_of(server, CREATING.operation, "running"))

@@ -20,6 +20,7 @@ from tests.lab.waiting import eventually
 
 EVERYONE = "ff:ff:ff:ff:ff:ff"
 HOST = Nic("10.0.0.250", "02:00:00:00:00:fa")
+GROUP = 4242
 IPV4, ARP, IPV6, VLAN = 0x0800, 0x0806, 0x86DD, 0x8100
 _TUNSETIFF, _BARE_TAP = 0x400454CA, 0x1002
 _OPEN_TUN = """
@@ -105,8 +106,10 @@ class Wire:
 
     def start_guard(self):
         self.socket.unlink(missing_ok=True)
+        # With no more rights than the manual's unit gives it.
+        rights = "setpriv", "--bounding-set=-all,+net_admin", f"--regid={GROUP}", "--clear-groups"
         command = sys.executable, "-m", "skerry", "guard", "run", "--socket", self.socket
-        self.guard = subprocess.Popen([*self._inside, *command])
+        self.guard = subprocess.Popen([*self._inside, *rights, *command])
         eventually(self.socket.exists)
 
     def kill_guard(self):

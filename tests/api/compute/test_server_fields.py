@@ -87,7 +87,7 @@ def test_a_server_is_in_the_default_group_until_it_is_taken_out(fleet):
     tenant, default = fleet.tenant, {"name": "default"}
     made = tenant.launch(site="site-002", networks="auto").expect(202).server
     assert made["security_groups"] == [default]
-    (group,) = tenant.get(f"{NETWORK}/security-groups").json["security_groups"]
+    (group,) = tenant.get(f"{NETWORK}/security-groups?name=default").json["security_groups"]
 
     def is_member():
         fleet.world.run_for(2)

@@ -45,10 +45,11 @@ def connect(site_bridge: str, taps: set[str]) -> None:
     if site_bridge not in found:
         raise ToolFailure(f"It has no bridge {site_bridge}")
     mtu = found[site_bridge]["mtu"]
+    # Any user could attach to a tap that has no owner.
     made = {
         BRIDGE: f"link add {BRIDGE} type bridge nf_call_iptables 1 mcast_snooping 0",
         INNER_END: f"link add {INNER_END} type veth peer name {OUTER_END}",
-    } | {tap: f"tuntap add {tap} mode tap" for tap in taps}
+    } | {tap: f"tuntap add {tap} mode tap user 0" for tap in taps}
     changes = [command for name, command in made.items() if name not in found]
     changes += [f"link delete {name}" for name in found.keys() - taps if _is_idle_tap(found[name])]
     _batch("ip", changes)

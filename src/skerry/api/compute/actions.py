@@ -32,9 +32,10 @@ from skerry.api.compute.servers import (
     view_for,
 )
 from skerry.api.messages import Response, json_response
-from skerry.api.network.model import names_default_group, no_such_group
+from skerry.api.network import groups
 from skerry.api.routing import Access
 from skerry.compute import orders
+from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
 
@@ -234,13 +235,16 @@ async def _console_output(call: Call, argument: Raw) -> Response:
 
 
 async def _change_group(call: Call, argument: Raw, is_leaving: bool) -> Response:
-    """Only a label. Ansible takes a server out of `default` when its task names no group."""
-    name, caller = _read(argument, _SecurityGroup).name, call.request.caller
+    given, caller = _read(argument, _SecurityGroup).name, call.request.caller
     project_id = (await fetch(call)).project_id if caller.is_admin else caller.project_id
-    if not names_default_group(call.services.homes.local, name, project_id):
-        raise NotFound(no_such_group(name))
-    server = await act(call, orders.Edit(left_default_group=is_leaving))
-    if server.left_default_group != is_leaving:
+    if (name := groups.name_of(call.services.homes.local, project_id, given)) is None:
+        raise NotFound(groups.no_such_group(given))
+    if name == DEFAULT_GROUP:
+        edit = orders.Edit(left_default_group=is_leaving)
+    else:
+        edit = orders.Edit(leave_group=name) if is_leaving else orders.Edit(join_group=name)
+    server = await act(call, edit)
+    if (name in server.group_names) == is_leaving:
         raise Unavailable(f"{server.site} is not upgraded yet, and left the group as it was.")
     return Response(202)
 

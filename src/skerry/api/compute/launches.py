@@ -24,13 +24,14 @@ from skerry.api.compute.fields import (
     reference,
 )
 from skerry.api.compute.hypervisors import host_named
-from skerry.api.compute.server_view import IN_DEFAULT_GROUP
+from skerry.api.compute.server_view import named_groups
 from skerry.api.compute.servers import view_for
 from skerry.api.messages import Response, json_response
-from skerry.api.network import model
+from skerry.api.network import groups, model
 from skerry.api.routing import Access
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
+from skerry.models.filters import DEFAULT_GROUP
 from skerry.runtime.errors import Invalid, NotFound
 from skerry.runtime.timing import Spent, spent
 
@@ -140,12 +141,12 @@ async def create(call: Call) -> Response:
         "id": server_id,
         "links": links,
         "OS-DCF:diskConfig": order.disk_config,
-        "security_groups": IN_DEFAULT_GROUP,
+        "security_groups": named_groups(order.security_groups or (DEFAULT_GROUP,)),
     }
     return json_response({"server": server}, 202, {"Location": links[0].href})
 
 
-async def _launch(call: Call, order: LaunchOrder, groups: tuple[_SecurityGroup, ...]) -> Launched:
+async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, ...]) -> Launched:
     """A repeat gets its first answer, though a group or host that it names has gone since."""
     compute, directory = call.services.compute, call.services.homes.local
     caller, deleted, site = call.request.caller, None, order.site
@@ -157,15 +158,15 @@ async def _launch(call: Call, order: LaunchOrder, groups: tuple[_SecurityGroup, 
             if first := await compute.first_answer_anywhere(caller, order):
                 return first
             raise Invalid(error.message) from None
-    for name in (group.name for group in groups):
-        if not model.names_default_group(directory, name, caller.project_id):
-            if not model.names_deleted_group(directory, name, caller.project_id):
-                raise Invalid(model.no_such_group(name))
+    for name in (group.name for group in named):
+        if groups.name_of(directory, caller.project_id, name) is None:
+            if not groups.was_deleted(directory, caller.project_id, name):
+                raise Invalid(groups.no_such_group(name))
             deleted = name
     if deleted is not None:
         if first := await compute.first_answer(caller, replace(order, site=site)):
             return first
-        raise Invalid(model.no_such_group(deleted))
+        raise Invalid(groups.no_such_group(deleted))
     if site and not order.site:
         return await compute.launch_on_host(caller, order, site, call.request.id)
     return await compute.launch(caller, order, call.request.id)
@@ -206,13 +207,20 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
         description=given(sent.description, None),
         metadata=sent.metadata,
         tags=tuple(dict.fromkeys(sent.tags)) if sent.tags else (),
-        security_groups=(model.DEFAULT_SECURITY_GROUP["name"],) if sent.security_groups else (),
+        security_groups=_group_names(call, sent.security_groups) if sent.security_groups else (),
         access_ipv4=ip_address(sent.access_ipv4, 4),
         access_ipv6=ip_address(sent.access_ipv6, 6),
         disk_config=sent.disk_config,
         config_drive=flag(sent.config_drive, "config_drive"),
         idempotency_key=_idempotency_key(call),
     )
+
+
+def _group_names(call: Call, named: tuple[_SecurityGroup, ...]) -> tuple[str, ...]:
+    """`_launch` refuses one that does not exist, unless it is a repeat's deleted `default`."""
+    directory, project_id = call.services.homes.local, call.request.caller.project_id
+    names = {groups.name_of(directory, project_id, group.name) or DEFAULT_GROUP for group in named}
+    return tuple(sorted(names))
 
 
 def _placement(sent: _NewServer) -> tuple[str | None, str | None]:

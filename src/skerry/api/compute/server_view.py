@@ -26,7 +26,6 @@ ANY_ENDPOINT = "\x01"
 
 _SERVERS, _FLAVORS, _IMAGES = f"{ROOT}/servers/", f"{ROOT}/flavors/", "/image/v2/images/"
 _LINK_TAIL = '"}]'
-IN_DEFAULT_GROUP = Raw(b'[{"name":"default"}]')
 _NO_ITEMS = Raw(b"[]")
 _NO_MEMBERS = Raw(b"{}")
 _WITH_PROGRESS = frozenset(("ACTIVE", "BUILD", "REBUILD", "RESIZE", "VERIFY_RESIZE"))
@@ -143,7 +142,7 @@ class ServerView:
         row.volumes = _NO_ITEMS
         row.key_name = server.key_name
         row.config_drive = "True" if server.config_drive else ""
-        row.security_groups = _NO_ITEMS if server.left_default_group else IN_DEFAULT_GROUP
+        row.security_groups = named_groups(server.group_names)
         if server.silent_host and server.silent_host == server.host and not is_gone:
             row.power_state = 0
             if self._version >= 16 and not self._is_admin:
@@ -269,3 +268,8 @@ def _embedded_flavor(flavor: ServerFlavor) -> _Flavor:
         flavor.swap_mb,
         flavor.extra_specs,
     )
+
+
+@lru_cache(maxsize=64)
+def named_groups(names: tuple[str, ...]) -> Raw:
+    return Raw(msgspec.json.encode([{"name": name} for name in names]))

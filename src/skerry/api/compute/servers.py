@@ -9,7 +9,7 @@ from skerry.api.compute.calls import Call, ComputeRoutes, after
 from skerry.api.compute.fields import DiskConfig, Fields, Name, Text, ip_address, switch
 from skerry.api.compute.server_view import Address, Detail, ServerView, age_headers, shared_view
 from skerry.api.messages import Response, json_response
-from skerry.api.network.model import DEFAULT_SECURITY_GROUP, security_group_id
+from skerry.api.network import groups
 from skerry.api.routing import Access
 from skerry.compute.actions import visible_server
 from skerry.compute.orders import Action, Edit
@@ -170,12 +170,9 @@ async def list_addresses_on(call: Call) -> Response:
 
 async def list_security_groups(call: Call) -> Response:
     server = await fetch(call)
-    group = DEFAULT_SECURITY_GROUP | {
-        "id": security_group_id(call.services.homes.local, server.project_id),
-        "tenant_id": server.project_id,
-        "rules": [],
-    }
-    return json_response({"security_groups": [] if server.left_default_group else [group]})
+    directory = call.services.homes.local
+    rows = [groups.nova_row(directory, server.project_id, name) for name in server.group_names]
+    return json_response({"security_groups": rows})
 
 
 async def list_volumes(call: Call) -> Response:

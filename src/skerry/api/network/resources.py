@@ -1,13 +1,12 @@
-"""The routes, and the networks, subnets and one security group, all derived from sites."""
+"""The routes, and the networks, subnets and security groups, none of which is stored."""
 
-import uuid
 from collections.abc import Awaitable, Callable
 from functools import partial
 from ipaddress import IPv4Address
 
 from skerry.api.compute.fields import unsupported
 from skerry.api.messages import Request, Response, json_response
-from skerry.api.network import model
+from skerry.api.network import groups, model
 from skerry.api.network.ports import list_ports, show_port, update_port
 from skerry.api.network.selection import (
     Row,
@@ -116,23 +115,23 @@ async def _delete_group(services: Services, request: Request) -> Response:
 
     Tools do that as they remove a project. Here the new one differs only in its ids.
     """
-    if not request.caller.is_admin:
-        raise unsupported(_LACKED["security_group"])
     wanted = request.params["id"]
-    groups = [
+    if not request.caller.is_admin or wanted in groups.SHARED_IDS.values():
+        raise unsupported(_LACKED["security_group"])
+    found = [
         row for row in await _security_groups(services, request, wanted) if row["id"] == wanted
     ]
-    if not groups:
+    if not found:
         raise _not_found("security_group", wanted)
 
     def renew(project: Project) -> Project:
-        if model.numbered_group_id(project.id, project.security_group_serial) != wanted:
+        if groups.numbered_id(project.id, project.security_group_serial) != wanted:
             raise _not_found("security_group", wanted)
         return replace(project, security_group_serial=project.security_group_serial + 1)
 
     accounts = services.directory.accounts
-    stored = await accounts.update(request.caller, Project, groups[0]["project_id"], renew)
-    if model.numbered_group_id(stored.id, stored.security_group_serial) == wanted:
+    stored = await accounts.update(request.caller, Project, found[0]["project_id"], renew)
+    if groups.numbered_id(stored.id, stored.security_group_serial) == wanted:
         raise Unavailable("The project's region is not upgraded yet, and left the group as it was.")
     return Response(204)
 
@@ -193,26 +192,22 @@ async def _subnets(services: Services, request: Request, wanted: str | None) -> 
 
 
 async def _security_groups(services: Services, request: Request, wanted: str | None) -> list[Row]:
-    owners = await _owners(services, request, wanted)
-    return [_security_group(services.homes.local, project_id) for project_id in owners]
+    directory, owners = services.homes.local, await _owners(services, request, wanted)
+    return [groups.neutron_row(directory, project_id) for project_id in owners] + _shared(directory)
 
 
 async def _security_group_rules(
     services: Services, request: Request, wanted: str | None
 ) -> list[Row]:
-    owners = await _owners(services, request, wanted)
-    return [
-        rule
-        for project_id in owners
-        for rule in _allow_everything(services.homes.local, project_id)
-    ]
+    found = await _security_groups(services, request, wanted)
+    return [rule for group in found for rule in group["security_group_rules"]]
 
 
 async def _owners(services: Services, request: Request, wanted: str | None) -> list[str]:
     """The caller's project, unless an admin names others, or their groups or rules."""
     caller, ids_of = request.caller, partial(_ids_of, services.homes.local)
     given = [wanted or "", *values_of(request, "id"), *values_of(request, "security_group_id")]
-    ids = set(filter(UUID_ID.fullmatch, given))
+    ids = set(filter(UUID_ID.fullmatch, given)) - _ids_in(_shared(services.homes.local))
     named = {*values_of(request, "project_id"), *values_of(request, "tenant_id")}
     if not caller.is_admin or (named <= {caller.project_id} and ids <= ids_of(caller.project_id)):
         return [caller.project_id]
@@ -225,35 +220,16 @@ async def _owners(services: Services, request: Request, wanted: str | None) -> l
     return await services.homes.runtime.long_work.collect(caller.project_id, steps)
 
 
+def _shared(directory: Reader) -> list[Row]:
+    return [groups.neutron_row(directory, "", name) for name in groups.SHARED_IDS]
+
+
 def _ids_of(directory: Reader, project_id: str) -> set[str]:
-    rules = _allow_everything(directory, project_id)
-    return {rule[name] for rule in rules for name in ("id", "security_group_id")}
+    return _ids_in([groups.neutron_row(directory, project_id)])
 
 
-def _security_group(directory: Reader, project_id: str) -> Row:
-    group: Row = {
-        "id": model.security_group_id(directory, project_id),
-        "security_group_rules": _allow_everything(directory, project_id),
-        "shared": False,
-        "tags": [],
-    }
-    return group | model.DEFAULT_SECURITY_GROUP | model.owned_by(project_id)
-
-
-def _allow_everything(directory: Reader, project_id: str) -> list[Row]:
-    group_id = model.security_group_id(directory, project_id)
-    return [
-        {
-            "id": str(uuid.uuid5(uuid.UUID(group_id), direction)),
-            "security_group_id": group_id,
-            "direction": direction,
-            "ethertype": "IPv4",
-            "remote_ip_prefix": "0.0.0.0/0",
-            **dict.fromkeys(("protocol", "port_range_min", "port_range_max", "remote_group_id")),
-            **model.owned_by(project_id),
-        }
-        for direction in ("ingress", "egress")
-    ]
+def _ids_in(rows: list[Row]) -> set[str]:
+    return {each["id"] for group in rows for each in (group, *group["security_group_rules"])}
 
 
 def _network(site: Group) -> Row:
