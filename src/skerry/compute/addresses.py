@@ -1,15 +1,5 @@
-"""The names by which callers still reach `attachments`. It goes once they call it themselves."""
+"""The name by which a caller still reaches `attachments`. It goes once that calls it itself."""
 
-from skerry.compute.attachments.addresses import free as release
-from skerry.compute.attachments.addresses import is_held_for, is_on_a_spare
-from skerry.compute.attachments.addresses.network import Network, change_network, network_of, usable
+from skerry.compute.attachments.addresses.network import network_of
 
-__all__ = [
-    "Network",
-    "change_network",
-    "is_held_for",
-    "is_on_a_spare",
-    "network_of",
-    "release",
-    "usable",
-]
+__all__ = ["network_of"]

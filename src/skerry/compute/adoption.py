@@ -7,7 +7,7 @@ newest guest. A server that the backup lacks is first given a record with no gue
 
 from functools import cached_property
 
-from skerry.compute import claims, groups
+from skerry.compute import attachments, claims, groups
 from skerry.compute.keepsakes import Kept
 from skerry.compute.lifecycle import DELETING
 from skerry.compute.settings import SERVERS, require_all_known
@@ -114,11 +114,10 @@ class Adoption:
 
     def _revive(self, kept: Kept, guest: Guest) -> None:
         tx, server = self._tx, kept.server
-        for claim, twin in unknown_copies(tx, server.id):
-            self._books.strays.forget(tx, claim)
-            self._books.strays.set_aside(tx, claim.host, twin)
+        for claim, _ in unknown_copies(tx, server.id):
+            self._books.strays.supersede(tx, claim)
         bare = replace(server, status="ERROR", power="absent", task=None, generation=0, move=None)
-        bare = replace(bare, host=None, address=None, left_on=(), silent_host=None)
+        bare = replace(attachments.release(tx, bare), host=None, left_on=(), silent_host=None)
         bare = replace(bare, found_size=None, found_shape=None, group=self._group_of(server))
         tx.put(self._with_setup(bare, kept), updated_at=tx.now_ms)
         self._books.quota.charge(tx, server.project_id, bare.charge)

@@ -59,3 +59,20 @@ def as_found(server: Server, guest: Guest) -> Server:
 def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
     """If one kind refuses, the guest must be stopped. It keeps what the others gave it."""
     return all([kind.recover(tx, guest, evict) for kind in KINDS])
+
+
+def set_aside(tx: Transaction, host: str, guest: Guest) -> Guest:
+    for kind in KINDS:
+        guest = kind.set_aside(tx, host, guest)
+    return guest
+
+
+def bring_back(tx: Transaction, host: str, guest: Guest) -> Guest:
+    for kind in KINDS:
+        guest = kind.bring_back(tx, host, guest)
+    return guest
+
+
+def release_stray(tx: Transaction, guest: Guest, copies: Sequence[Guest] = ()) -> None:
+    for kind in KINDS:
+        kind.release_stray(tx, guest, copies)

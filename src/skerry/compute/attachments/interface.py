@@ -53,5 +53,14 @@ class Attachment(Protocol):
     def as_found(self, server: Server, guest: Guest) -> Server:
         """The server as it would be with what that guest has. It writes nothing."""
 
+    def set_aside(self, tx: Transaction, host: str, guest: Guest) -> Guest:
+        """Returns a superseded copy without it. It stays held for as long as that copy is there."""
+
+    def bring_back(self, tx: Transaction, host: str, guest: Guest) -> Guest:
+        """Undo that, if it was done."""
+
+    def release_stray(self, tx: Transaction, guest: Guest, copies: Sequence[Guest]) -> None:
+        """Free what a guest with no claim had, unless its server or one of the copies has it."""
+
     def recover(self, tx: Transaction, guest: Guest, evict: Evict) -> bool:
         """Hold what a found guest has. False if it must not have that, and so must be stopped."""

@@ -1,6 +1,6 @@
 """A server's address on its site's flat network. A row claims it, so it is never shared."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from skerry.compute.attachments.addresses.network import (
     check_free,
@@ -37,7 +37,7 @@ def reserve(tx: Transaction, server: Server, offered: str) -> Server:
 
 
 def release(tx: Transaction, server: Server) -> Server:
-    free(tx, server.address, server.id)
+    _free(tx, server.address, server.id)
     return replace(server, address=None)
 
 
@@ -59,7 +59,7 @@ def check(reader: Reader) -> Iterator[Finding | None]:
         address, server_id = held.address, held.server_id
         holder = reader.get(Server, server_id)
         is_used = holder and holder.address == address
-        is_used = is_used or is_on_a_spare(reader, address, server_id)
+        is_used = is_used or _is_on_a_spare(reader, address, server_id)
         if server_id and not (is_used or (address, server_id) in of_unknown_guests):
             yield Finding("leaked_address", address, f"It is held for {server_id}, which lacks it.")
         yield None
@@ -90,19 +90,39 @@ def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
     return True
 
 
+def set_aside(tx: Transaction, host: str, guest: Guest) -> Guest:
+    address, server_id = guest.address, guest.server_id
+    is_its_own = address and is_held_for(tx, address, server_id)
+    if address and is_its_own and tx.get(SpareAddress, server_id, host) is None:
+        tx.put(SpareAddress(server_id=server_id, host=host, address=address))
+    return replace(guest, address=None)
+
+
+def bring_back(tx: Transaction, host: str, guest: Guest) -> Guest:
+    if spare := tx.get(SpareAddress, guest.server_id, host):
+        tx.delete(spare)
+    return replace(guest, address=spare.address) if spare else guest
+
+
+def release_stray(tx: Transaction, guest: Guest, copies: Sequence[Guest]) -> None:
+    server = tx.get(Server, guest.server_id)
+    if guest.address not in (server and server.address, *(copy.address for copy in copies)):
+        _free(tx, guest.address, guest.server_id)
+
+
 def is_held_for(reader: Reader, address: str, server_id: str) -> bool:
     held = reader.get(Address, address)
     return held is not None and held.server_id == server_id
 
 
-def free(tx: Transaction, address: str | None, server_id: str) -> None:
+def _free(tx: Transaction, address: str | None, server_id: str) -> None:
     """Unless a spare copy of the server still has it."""
     held = tx.get(Address, address) if address else None
-    if held and held.server_id == server_id and not is_on_a_spare(tx, held.address, server_id):
+    if held and held.server_id == server_id and not _is_on_a_spare(tx, held.address, server_id):
         tx.delete(held)
 
 
-def is_on_a_spare(reader: Reader, address: str, server_id: str) -> bool:
+def _is_on_a_spare(reader: Reader, address: str, server_id: str) -> bool:
     """A leader of 0.5.0 may have removed such a copy, and left its row."""
     spares = reader.query(SpareAddress).where(server_id=server_id)
     held = (reader.get(Claim, each.host, server_id) for each in spares if each.address == address)
