@@ -69,6 +69,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [One file for each kind of step](design/steps.md)
 - [One interface for what a server holds](design/attachments.md)
 - [Real guests](design/real-guests.md)
+- [Keeping guests apart](design/isolation.md)
 - [A site believes one agent for each host](design/host-identity.md)
 - [Moving images and disks](design/moving-disks.md)
 

@@ -1,5 +1,7 @@
 # Real guests
 
+[Keeping guests apart](isolation.md) supersedes the session daemon, except where NICs lead nowhere.
+
 Guests run under a libvirt session daemon with its own unit, and every step is safe to repeat after a kill. How their
 images and disks travel is in [Moving images and disks](moving-disks.md), which replaces this entry's one daemon for each
 of a lab's sites.
