@@ -2,15 +2,24 @@
 
 import pytest
 
-from simulation.fleet.client import COMPUTE
+from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.agent.keepsakes import Keepsakes
+from skerry.agent.witness import Witness
+from skerry.compute import region_witness
 from skerry.compute.protocol import Keepsake
 from skerry.mapper import replace
 from skerry.runtime.errors import Conflict
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used, listed, new_flavor
 from tests.compute.test_key_repeats import affinity_group
 from tests.compute.test_restore import back_up, kinds, restore
-from tests.compute.test_restored_guests import do, evacuate_from, migrate, running
+from tests.compute.test_restored_guests import (
+    as_if_cut,
+    do,
+    evacuate_from,
+    migrate,
+    power_cycle,
+    running,
+)
 
 USER_DATA = "aGVsbG8="
 
@@ -85,7 +94,7 @@ def test_no_server_is_called_absent_while_a_host_that_may_have_it_is_silent(site
     site.admin.show(server_id).expect(503)
     site.admin.destroy(server_id).expect(503)
     site.switch_on(HOST_1)
-    site.admin.fleet.world.run_for(5)
+    site.world.run_for(5)
     assert shown(site, server_id)["status"] == "ACTIVE"
 
 
@@ -230,6 +239,30 @@ def test_one_that_has_been_back_in_service_is_not(site):
 
     go_back(site, backup)
     site.assert_books_balance()
+
+
+def test_a_launch_just_before_a_power_cut_is_adopted_if_the_nodes_disks_lose_it(site, monkeypatch):
+    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
+    site.world.run_for(5)
+    images = {node: node.drive.image() for node in site.fleet.nodes(site.name)}
+    monkeypatch.setattr(Witness, "note", lambda *_: None)  # It is saved up to 2 s late.
+    server_id = site.tenant.boot()
+    site.agent.power_off()
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.agent.start()
+    site.world.run_for(15)
+    assert shown(site, server_id)["status"] == "ACTIVE"
+
+
+def test_a_rebuild_since_the_backup_keeps_its_user_data(site):
+    server_id = site.tenant.boot()
+    backup = back_up(site)
+    do(site, server_id, "rebuild", {"imageRef": IMAGE_ID, "user_data": USER_DATA, "name": "new"})
+    before = shown(site, server_id)
+
+    go_back(site, backup)
+    assert shown(site, server_id) == before
+    assert before["OS-EXT-SRV-ATTR:user_data"] == USER_DATA
 
 
 def test_keepsakes_outlive_their_process_and_a_torn_line(tmp_path):

@@ -25,7 +25,6 @@ from skerry.recovery import Resource, recover
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import (
-    OTHER_VERSION,
     OutcomeUnknown,
     SkerryError,
     Unauthenticated,
@@ -33,7 +32,7 @@ from skerry.runtime.errors import (
 )
 
 TIMEOUT_S = 2.0
-HEARD_WITHIN_S, USUALLY_HEARD_S = 4.0, 1.0
+HEARD_WITHIN_S = 4.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
 # In case the region lost it in some way that it does not know of.
 REPEAT_S = 600.0
@@ -62,8 +61,6 @@ HAS_AGGREGATE: Procedure[tuple[str, str], bool] = Procedure(
 # Whether the site's leader knows its region to list that id under that name. It writes nothing, but
 # only a write is sure to reach the leader.
 IS_HEARD: Procedure[tuple[int, str], bool] = Procedure("outlines.is_heard", tuple[int, str], bool)
-# In place of a leader of 0.5.0.
-KEEP: Procedure[Signed[Aggregate], None] = admin_procedure("outlines.keep", Aggregate, None)
 AGGREGATES: Procedure[Signed[list[str]], list[Aggregate]] = admin_procedure(
     "outlines.aggregates", list[str], list[Aggregate]
 )
@@ -74,9 +71,7 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     homes.serve_write(TELL, _store, lambda peer: peer.role == "site")
     homes.serve_read(NETWORKS, _networks, nodes_and_operators)
     homes.serve_read(HAS_AGGREGATE, _has_aggregate, lambda peer: peer.role == "site")
-    gate = AdminGate(homes, tokens)
-    gate.read(AGGREGATES, _aggregates)
-    gate.write(KEEP, _keep)
+    AdminGate(homes, tokens).read(AGGREGATES, _aggregates)
     recover(homes, _OUTLINES, partial(_own_sites, homes), partial(_ask_again, homes))
     serve_site_revisions(homes)
 
@@ -110,12 +105,6 @@ def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
         tx.put(KnownAggregate(site=site, id=aggregate.id, aggregate=aggregate))
         held[aggregate.id] = aggregate.revision
     return held
-
-
-def _keep(tx: Transaction, aggregate: Aggregate) -> None:
-    known = tx.get(KnownAggregate, aggregate.site, aggregate.id)
-    if known is None or known.aggregate.revision < aggregate.revision:
-        tx.put(KnownAggregate(site=aggregate.site, id=aggregate.id, aggregate=aggregate))
 
 
 def _networks(reader: Reader, _: None) -> dict[str, Network]:
@@ -208,45 +197,32 @@ async def known_networks(homes: Homes) -> dict[str, Network]:
     return found
 
 
-async def is_heard(homes: Homes, aggregate: Aggregate) -> bool | None:
-    """Whether its region is known to list its name. None if a node of 0.5.0 leads its site."""
-    try:
-        return await homes.write(
-            aggregate.site, IS_HEARD, (aggregate.id, aggregate.name), TIMEOUT_S
-        )
-    except SkerryError as error:
-        return None if OTHER_VERSION in error.message else False
+async def is_heard(homes: Homes, aggregate: Aggregate) -> bool:
+    """Whether its region is known to list its name."""
+    with suppress(SkerryError):
+        named = aggregate.id, aggregate.name
+        return await homes.write(aggregate.site, IS_HEARD, named, TIMEOUT_S)
+    return False
 
 
-async def named(
-    homes: Homes, caller: Caller | None, site: str, change: Callable[[], Awaitable[Aggregate]]
-) -> Aggregate:
+async def named(homes: Homes, site: str, change: Callable[[], Awaitable[Aggregate]]) -> Aggregate:
     """Makes a change that names an aggregate. Once that is confirmed, other sites list it."""
     region = homes.topology.group(site).region
     try:
-        # A site of 0.5.0 tells its region nothing, and a region of 0.5.0 keeps nothing.
-        is_outlined = site in await homes.read(region, NETWORKS, None, TIMEOUT_S)
+        await homes.read(region, HAS_AGGREGATE, (site, ""), TIMEOUT_S)
     except Unavailable as error:
-        if OTHER_VERSION not in error.message:
-            raise Unavailable(
-                f"An aggregate of {site} is named only if its region can be told, and {error}"
-            ) from None
-        is_outlined = False
+        raise Unavailable(
+            f"An aggregate of {site} is named only if its region can be told, and {error}"
+        ) from None
     aggregate = await change()
-    due_at = homes.runtime.clock.monotonic() + USUALLY_HEARD_S
     try:
         async with asyncio.timeout(HEARD_WITHIN_S):
-            while is_outlined:
+            while True:
                 with suppress(SkerryError):
-                    is_listed = await homes.read(
-                        region, HAS_AGGREGATE, (site, aggregate.name), TIMEOUT_S
-                    )
+                    asked = site, aggregate.name
+                    is_listed = await homes.read(region, HAS_AGGREGATE, asked, TIMEOUT_S)
                     # Its site must know that too, or a cut would keep it from changing the rest.
-                    if is_listed and await is_heard(homes, aggregate) is not False:
-                        break
-                    is_late = homes.runtime.clock.monotonic() > due_at
-                    if is_late and await is_heard(homes, aggregate) is None:
-                        await homes.write(region, KEEP, signed(caller, aggregate), TIMEOUT_S)
+                    if is_listed and await is_heard(homes, aggregate):
                         break
                 await asyncio.sleep(FIRST_RETRY_S)
     except TimeoutError:

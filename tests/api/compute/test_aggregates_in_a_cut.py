@@ -4,7 +4,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.compute import aggregates, outlines
+from skerry.compute import aggregates
 
 URL, SITE = f"{COMPUTE}/os-aggregates", "site-004"
 
@@ -62,12 +62,6 @@ def test_a_site_that_is_cut_in_the_act_does_not_confirm_it(fleet, monkeypatch):
     assert names(fleet.admin) == ["gpu"]
 
 
-def test_a_site_that_tells_its_region_nothing_is_not_waited_for(make_fleet, monkeypatch):
-    """As one of 0.5.0."""
-    monkeypatch.setattr(outlines.Outliner, "__init__", lambda *_: None)
-    create(make_fleet(sites=4, replicas=1).admin, "gpu").expect(200)
-
-
 def test_a_token_from_a_cut_names_an_aggregate_after_the_heal_and_lists_no_false_absence(fleet):
     fleet.cut(SITE)
     fleet.world.run_for(10)
@@ -76,19 +70,6 @@ def test_a_token_from_a_cut_names_an_aggregate_after_the_heal_and_lists_no_false
     fleet.world.run_for(20)
     create(inside, "gpu").expect(200)
     inside.get(URL).expect(401)
-
-
-@pytest.mark.parametrize("entry", [SITE, "site-002"])
-def test_a_name_is_listed_though_an_older_node_leads_its_site_again(fleet, monkeypatch, entry):
-    made = create(fleet.admin.at(SITE), "ssd").expect(200)
-    monkeypatch.setattr(outlines.Outliner, "__init__", lambda *_: None)
-    (node,) = fleet.nodes(SITE)
-    node.kill(), node.start()
-    fleet.world.run_for(10)
-    create(fleet.admin.at(entry), "gpu").expect(200)
-    rename(fleet.admin.at(entry), made, "nvme").expect(200)
-    fleet.cut(SITE)
-    assert names(fleet.admin) == ["nvme", "gpu"]
 
 
 def test_a_rename_that_was_not_confirmed_is_not_by_its_repeat(fleet, monkeypatch):

@@ -27,7 +27,6 @@ RIGHTS = {
     "images.unstage": NODES | OPERATOR | ADMIN,
     "images.at_site": NODES | OPERATOR | ADMIN,
     "outlines.aggregates": NODES | OPERATOR | ADMIN,
-    "outlines.keep": NODES | OPERATOR | ADMIN,
     "aggregates.get": NODES | OPERATOR | ADMIN,
     "aggregates.list": NODES | OPERATOR | ADMIN,
     "aggregates.create": NODES | OPERATOR | ADMIN,

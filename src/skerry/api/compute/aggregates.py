@@ -79,7 +79,7 @@ async def create(call: Call) -> Response:
             change = AggregateChange(metadata={ZONE: zone})
             return await aggregates.change(caller, aggregate.id, change)
 
-    row = _render(call, await named(call.services.homes, caller, site, make))
+    row = _render(call, await named(call.services.homes, site, make))
     del row["hosts"], row["metadata"]
     return json_response({"aggregate": row})
 
@@ -101,7 +101,7 @@ async def update(call: Call) -> Response:
     if sent.name == before.name and await is_heard(homes, before):
         return await _change(call, change)
     rename = partial(_changed, call, AggregateChange(name=sent.name, metadata=change.metadata))
-    renamed = await named(homes, call.request.caller, before.site, rename)
+    renamed = await named(homes, before.site, rename)
     return json_response({"aggregate": _render(call, renamed)})
 
 
