@@ -30,6 +30,9 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Our own replicated store, and not etcd at each site](design/own-store.md)
 - [Replicas that forget](design/store-recovery.md)
 - [A vouch must not reuse a term](design/vouching.md)
+- [One protocol for a group that has gone back](design/recovery-protocol.md)
+- [A host keeps each server's record, and a restore adopts it](design/keepsakes.md)
+- [A site takes writes only while a host or a region accepts it](design/accepted-sites.md)
 - [Every vouch for a region is an accepted loss](design/doubt-counts-as-loss.md)
 - [A directory change is confirmed only once a restore is sure to find it](design/confirm-once-copied.md)
 - [A failed sync, and the process that comes after it](design/failed-syncs.md)

@@ -1,5 +1,7 @@
 # Disks that all went back let launches in before guests were compared
 
+**Superseded in part.** A site that reaches no region now also [waits for silent hosts](../design/recovery-protocol.md#doubt-counts-as-loss).
+
 Found by a model, reading the manual, which admitted it. With every replica's disk rolled back across a reboot, a site
 gave a forgotten guest's address to a new server, and spent quota that it had paid to others.
 

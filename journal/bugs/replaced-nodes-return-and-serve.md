@@ -1,5 +1,7 @@
 # Two replaced nodes came back and served as their site
 
+**Superseded in part.** What this calls impossible is mostly fixed: see [accepted sites](../design/accepted-sites.md).
+
 **Found by** a model, testing the operator's tools on real processes.
 
 **How it showed.** Two of a site's three nodes were replaced at new addresses, and the site was restored. The old machines returned

@@ -1,5 +1,7 @@
 # A restore began below an earlier loss, and so did not count as one
 
+**Superseded in part.** What remained is fixed for a site. Each leader of a restored site asks its region for the last revision that it was told, and if that is higher than its own, leaps past it as after a loss. A region that is restored below its own loss has still not been tried.
+
 **Found by** a model, testing the operator's tools on real processes.
 
 **How it showed.** A group noticed a loss while its clocks were fast. They were put right, and the group was later restored from an ordinary backup.

@@ -1,5 +1,7 @@
 # An affinity group that a restore left on two hosts could not be joined
 
+**Superseded in part.** A restore now [fences that host again](../design/keepsakes.md#fences). This entry holds for hosts that have no records.
+
 **Found by** a model, reading the code. It showed in the simulator.
 
 **How it showed.** A host was fenced, and two of a group's four members were evacuated. The site was then restored to a time before the fence, and the host came

@@ -1,5 +1,7 @@
 # A site that was restored while cut took tokens that had been revoked
 
+**Superseded in part.** Such a site now refuses logins too, and stores its wait through [the recovery protocol](../design/recovery-protocol.md).
+
 Found by a model, testing the operator's tools on real processes.
 
 **Cause.** The restore put back the backup's copy of the directory, which had no evidence against the token.

@@ -1,5 +1,7 @@
 # A snapshot made a power cut pass for a loss of writes
 
+**Superseded in part.** This is fixed. A snapshot's head now counts the entries at its end that were of no transaction. The head is a map, so older releases read it as before.
+
 **Found by** a model, testing the fixes on real processes. It showed in both of two runs, and the control held.
 
 **How it showed.** All agents of a quiet site were down. After an election one node got a new disk, and later led. Then the site lost power, and another node led.
