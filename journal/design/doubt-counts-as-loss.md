@@ -26,3 +26,16 @@ A site also has hosts, which can show a loss.
 
 The rule is in the replica (`store/operations.py`), so it holds whichever command sends the vouch. A region that 0.6.0 left in the
 middle of its check takes that for a loss too (`directory/migration.py`).
+
+## A blackout is the same doubt
+
+A region needs no vouch if all of its replicas come back. So two or three disks could go back across a reboot with nobody's word on it, and
+the region then paid a cut site's four cores again (`test_a_region_whose_disks_went_back_unannounced_pays_nothing_twice`). It sees the
+same disks and the same silence as after an honest power cut, so the only safe rule treats both as a loss. Its nodes stand at different
+sites, which makes an honest one rare. The cost is that of a vouch, and one reboot, or restarts of processes, do not incur it.
+
+The first version had the rule in the store alone, for any replica with a region's role. That changed the rows of a stored fleet before any
+service had started, so the directory's restorer now asks for it. The stored fleets also showed that a restore changed every key pair's
+`id`, which was its last sequence.
+
+A region of one replica has nobody to recover from, and so never notices.

@@ -151,3 +151,45 @@ def test_nor_does_it_pay_again_what_it_paid_to_a_site_that_is_now_cut(make_fleet
     vouch_after(fleet, change, lives_s=lives_s)
     fleet.world.run_for(30)
     assert tenant.launch(1, "site-005").status in (403, 503)
+
+
+@pytest.mark.parametrize("rolled_back", [2, 3])
+def test_a_region_whose_disks_went_back_unannounced_pays_nothing_twice(make_fleet, rolled_back):
+    fleet = make_fleet(sites=5)
+    tenant, nodes = fleet.new_tenant("web", cores=4), fleet.nodes(REGION)
+    fleet.world.run_for(5)
+    for node in nodes:
+        node.kill()
+    images = [node.drive.image() for node in nodes]
+    for node in nodes[:rolled_back]:
+        node.start()
+    fleet.world.run_for(5)
+    tenant.launch(4, "site-004").expect(202)
+    fleet.cut("site-004")
+    for node, image in zip(nodes[:rolled_back], images, strict=False):
+        node.power_off()
+        node.drive.restore(image)
+    for node in nodes:
+        node.start()
+    fleet.world.run_for(30)
+    tenant.launch(1, "site-005").expect(503)
+    fleet.heal()
+    fleet.world.run_for(20)
+    tenant.launch(1, "site-005").expect(403)
+
+
+@pytest.mark.parametrize(("rebooted", "killed"), [(1, 0), (1, 2), (0, 3), (3, 0)])
+def test_only_a_reboot_of_most_of_a_region_counts_as_a_loss(make_fleet, rebooted, killed):
+    fleet = make_fleet(sites=3)
+    tenant, nodes = fleet.new_tenant("web", cores=4), fleet.nodes(REGION)
+    key_pair = f"{COMPUTE}/os-keypairs/laptop"
+    tenant.post(f"{COMPUTE}/os-keypairs", {"keypair": {"name": "laptop"}}).expect(201)
+    shown = tenant.get(key_pair).expect(200).json
+    for number, node in enumerate(nodes[: rebooted + killed]):
+        node.power_off() if number < rebooted else node.kill()
+    for node in nodes[: rebooted + killed]:
+        node.start()
+    fleet.world.run_for(15)
+    assert went_back(fleet) == (rebooted == 3)
+    assert tenant.get(key_pair).json == shown
+    assert len(fill(tenant, "site-002")) == 4

@@ -267,7 +267,7 @@ def _is_same(one: DirectoryRecord | None, other: DirectoryRecord | None) -> bool
     """But for what a restore changes."""
     if one is None or other is None:
         return one is other
-    kept = {"revision", "sequence", "restored_at"}.intersection(one.schema.fields)
+    kept = {"revision", "sequence", "restored_at", "number"}.intersection(one.schema.fields)
     return one == replace(other, **{name: getattr(one, name) for name in kept})
 
 

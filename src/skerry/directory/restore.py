@@ -22,6 +22,7 @@ from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.directory import (
     DueCascade,
     EarlyEntry,
+    KeyPair,
     LogEntry,
     Membership,
     NameClaim,
@@ -39,6 +40,8 @@ class Restorer:
     def __init__(self, homes: Homes, copy: Copy) -> None:
         self._homes, self._copy = homes, copy
         self._region = homes.topology.group(homes.group)
+        # A region has no hosts, and only a silent site may know that its disks went back.
+        homes.replica.take_blackouts_for_losses()
         homes.while_leading(self._run)
         homes.serve_read(RESTORED_PAST, _restored_past, may_read)
 
@@ -100,6 +103,8 @@ class Restorer:
                 match record := tx.get(kind, *key):
                     case Project():
                         record = replace(record, restored_at=tx.restored_at)
+                    case KeyPair():
+                        record = replace(record, number=record.number or record.sequence)
                     case Membership():
                         record = self._as_mapped(tx, record)
                 log.append(tx, origin, kind, key, record)

@@ -14,6 +14,7 @@ import math
 from contextlib import suppress
 
 from skerry.directory.editor import Editor
+from skerry.directory.log import is_restoring
 from skerry.directory.placement import home_of
 from skerry.directory.upgrade import until_upgraded
 from skerry.mapper import Homes, Reader, RecordChange, replace
@@ -24,7 +25,7 @@ from skerry.runtime.errors import SkerryError
 TOKEN_LIFE_S = 12 * 3600
 TICK_S = 300.0
 """Each tick is one small write at every site. A wrong clock can prolong a token by this much."""
-RETRY_S = 5.0
+RETRY_S, RESTORE_POLL_S = 5.0, 0.25
 
 
 def tick_id_beside(topology: Topology, id_or_name: str) -> str:
@@ -61,6 +62,8 @@ class Ticker:
 
     async def _run(self) -> None:
         homes = self._homes
+        while is_restoring(homes.local):
+            await asyncio.sleep(RESTORE_POLL_S)
         await until_upgraded(homes, lambda: has_begun(homes.local))
         while True:
             with suppress(SkerryError):

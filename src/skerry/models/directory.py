@@ -236,6 +236,8 @@ class KeyPair(DirectoryRecord, kw_only=True, frozen=True):
     fingerprint: Text
     created_at: int = 0
     stamps: Stamps = ()
+    number: int = 0
+    """Its first sequence, which clients know as its id, once a restore has logged it again."""
 
 
 @model("server_group", home="any", key=("id",), indexes=[("project_id",)])

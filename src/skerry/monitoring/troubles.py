@@ -31,8 +31,7 @@ ADVICE = {
     "pending_limit": "The limit takes effect once those sites are reached or retired.",
     "overspent": "A site may have made up rights. After a break-in, see `skerry revoke --site`.",
     "restoring": "To give an option, run its `group restore` or `group vouch` again.",
-    "lost_changes": "Run `skerry group take-back REGION`, with --trust SITE or --give-up SITE.",
-    "outdated_site": "Install this version there, and run `skerry restart`.",
+    "awaiting": "Start or reconnect those. Fence or retire any that are gone for good.",
     "unchecked": "Run the doctor again once it answers.",
     "down": "Start its agent and libvirt. If it is dead, `skerry host fence` and `evacuate`.",
     "another_disk": "Mount its disk and restart its agent. If the disk was replaced, and its "

@@ -186,6 +186,9 @@ class LocalReplica(Protocol):
     def last_written(self) -> int:
         """For `before_leading`: the last transaction's revision. Elections take revisions too."""
 
+    def take_blackouts_for_losses(self) -> None:
+        """The first leader after each then begins as after a restore."""
+
     def admit_loss(self, evidence: str, seen: int = 0) -> None:
         """At the leader: the group has lost writes. The next one begins as after a restore, past
         any revision that somebody has `seen`."""

@@ -94,6 +94,7 @@ class Replica:
         )
         self._is_woken = self._is_stopped = False
         self._withdrawn: str | None = None
+        self._fears_blackouts = False
         self._apply(now)
         rpc.receive(RAFT, self._receive, rpc.own_group)
         rpc.carrier_for = lambda member: self.raft.detours.carrier_for(member, self._now())
@@ -128,6 +129,9 @@ class Replica:
     @property
     def last_written(self) -> int:
         return self.machine.written + self.machine.tables.revision_lead
+
+    def take_blackouts_for_losses(self) -> None:
+        self._fears_blackouts = True
 
     def admit_loss(self, evidence: str, seen: int = 0) -> None:
         logger.error("the group has lost writes, and begins as after a restore: %s", evidence)
@@ -466,6 +470,15 @@ class Replica:
         if log.commit < log.last:
             return False
         lost_at = max(self.raft.state.incarnations.get(n, 0) for n in (LOSS_ACCEPTED, LOSS_SHOWN))
+        if self._fears_blackouts and self.follows_blackout:
+            self.raft.stable.set_blackout(False)
+            # A new group begins with a blackout, and so does one that has just gone back.
+            if lost_at <= machine.tables.restored_at < self.last_written:
+                logger.warning("most replicas rebooted, so the group begins as after a restore")
+                revision = leap(self._runtime.clock.wall(), self.view.revision)
+                self.raft.admit_loss(revision, self._now())
+                self.wake()
+                return False
         if lost_at > machine.tables.restored_at:
             effect = machine.as_if_restored(log.last + 1, lost_at)
         elif not (effect := self._convert_some()).writes:

@@ -70,7 +70,7 @@ async def show(call: Call) -> Response:
     caller, name = call.request.caller, call.request.params["name"]
     key_pair = await call.services.directory.key_pairs.get(caller, _user_id(call), name)
     row = _render(call, key_pair) | {
-        "id": key_pair.sequence,
+        "id": key_pair.number or key_pair.sequence,
         "user_id": key_pair.user_id,
         "created_at": show_exact_time(key_pair.created_at),
         "updated_at": None,
