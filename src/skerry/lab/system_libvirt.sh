@@ -10,7 +10,11 @@ printf '%s\n' 'auth_unix_rw = "none"' 'unix_sock_rw_perms = "0700"' 'unix_sock_r
     > etc/libvirt/libvirtd.conf
 
 bind() { mount --no-mtab --no-canonicalize --bind "$1" "$2"; }
-bind "$DATA" data
+# The directory above, so that the daemon sees a data directory that is put in place later, as a
+# host's does. Guests' users may pass through it, and can read none of its files.
+ABOVE=$(dirname "$DATA")
+chmod o+x "$ABOVE"
+bind "$ABOVE" data
 mount -t overlay -o lowerdir=etc:/etc none /etc
 bind etc/libvirt /etc/libvirt
 umount --lazy /sys
@@ -25,6 +29,6 @@ for name in lib log cache; do bind $name /var/$name; done
 bind run /run
 # Guests' users cannot pass through the lab's private directories, so the way is built anew.
 [ ! -d "$CLOSED" ] || mount -t tmpfs -o mode=755 none "$CLOSED"
-mkdir -p "$DATA"
-bind data "$DATA"
+mkdir -p "$ABOVE"
+bind data "$ABOVE"
 /usr/sbin/virtlogd --daemon
