@@ -7,7 +7,7 @@ replica keeps its list of members only once such a host has asked.
 import asyncio
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,7 +15,7 @@ from skerry.compute.attachments import addresses
 from skerry.compute.protocol import HOLD_S
 from skerry.compute.sessions import is_agent_of, require_hosts
 from skerry.mapper import Homes, Reader, RecordChange, replace
-from skerry.models.filters import FIXED_GROUPS, Filters, Nic, Port, SecurityGroup
+from skerry.models.filters import FIXED_GROUPS, Filters, Nic, Port, Rule, SecurityGroup
 from skerry.models.hosts import Claim
 from skerry.models.servers import Server
 from skerry.net.rpc import Method
@@ -39,11 +39,18 @@ class FilterNews(msgspec.Struct, frozen=True):
 FILTERS = Method[FilterPoll, FilterNews | None]("agent.filters", FilterPoll, FilterNews | None)
 
 
+class _Groups(NamedTuple):
+    groups: dict[str, SecurityGroup]
+    digest: bytes
+
+
 class FilterFeed:
     def __init__(self, homes: Homes) -> None:
         self._homes = homes
         # Each project's ports by their servers' ids, as of `_revision`.
         self._ports: defaultdict[str, dict[str, Port]] = defaultdict(dict)
+        # Kept until those change, as all of a site's hosts may ask for one project's.
+        self._groups: dict[str, _Groups] = {}
         self._revision: int | None = None
         # The polls that wait, each with the hosts and the projects that it depends on.
         self._held: dict[asyncio.Future[None], set[str]] = {}
@@ -81,25 +88,26 @@ class FilterFeed:
             elif port and not claim.unknown:
                 ports[claim.server_id] = port
             projects.add(guest.project_id)
-        groups = dict(
-            group for project_id in sorted(projects) for group in self._groups(project_id)
-        )
-        filters = Filters(ports, groups)
-        digest = hashlib.sha256(msgspec.msgpack.encode((filters, barred))).digest()
-        return FilterNews(filters, frozenset(barred), digest)
+        groups: dict[str, SecurityGroup] = {}
+        digest = hashlib.sha256(msgspec.msgpack.encode((ports, barred)))
+        for project_id in sorted(projects):
+            found = self._groups.get(project_id) or self._groups_of(project_id)
+            groups |= found.groups
+            digest.update(found.digest)
+        return FilterNews(Filters(ports, groups), frozenset(barred), digest.digest())
 
-    def _groups(self, project_id: str) -> Iterable[tuple[str, SecurityGroup]]:
+    def _groups_of(self, project_id: str) -> _Groups:
         ports = [port for _, port in sorted(self._ports.get(project_id, {}).items())]
+        groups = {}
         for name, fixed in FIXED_GROUPS.items():
             key = _key(project_id, name)
-            rules = tuple(
-                replace(
-                    rule, remote_group=rule.remote_group and _key(project_id, rule.remote_group)
-                )
-                for rule in fixed.rules
-            )
+            rules = tuple(_within(project_id, rule) for rule in fixed.rules)
             members = (port.nic for port in ports if key in port.groups)
-            yield key, SecurityGroup(rules, tuple(members) if name in _REMOTE_GROUPS else ())
+            groups[key] = SecurityGroup(rules, tuple(members) if name in _REMOTE_GROUPS else ())
+        found = _Groups(groups, hashlib.sha256(msgspec.msgpack.encode(groups)).digest())
+        if ports:
+            self._groups[project_id] = found
+        return found
 
     def _catch_up(self) -> None:
         homes = self._homes
@@ -107,6 +115,7 @@ class FilterFeed:
         self._revision = homes.local.revision
         if changes is None:
             self._ports.clear()
+            self._groups.clear()
             for server in homes.local.query(Server):
                 self._note(server, _port_of(server))
             self._wake(None)
@@ -119,6 +128,7 @@ class FilterFeed:
     def _note(self, server: Server, port: Port | None) -> None:
         ports = self._ports[server.project_id]
         if ports.pop(server.id, None) != port:
+            self._groups.pop(server.project_id, None)
             self._wake(server.project_id)
         if port is not None:
             ports[server.id] = port
@@ -141,6 +151,10 @@ _REMOTE_GROUPS = {rule.remote_group for group in FIXED_GROUPS.values() for rule 
 
 def _key(project_id: str, name: str) -> str:
     return f"{project_id}/{name}"
+
+
+def _within(project_id: str, rule: Rule) -> Rule:
+    return replace(rule, remote_group=rule.remote_group and _key(project_id, rule.remote_group))
 
 
 def _port_of(server: Server) -> Port | None:

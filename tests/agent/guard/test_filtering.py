@@ -7,7 +7,18 @@ from msgspec.structs import replace
 
 from skerry.agent.guard.protocol import tap_of
 from skerry.models.filters import ICMP, TCP, UDP, Filters, Nic, Port, Rule, SecurityGroup, mac_of
-from tests.agent.guard.wire import EVERYONE, HOST, IPV6, VLAN, Wire, arp, complaint, frame, packet
+from tests.agent.guard.wire import (
+    EVERYONE,
+    GROUP,
+    HOST,
+    IPV6,
+    VLAN,
+    Wire,
+    arp,
+    complaint,
+    frame,
+    packet,
+)
 from tests.agent.machines import need_networks
 from tests.lab.waiting import eventually
 
@@ -204,6 +215,18 @@ def test_a_tap_goes_with_its_port_and_its_guest(wire):
     wire.shell(f"ip tuntap add {tap_of('gone')} mode tap")
     wire.order(Filters())
     assert tap_of("gone") not in wire.shell("ip link")
+
+
+def test_a_guard_leaves_its_sites_bridge_its_address(wire):
+    wire.shell("""ip link add site1 up type bridge
+        ip link add old address fe:ff:00:00:00:00 master site1 type veth peer far""")
+    assert wire.order(FILTERS, bridge="site1").error is None
+    assert "link/ether fe:ff:00:00:00:00" in wire.shell("ip link show site1")
+
+
+def test_only_root_and_the_guards_group_may_give_it_orders(wire):
+    found = wire.socket.stat()
+    assert (found.st_uid, found.st_gid, found.st_mode & 0o777) == (0, GROUP, 0o660)
 
 
 def test_a_bad_order_is_refused_and_changes_nothing(wire):

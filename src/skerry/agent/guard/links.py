@@ -15,6 +15,8 @@ from skerry.agent.guard.protocol import TAP_PREFIX
 BRIDGE, INNER_END, OUTER_END = "skerry0", "skerry-in", "skerry-out"
 PASSED = 0x534B0000
 TOOL_TIMEOUT_S = 8
+# A bridge takes the lowest address of its ports, and the site's must keep the one that it has.
+_LAST_MAC = "fe:ff:ff:ff:ff:ff"
 # Classic BPF, whose result is the verdict: 2 drops the frame, and -1 hands it on.
 _LOAD_MARK, _HAND_ON, _DROP = "32 0 0 4294963220", "6 0 0 4294967295", "6 0 0 2"
 _GATE = f"4,{_LOAD_MARK},21 0 1 {PASSED},{_HAND_ON},{_DROP}"
@@ -48,7 +50,7 @@ def connect(site_bridge: str, taps: set[str]) -> None:
     # Any user could attach to a tap that has no owner.
     made = {
         BRIDGE: f"link add {BRIDGE} type bridge nf_call_iptables 1 mcast_snooping 0",
-        INNER_END: f"link add {INNER_END} type veth peer name {OUTER_END}",
+        INNER_END: f"link add {INNER_END} type veth peer name {OUTER_END} address {_LAST_MAC}",
     } | {tap: f"tuntap add {tap} mode tap user 0" for tap in taps}
     changes = [command for name, command in made.items() if name not in found]
     changes += [f"link delete {name}" for name in found.keys() - taps if _is_idle_tap(found[name])]
@@ -69,7 +71,7 @@ def connect(site_bridge: str, taps: set[str]) -> None:
                 f'filter replace dev {name} {hook} pref 1 handle 1 bpf da bytecode "{program}"',
             ]
         joins += [
-            f"link set {name} mtu {mtu} addrgenmode none" + f" master {master}" * bool(master),
+            f"link set {name} mtu {mtu}" + f" master {master}" * bool(master),
             f"link set {name} up",
         ]
     _batch("tc", gates)
