@@ -42,3 +42,21 @@ def test_no_loss_is_accepted_while_most_members_are_silent(desk):
     desk.lab.start(*nodes[:2], rebooted=True)
     refusal = desk.refusal("group", "vouch", SITE, "--accept-loss", "--yes")
     assert "a majority by themselves" in refusal
+
+
+def test_a_region_that_is_vouched_for_says_whom_it_awaits(make_desk):
+    desk, region = make_desk(sites=4, hosts=1), "region-01"
+    nodes = [f"{region}/node-{number}" for number in (1, 2, 3)]
+    housing = {node["site"] for node in desk.lab.cluster["regions"][0]["nodes"]}
+    (silent,) = {site["name"] for site in desk.lab.cluster["sites"]} - housing
+    absent = [f"{silent}/node-{number}" for number in (1, 2, 3)]
+    desk.lab.kill(*nodes, *absent)
+    desk.lab.start(*nodes[:2], rebooted=True)
+    assert desk.run("group", "vouch", region, "--yes")["unheard"] == [silent]
+
+    def status():
+        return desk.attempt("group", "status", region).stdout
+
+    eventually(lambda: f"To recover its quota rights, it waits for {silent}." in status())
+    desk.lab.start(*absent)
+    eventually(lambda: "To recover" not in status())
