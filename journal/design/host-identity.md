@@ -30,6 +30,22 @@ needs `accept-disk`. Making that exact would put a sync before each report.
 The identity is read before the guests are, and again after each refusal. Otherwise a disk that is mounted while the agent starts,
 or just before an operator accepts it, would lend its identity to an empty list.
 
+## An old copy that has every guest
+
+The first design looked only at absent guests. On real processes, a copy that held a server as it was two moves earlier was believed,
+and the next confirmation erased the newer disk for it. Two machines could also take turns unnoticed, and a stopped server ran again.
+
+| Option | Verdict |
+|---|---|
+| Compare each listed guest's generation with its claim's | A claim also holds instructions that failed or that a fence wrote off, and an awaited one hides the last that was obeyed. |
+| Have the site store every revision that an agent has saved | Each such write makes a new revision, so an idle site would never rest. |
+| Have it store only the first revision saved after a step | Taken, as `Host.stepped_at`. It rides on the next exchange, and one transaction in each 5 s round writes it for the hosts that took a step. It is never above what the right directory holds, so it refuses no sound host. |
+
+A copy with no step after it is still believed. It differs only by what guests wrote, and no other copy of a disk is newer than it.
+
+A directory can also go from under a running agent. A delete then found no disk, reported success, and left the disk behind. A real
+host's agent now reads the identity before each step and every 2 s.
+
 ## Telling a clone from a restart
 
 Both are a new process with the right identity. Only the old process's being alive tells them apart. Waiting for its session to
@@ -40,12 +56,19 @@ it may have been on its way when the agent died.
 A refused clone gives its directory a new identity. The site then needs no list of rivals, and a new leader cannot pick the clone.
 
 **What cannot be told.** A copy that has every guest, and starts while the original is silent, is the same to the site as the host
-after a reboot. It is believed. When the original returns, the original is the one refused, and the doctor names the pair. No disk is erased.
+after a reboot. It is believed.
+
+It was wrong to conclude that the original must then be the one refused. That marked the machine with the live disks as the copy, and
+the site showed SHUTOFF for a guest that ran. A directory admits one process, so an agent that attached earlier and still lives is the
+original. Each agent says when it first attached, and the earlier one takes the host back. If the copy took a step meanwhile, the
+original counts as an old copy, and neither is believed until an operator has switched one off.
 
 ## Evacuating a working host
 
 `up` is as much as 20 s late, and an operator who has just pulled the plug should not wait for it. A fence and an evacuation
 therefore use the same probe. Refusing the fence itself was not taken, as a fence also ends the tasks of a host that hangs.
+At first only a host that was up counted as working. With libvirtd paused, an evacuation then ran a real guest twice and erased its
+disk. So an agent that is refused, or that reports a trouble, now counts too.
 A lab's fake hosts share one agent and cannot be switched off singly, which is why `--give-up-disks` exists.
 
 ## No timer

@@ -37,6 +37,12 @@ def test_guests_outlive_the_process_even_if_its_last_line_was_torn(tmp_path):
     assert FakeHypervisor(HOSTS, tmp_path).guests("h") == [kept, later]
 
 
+def test_a_directory_that_another_host_has_opened_by_mistake_keeps_its_guests(tmp_path):
+    kept = apply(FakeHypervisor(HOSTS, tmp_path), "kept")
+    assert FakeHypervisor([HostSpec("other", 4, 4096, 40)], tmp_path).guests("other") == []
+    assert FakeHypervisor(HOSTS, tmp_path).guests("h") == [kept]
+
+
 @pytest.mark.parametrize("shape", [(4, 1, 1), (1, 4096, 1), (1, 1, 40)])
 def test_what_does_not_fit_is_refused_and_stays_on_record(tmp_path, shape):
     hypervisor = FakeHypervisor(HOSTS, tmp_path)

@@ -8,14 +8,16 @@ from skerry.agent.fake import FakeHypervisor
 from skerry.agent.identity import FILE_NAME
 from skerry.agent.witness import SAVE_GAP_S
 from skerry.compute.orders import HostSpec
+from skerry.compute.protocol import HOLD_S
 from skerry.compute.sessions import ROUND_S
 from skerry.mapper import replace
-from skerry.models.hosts import Host, SiteSettings
+from skerry.models.hosts import Host, Hypervisor, SiteSettings
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Conflict
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_erasing_last import migrate
+from tests.compute.test_restore import back_up, restore
 
 RACK = HostSpec("rack", 8, 65_536, 1000)
 
@@ -30,6 +32,8 @@ class Files:
         return list(self.files)
 
     async def read(self, name):
+        if name not in self.files:
+            raise FileNotFoundError(name)
         return self.files[name]
 
     async def replace(self, name, chunks):
@@ -155,6 +159,38 @@ def test_a_mount_under_a_running_agent_is_not_accepted_with_its_empty_list(site,
     assert (status(site, server_id), site.host(RACK.name).up) == ("ACTIVE", False)
 
 
+def make_real(site, machine):
+    machine.agent.kill()
+    machine.hypervisor.hosts = [replace(RACK, real_guests=True)]
+    machine.agent.start()
+    site.world.run_for(3)
+
+
+def test_a_real_host_takes_no_step_while_its_directory_is_gone_from_under_it(site, machine):
+    server_id = boot(site)
+    make_real(site, machine)
+    mounted, machine.disk.files = machine.disk.files, {}
+    site.admin.delete(f"{COMPUTE}/servers/{server_id}").expect(204)
+    site.world.run_for(30)
+    assert (status(site, server_id), site.host(RACK.name).up) == ("ACTIVE", False)
+    machine.disk.files = mounted
+    site.world.run_for(5)
+    assert (site.admin.show(server_id).status, site.host(RACK.name).up) == (404, True)
+
+
+def test_a_restored_site_believes_no_host_that_has_domains_without_directories(site, machine):
+    backup = back_up(site)
+    boot(site)
+    machine.agent.kill()
+    partial = Machine(site, "partial")
+    partial.disk, lost = Files(machine.disk.files), machine.hypervisor.guests(RACK.name)
+    partial.hypervisor.unrecorded = lambda _: [guest.server_id for guest in lost]
+    restore(site, backup)
+    partial.agent.start()
+    site.world.run_for(10)
+    assert site.host(RACK.name).refusal == "incomplete_disk"
+
+
 @pytest.mark.parametrize("leader_dies", [False, True])
 def test_a_clone_is_named_and_changes_no_server(site, machine, leader_dies):
     server_id = boot(site)
@@ -186,6 +222,77 @@ def test_an_old_copy_is_not_believed_while_the_original_is_away(site, machine):
     clone.agent.start()
     site.world.run_for(30)
     assert (status(site, server_id), kinds(site)) == ("ACTIVE", ["incomplete_disk"])
+
+
+def stop(site, server_id):
+    site.admin.act(server_id, "os-stop").expect(202)
+    site.admin.wait_for(server_id, "SHUTOFF")
+    site.world.run_for(SAVE_GAP_S + 2 * HOLD_S + ROUND_S)
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_a_copy_from_before_a_step_is_not_believed_though_it_has_every_guest(
+    site, machine, leader_dies
+):
+    server_id = boot(site)
+    old = Machine(site, "old", machine)
+    stop(site, server_id)
+    machine.agent.kill()
+    if leader_dies:
+        site.fleet.leader(site.name).kill()
+    old.agent.start()
+    site.world.run_for(10)
+    assert (status(site, server_id), kinds(site)) == ("SHUTOFF", ["incomplete_disk"])
+    accept_disk(site)
+    site.world.run_for(5)
+    old.agent.kill()
+    old.agent.start()
+    site.world.run_for(5)
+    assert (status(site, server_id), kinds(site)) == ("ACTIVE", [])
+
+
+def outlived_by_its_copy(site, machine):
+    (clone := Machine(site, "clone", machine)).agent.start()
+    machine.agent.pause()
+    site.world.run_for(10)
+    assert clone.agent.program.attached.is_set()
+    return clone
+
+
+def test_an_agent_that_was_silent_takes_its_host_back_from_a_copy(site, machine):
+    server_id, identity = boot(site), machine.disk.files[FILE_NAME]
+    site.world.run_for(2 * ROUND_S)
+    clone = outlived_by_its_copy(site, machine)
+    machine.agent.resume()
+    site.world.run_for(10)
+    stop(site, server_id)
+    assert machine.generations()[0] > clone.generations()[0]
+    assert machine.disk.files[FILE_NAME] == identity != clone.disk.files[FILE_NAME]
+    assert kinds(site) == ["second_agent"]
+    clone.agent.kill()
+    site.world.run_for(25)
+    assert (site.host(RACK.name).up, kinds(site)) == (True, [])
+
+
+def test_neither_is_believed_if_the_copy_has_taken_a_step(site, machine):
+    server_id = boot(site)
+    site.world.run_for(2 * ROUND_S)
+    clone = outlived_by_its_copy(site, machine)
+    stop(site, server_id)
+    machine.agent.resume()
+    site.world.run_for(10)
+    site.admin.delete(f"{COMPUTE}/servers/{server_id}").expect(204)
+    for _ in range(10):
+        site.world.run_for(3)
+        with pytest.raises(Conflict, match="Two machines"):
+            accept_disk(site)
+    assert len(machine.generations()) == len(clone.generations()) == 1
+    clone.agent.kill()
+    site.world.run_for(20)
+    assert kinds(site) == ["incomplete_disk"]
+    accept_disk(site)
+    site.world.run_for(5)
+    assert (site.admin.show(server_id).status, machine.generations()) == (404, [])
 
 
 def test_a_restart_is_no_second_agent_and_does_not_wait(site, machine):
@@ -220,6 +327,27 @@ def test_a_host_whose_agent_answers_is_not_evacuated(site, machine):
     assert len(machine.generations()) == 1
 
     machine.agent.kill()
+    assert site.run(site.hosts.evacuate(None, site.host(RACK.name))).moving == (server_id,)
+
+
+@pytest.mark.parametrize("trouble", ["unmounted", "daemon"])
+def test_nor_is_one_whose_agent_answers_with_a_trouble(site, machine, trouble):
+    server_id = boot(site)
+    machine.agent.kill()
+    if trouble == "unmounted":
+        machine = Machine(site, "blank")
+    else:
+        hung = Hypervisor(False, True, "Its libvirt daemon does not answer")
+        machine.hypervisor.hosts = [replace(RACK, hypervisor=hung)]
+    machine.agent.start()
+    site.world.run_for(25)
+    site.change(RACK.name, fenced=True, gives_up_disks=False)
+    with pytest.raises(Conflict, match="mend that first"):
+        site.run(site.hosts.evacuate(None, site.host(RACK.name)))
+    site.admin.act(server_id, "evacuate", {}).expect(409)
+
+    machine.agent.kill()
+    site.world.run_for(20)
     assert site.run(site.hosts.evacuate(None, site.host(RACK.name))).moving == (server_id,)
 
 

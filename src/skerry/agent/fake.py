@@ -52,7 +52,10 @@ class FakeHypervisor:
             for event in read_events(record):
                 if event.event == "overcommit":
                     self.overcommit_attempts.append(event)
-                elif event.host in self._guests:
+                else:
+                    # Another host's are kept too, as this may be its directory.
+                    self._guests.setdefault(event.host, {})
+                    self._used.setdefault(event.host, Shape())
                     self._place(event.host, event.guest)
             self._compact(record)
 

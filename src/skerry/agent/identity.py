@@ -13,6 +13,7 @@ log = logging.getLogger(__name__)
 
 # No site can have this name, so it can stand beside the witness's files.
 FILE_NAME = ".identity"
+_CHANGED = "The data directory has changed under this agent. Mount it again, or restart the agent."
 
 
 class DirectoryIdentity:
@@ -20,6 +21,7 @@ class DirectoryIdentity:
         """With no `disk` there is none, and the site checks nothing."""
         self.value = ""
         self._runtime, self._disk = runtime, disk
+        self._is_stored = False
 
     async def check(self) -> None:
         """Read it, or make it. Call it before the guests are read, so that it is theirs."""
@@ -27,16 +29,19 @@ class DirectoryIdentity:
             return
         is_first, self.value = not self.value, self.value or self._fresh()
         try:
-            if FILE_NAME not in await disk.names():
-                return await disk.replace(FILE_NAME, [self.value.encode()])
+            if not self._is_stored and FILE_NAME not in await disk.names():
+                await disk.replace(FILE_NAME, [self.value.encode()])
             stored = (await disk.read(FILE_NAME)).decode(errors="replace") or self.value
         except OSError as error:
+            if self._is_stored and isinstance(error, FileNotFoundError):
+                raise Conflict(_CHANGED) from None
             # A host with a full disk must still be able to remove its guests.
             return log.warning("cannot keep the data directory's identity: %s", error)
         if is_first:
             self.value = stored
         elif stored != self.value:
-            raise Conflict("The data directory has changed under this agent. Restart the agent.")
+            raise Conflict(_CHANGED)
+        self._is_stored = True
 
     async def renounce(self) -> None:
         """For a copy, so that it stays refused when the original's agent is away."""

@@ -2,6 +2,8 @@
 
 A site whose disks have all gone back cannot tell that from a power cut, but its hosts can. A
 revision that is too old, or missing, only says less, so no failure here stops the agent.
+
+It also dates the data directory, so that the site can tell a copy from before a host's latest step.
 """
 
 import asyncio
@@ -24,6 +26,9 @@ class Witness:
         self._runtime, self._disk, self._site, self._hosts = runtime, disk, site, hosts
         self._stored: dict[str, int] = {}
         self._latest = 0
+        self._has_stepped, self._step = False, 0
+        # What was noted first after the latest step, once the disk has that or a later revision.
+        self.saved_step = 0
         self._has_news = asyncio.Event()
 
     async def open(self) -> None:
@@ -40,19 +45,24 @@ class Witness:
     def seen_by(self, host: str) -> int:
         return self._latest or self._stored.get(host, 0)
 
+    def note_step(self) -> None:
+        self._has_stepped = True
+
     def note(self, revision: int) -> None:
         """Only once every host has attached."""
         if revision != self._latest:
-            self._latest = revision
+            self._step = revision if self._has_stepped else min(self._step, revision)
+            self._latest, self._has_stepped = revision, False
             self._has_news.set()
 
     async def _keep_saving(self, disk: Disk) -> None:
         while True:
             await self._has_news.wait()
             self._has_news.clear()
-            seen = self._stored | dict.fromkeys(self._hosts, self._latest)
+            seen, step = self._stored | dict.fromkeys(self._hosts, self._latest), self._step
             try:
                 await disk.replace(self._site, [msgspec.json.encode(seen)])
+                self.saved_step = step
             except OSError as error:
                 log.debug("cannot save the revision that %s last showed: %s", self._site, error)
             await asyncio.sleep(SAVE_GAP_S)

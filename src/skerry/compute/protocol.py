@@ -21,11 +21,13 @@ HOLD_S = 2.0
 
 
 class Greeting(HostSpec, frozen=True, omit_defaults=True):
-    """An agent of 0.6.0 gives neither of these."""
+    """An agent of 0.6.0 gives none of these."""
 
     # The identity of the agent's data directory, and a number that only its process has.
     directory: str = ""
     run: int = 0
+    # The revision of the first session in which that process attached, if it has.
+    since: int = 0
 
 
 class Welcome(msgspec.Struct, frozen=True):
@@ -87,6 +89,8 @@ class Exchange(msgspec.Struct, frozen=True, array_like=True):
     reports: Annotated[list[Report], msgspec.Meta(max_length=MAX_REPORTS)]
     # Wait for instructions after this revision; None only delivers the reports.
     after: int | None
+    # For `Host.stepped_at`.
+    stepped_at: int = 0
 
 
 class News(msgspec.Struct, frozen=True, array_like=True):
