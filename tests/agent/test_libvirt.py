@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
+from skerry.agent.guard.protocol import tap_of
 from skerry.models.hosts import GuestOptions, Ratios
 from skerry.models.servers import Shape
 from tests.agent.machines import daemon_dead, domains_at, qemus
@@ -253,15 +254,17 @@ def test_what_cannot_be_honoured_is_refused(real_host):
 
 
 def test_a_guest_with_an_address_is_plugged_into_the_bridge(real_host):
-    """The guest stays off, as the tests have no bridge."""
+    """The guest stays off, as a session daemon with no guard cannot keep guests apart."""
     import pycdlib
 
     host = real_host
     host.settings = replace(host.settings, bridge="site0", unplugged=False)
+    host.settings = replace(host.settings, guard=host.directory / "no guard")
     host.restart()
     guest = host.apply(host.new(address="10.0.3.7", power="stopped"))
     xml = host.libvirt.lookupByUUIDString(guest.server_id).XMLDesc()
-    assert "<source bridge='site0'/>" in xml and "<mac address='fa:16:3e:00:03:07'/>" in xml
+    assert f"<target dev='{tap_of(guest.server_id)}' managed='no'/>" in xml
+    assert "<mac address='fa:16:3e:00:03:07'/>" in xml
     drive = pycdlib.PyCdlib()
     drive.open(str(host.directory / "guests" / "h" / guest.server_id / "config.iso"))
     with drive.open_file_from_iso(rr_path="/openstack/latest/network_data.json") as file:
@@ -270,6 +273,10 @@ def test_a_guest_with_an_address_is_plugged_into_the_bridge(real_host):
     assert link["ethernet_mac_address"] == "fa:16:3e:00:03:07"
     assert (network["ip_address"], network["netmask"]) == ("10.0.3.7", "255.255.192.0")
     assert network["routes"][0]["gateway"] == "10.0.0.1"
+    assert "share a user" in host.driver.hosts[0].hypervisor.filter_trouble
+    with pytest.raises(GuestFailure, match="cannot filter"):
+        host.do(guest, "start")
+    assert host.running() == []
 
 
 def test_the_probe_for_kvm_passes_only_where_its_code_runs(real_host, tmp_path, monkeypatch):

@@ -2,10 +2,11 @@
 
 import contextlib
 import logging
-import os
 import socket
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
+
+from skerry.runtime.socket_paths import short_path
 
 TIMEOUT_S = 120.0
 REQUEST_TIMEOUT_S = 2.0
@@ -16,7 +17,7 @@ log = logging.getLogger(__name__)
 def listen(path: Path) -> socket.socket:
     path.unlink(missing_ok=True)
     listener = socket.socket(socket.AF_UNIX)
-    with _short(path) as address:
+    with short_path(path) as address:
         listener.bind(address)
     listener.listen()
     return listener
@@ -39,7 +40,7 @@ def answer(listener: socket.socket, respond: Callable[[bytes], bytes]) -> None:
 def ask(path: Path, request: bytes) -> bytes:
     """Raises OSError if nobody answers."""
     with socket.socket(socket.AF_UNIX) as connection:
-        with _short(path) as address:
+        with short_path(path) as address:
             connection.connect(address)
         connection.settimeout(TIMEOUT_S)
         connection.sendall(request)
@@ -52,13 +53,3 @@ def ask(path: Path, request: bytes) -> bytes:
 def _read_all(connection: socket.socket) -> bytes:
     with connection.makefile("rb") as stream:
         return stream.read()
-
-
-@contextlib.contextmanager
-def _short(path: Path) -> Iterator[str]:
-    """A socket's path may have only 107 bytes, and a lab may lie anywhere."""
-    directory = os.open(path.parent, os.O_PATH)
-    try:
-        yield f"/proc/self/fd/{directory}/{path.name}"
-    finally:
-        os.close(directory)

@@ -16,7 +16,6 @@ from contextlib import suppress
 from ipaddress import IPv4Network
 from pathlib import Path
 
-from skerry.agent.guard.protocol import short_path
 from skerry.agent.guard.service import BRIDGE_HOOKS
 from skerry.compute.attachments.addresses.network import default_network
 from skerry.lab.folder import Folder
@@ -24,6 +23,7 @@ from skerry.net.topology import Topology
 from skerry.node import process as node
 from skerry.node.config import load_fleet_map
 from skerry.runtime.errors import Invalid
+from skerry.runtime.socket_paths import short_path
 
 BRIDGE, UPLINK = "site0", "uplink"
 _CLONE_NEWNET = 0x40000000

@@ -2,15 +2,14 @@
 
 import asyncio
 import hashlib
-import os
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 
 from skerry.models.filters import Filters
+from skerry.runtime.socket_paths import short_path
 
 TAP_PREFIX = "skt"
 MAX_ORDER_BYTES = 16 << 20
@@ -38,16 +37,6 @@ class Outcome(msgspec.Struct, frozen=True):
 def tap_of(server_id: str) -> str:
     """An interface's name has at most 15 characters."""
     return TAP_PREFIX + hashlib.sha256(server_id.encode()).hexdigest()[:12]
-
-
-@contextmanager
-def short_path(socket: Path) -> Iterator[str]:
-    """A socket's path may have only 107 bytes."""
-    directory = os.open(socket.parent, os.O_PATH)
-    try:
-        yield f"/proc/self/fd/{directory}/{socket.name}"
-    finally:
-        os.close(directory)
 
 
 async def enforce(socket: Path, order: Order) -> Outcome:

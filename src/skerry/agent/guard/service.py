@@ -12,9 +12,10 @@ import msgspec
 
 from skerry.agent.guard import links
 from skerry.agent.guard.links import ToolFailure
-from skerry.agent.guard.protocol import MAX_ORDER_BYTES, Order, Outcome, short_path, tap_of
+from skerry.agent.guard.protocol import MAX_ORDER_BYTES, Order, Outcome, tap_of
 from skerry.agent.guard.ruleset import MAX_PORTS, ruleset
 from skerry.models.filters import Filters
+from skerry.runtime.socket_paths import short_path
 
 LOOK_EVERY_S = 0.2
 ORDER_WITHIN_S = 2.0

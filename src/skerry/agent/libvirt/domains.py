@@ -17,12 +17,13 @@ from xml.sax.saxutils import quoteattr
 import libvirt
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.guard.protocol import short_path, tap_of
+from skerry.agent.guard.protocol import tap_of
 from skerry.agent.libvirt import users
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.models.hosts import Guest
 from skerry.models.servers import Power, Shape
+from skerry.runtime.socket_paths import short_path
 
 NAMESPACE = "urn:skerry:guest"
 PROBE_LOOKS, PROBE_LOOK_EVERY_S = 100, 0.05
