@@ -12,7 +12,8 @@ from simulation.fleet import Reply
 from skerry.agent.fake import FakeHypervisor
 from skerry.compute.lifecycle import STEPS
 from skerry.mapper import replace
-from skerry.models.hosts import SETTING_ASIDE, Guest
+from skerry.models.hosts import Guest
+from skerry.models.operations import SET_ASIDE
 from skerry.models.size import Size
 
 ARRIVING = "resize_finish"
@@ -127,7 +128,7 @@ class Disks:
             if wanted.power == "absent":
                 self._judge_erasure(host, wanted)
             elif not (
-                wanted.task in (SETTING_ASIDE, STEPS["resize"].task)
+                wanted.task in (SET_ASIDE.code, STEPS["resize"].task)
                 and self._is_spare(host, wanted)
             ):
                 self._judge_quota(wanted)

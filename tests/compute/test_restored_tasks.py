@@ -4,7 +4,7 @@ import pytest
 
 from simulation.fleet.client import IMAGE_ID
 from skerry.compute.claims import claims_of
-from skerry.compute.lifecycle import ARRIVING
+from skerry.compute.steps.move import ARRIVING
 from skerry.mapper import replace
 from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, HOST_4, cores_used
@@ -94,7 +94,7 @@ def stop_agent(story):
 
 
 def until_arriving(story):
-    story.site.world.run_until(lambda: story.server.task == ARRIVING)
+    story.site.world.run_until(lambda: story.server.task == ARRIVING.task)
 
 
 def until_erasing(story):

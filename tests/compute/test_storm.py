@@ -5,7 +5,8 @@ import random
 import pytest
 
 from simulation.fleet.client import IMAGE_ID
-from skerry.models.hosts import SETTING_ASIDE, Address, Claim
+from skerry.models.hosts import Address, Claim
+from skerry.models.operations import SET_ASIDE
 from skerry.models.servers import History, Server, UnconfirmedResize
 from tests.compute.sites import cores_used
 
@@ -94,7 +95,7 @@ class Storm:
 
     def is_told_to_end(self, host, guest):
         claim = self.site.store.get(Claim, host, guest.server_id)
-        return claim and claim.guest and (claim.is_removal or claim.guest.task == SETTING_ASIDE)
+        return claim and claim.guest and (claim.is_removal or claim.guest.operation is SET_ASIDE)
 
 
 def run_storm(site, seed):
