@@ -3,7 +3,7 @@
 **Decision.** What a server holds beside room and quota is an attachment. Each kind is a folder of
 `compute/attachments/` with the functions of `interface.py`. Addresses are the first kind.
 
-**Result.** A launch costs what it did, and no reply changed. A kind of 20 lines in `tests/compute/test_attachments.py`
+**Result.** A launch costs what it did, and no reply changed. A small second kind in `tests/compute/test_attachments.py`
 is offered, reserved, released and checked with no change to `compute`.
 
 ## The problem

@@ -51,6 +51,10 @@ store each move as 0.6.0 does, with no stage. That also runs the derivation at e
 | `python -m compatibility.replies`, against the parent | No difference in seven scenes |
 | Real processes of both releases, with the lead passed at each stage (`tests/operations/test_moves_in_upgrade.py`) | Passes, with an old agent and with a new one |
 
+The commits that then moved the agent, the libvirt driver and the restore's rule onto the tables and operations were
+compared in the same way, with 66 and 30 seeds. One digest differed, and the parent gave both values for that seed,
+depending on whether it ran in a forked worker.
+
 Those seeds never paused or suspended a guest, and never met a revert that 0.5.0 began.
 
 ## What it cost
