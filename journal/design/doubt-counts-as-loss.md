@@ -38,4 +38,7 @@ The first version had the rule in the store alone, for any replica with a region
 service had started, so the directory's restorer now asks for it. The stored fleets also showed that a restore changed every key pair's
 `id`, which was its last sequence.
 
-A region of one replica has nobody to recover from, and so never notices.
+The second version used the flag that sites use, which any two replicas set when they meet while recovering. That was wrong both ways.
+Two of five cannot have been a commit's whole majority. And a third replica that kept its power but was behind has no flag, so the region paid
+twice when that one was elected, on two seeds of eight. Now the replica whose recovery finds a majority recovering announces the loss among
+the incarnations, which every later leader has.

@@ -153,9 +153,12 @@ def test_nor_does_it_pay_again_what_it_paid_to_a_site_that_is_now_cut(make_fleet
     assert tenant.launch(1, "site-005").status in (403, 503)
 
 
-@pytest.mark.parametrize("rolled_back", [2, 3])
-def test_a_region_whose_disks_went_back_unannounced_pays_nothing_twice(make_fleet, rolled_back):
-    fleet = make_fleet(sites=5)
+@pytest.mark.parametrize(("rolled_back", "seed"), [(3, 1), *((2, seed) for seed in range(1, 9))])
+def test_a_region_whose_disks_went_back_unannounced_pays_nothing_twice(
+    make_fleet, rolled_back, seed
+):
+    """Whichever replica then leads, also the one that kept its power and was behind."""
+    fleet = make_fleet(seed, sites=5)
     tenant, nodes = fleet.new_tenant("web", cores=4), fleet.nodes(REGION)
     fleet.world.run_for(5)
     for node in nodes:
@@ -178,9 +181,12 @@ def test_a_region_whose_disks_went_back_unannounced_pays_nothing_twice(make_flee
     tenant.launch(1, "site-005").expect(403)
 
 
-@pytest.mark.parametrize(("rebooted", "killed"), [(1, 0), (1, 2), (0, 3), (3, 0)])
-def test_only_a_reboot_of_most_of_a_region_counts_as_a_loss(make_fleet, rebooted, killed):
-    fleet = make_fleet(sites=3)
+@pytest.mark.parametrize(
+    ("size", "rebooted", "killed"),
+    [(3, 1, 0), (3, 1, 2), (3, 0, 3), (3, 3, 0), (5, 2, 0), (5, 2, 3), (5, 3, 0)],
+)
+def test_only_a_reboot_of_most_of_a_region_counts_as_a_loss(make_fleet, size, rebooted, killed):
+    fleet = make_fleet(sites=size, region_replicas=size)
     tenant, nodes = fleet.new_tenant("web", cores=4), fleet.nodes(REGION)
     key_pair = f"{COMPUTE}/os-keypairs/laptop"
     tenant.post(f"{COMPUTE}/os-keypairs", {"keypair": {"name": "laptop"}}).expect(201)
@@ -190,6 +196,6 @@ def test_only_a_reboot_of_most_of_a_region_counts_as_a_loss(make_fleet, rebooted
     for node in nodes[: rebooted + killed]:
         node.start()
     fleet.world.run_for(15)
-    assert went_back(fleet) == (rebooted == 3)
+    assert went_back(fleet) == (2 * rebooted > size)
     assert tenant.get(key_pair).json == shown
     assert len(fill(tenant, "site-002")) == 4

@@ -187,7 +187,7 @@ class LocalReplica(Protocol):
         """For `before_leading`: the last transaction's revision. Elections take revisions too."""
 
     def take_blackouts_for_losses(self) -> None:
-        """The first leader after each then begins as after a restore."""
+        """From now on, the group begins as after a restore when most replicas recover at once."""
 
     def admit_loss(self, evidence: str, seen: int = 0) -> None:
         """At the leader: the group has lost writes. The next one begins as after a restore, past

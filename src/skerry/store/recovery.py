@@ -58,6 +58,8 @@ class Recovery:
         self.phase = Phase.LEARN
         # What an operator's word adds to the incarnations, should the word be needed.
         self._word: dict[str, int] = {}
+        # A majority is recovering, so a commit may have been known only to disks that went back.
+        self.is_unwitnessed = False
         self.source = ""
         self.target: Position = (0, 0)
         self._fetch_after = 0
@@ -180,6 +182,13 @@ class Recovery:
         damaged = sum(r.damaged for r in replies) + (is_voter and self._stable.state.damaged)
         return 0 < heard == len(config.voters) and damaged < config.quorum
 
+    def _is_majority_recovering(self, best: Position, config: Config) -> bool:
+        """Not counting a vouch, or a group that has yet to write since its founding or restore."""
+        others = (self._replies.get(name) for name in config.voters)
+        count = sum(bool(reply and reply.recovering) for reply in others)
+        count += self._stable.name in config.voters
+        return count >= config.quorum and best[0] != best[1] and not self._word
+
     def _has_vouched_quorum(self, config: Config, now: float) -> bool:
         heard = sum(name in self._replies or name == self._stable.name for name in config.voters)
         has_waited = now - self._survey_began >= self._timing.election_s[1]
@@ -200,6 +209,7 @@ class Recovery:
             self._leap(now)
         stable = self._stable
         if self.phase is Phase.LEARN:
+            self.is_unwitnessed = self._is_majority_recovering(position, config)
             latest = stable.state.incarnations.get(stable.name, 0)
             stable.learn_incarnations({stable.name: latest + 1})
             self._survey(Phase.ANNOUNCE, now)

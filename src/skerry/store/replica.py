@@ -346,6 +346,11 @@ class Replica:
         try:
             if is_tick:
                 raft.tick(now)
+            if self._fears_blackouts and raft.recovery and raft.recovery.is_unwitnessed:
+                raft.recovery.is_unwitnessed = False
+                logger.warning("most replicas rebooted, so the group begins as after a restore")
+                highest = max(raft.state.term, self.view.revision)
+                raft.admit_loss(leap(self._runtime.clock.wall(), highest), now)
             raft.flush(now)
             if stable.outbox:
                 outbox, stable.outbox = stable.outbox, []
@@ -470,15 +475,6 @@ class Replica:
         if log.commit < log.last:
             return False
         lost_at = max(self.raft.state.incarnations.get(n, 0) for n in (LOSS_ACCEPTED, LOSS_SHOWN))
-        if self._fears_blackouts and self.follows_blackout:
-            self.raft.stable.set_blackout(False)
-            # A new group begins with a blackout, and so does one that has just gone back.
-            if lost_at <= machine.tables.restored_at < self.last_written:
-                logger.warning("most replicas rebooted, so the group begins as after a restore")
-                revision = leap(self._runtime.clock.wall(), self.view.revision)
-                self.raft.admit_loss(revision, self._now())
-                self.wake()
-                return False
         if lost_at > machine.tables.restored_at:
             effect = machine.as_if_restored(log.last + 1, lost_at)
         elif not (effect := self._convert_some()).writes:
