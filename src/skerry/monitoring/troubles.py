@@ -38,7 +38,8 @@ ADVICE = {
     "guests are gone for good: `skerry host accept-disk`.",
     "incomplete_disk": "Mount all of its data, or start the right machine, and restart its agent. "
     "If what it lacks is gone for good: `skerry host accept-disk`.",
-    "second_agent": "Switch the copy off, and erase it. Enrol each machine as a host of its own.",
+    "second_agent": "Switch off the one that is the copy, and erase it only once the host is up "
+    "with its guests. Enrol each machine as a host of its own.",
     "fake_host": "Give it the libvirt driver, as docs/guests.md says, or disable it.",
     "unfiltered": "Give it a guard and a system libvirt daemon, as docs/guests.md says.",
     "fake_guest": "It has never run. Stop its host's agent, fence and evacuate it, or delete it.",
