@@ -89,6 +89,7 @@ def test_a_restarted_node_of_a_cut_site_answers_a_poll_of_its_zone(fleet, monkey
     monkeypatch.setattr(deletions, "MAX_KEPT", 3)
     if long_ago == "it was restored":
         restore(site, back_up(site))
+        fleet.world.run_for(5)  # Until its agent has attached again.
     for _ in range(1 if long_ago == "it was restored" else 5):
         come_and_go(fleet.tenant, site.name)
     fleet.world.run_for(20)

@@ -114,7 +114,9 @@ def test_a_poller_can_start_over_at_a_cut_site_soon_after_its_restore(fleet):
     restore(site, back_up(site))
     restored_at = fleet.world.now
     # Until it has reached every region, it rightly refuses a token from before the restore.
-    fleet.tenant.at(CUT).list().expect(200)
+    while fleet.tenant.at(CUT).list().expect(200, 503).status != 200:
+        assert fleet.world.now < restored_at + 5
+        fleet.world.run_for(0.1)
     fleet.cut(CUT)
 
     def start_over():

@@ -1,10 +1,12 @@
 """A site's pushes to the index nodes that follow it.
 
-Any replica can feed them, as its watermark is a linearizable read's.
+Any replica can feed them, as its watermark is a linearizable read's. A restored site pushes nothing
+until its hosts have brought back their servers, so the index keeps the last rows that it had.
 """
 
 import asyncio
 import math
+from collections.abc import Callable
 from contextlib import suppress
 
 from skerry.listing import rounds
@@ -22,7 +24,10 @@ BUSY_CHANGES = 200
 
 
 class Feed:
-    def __init__(self, homes: Homes, mirror: Mirror, publisher: Publisher) -> None:
+    def __init__(
+        self, homes: Homes, mirror: Mirror, publisher: Publisher, lacks_servers: Callable[[], bool]
+    ) -> None:
+        self._lacks_servers = lacks_servers
         self._homes, self._changes, rpc = homes, 0, homes.rpc
         self._clock, self._mirror, self._publisher = rpc.runtime.clock, mirror, publisher
         self._beat_at = self._clock.monotonic()
@@ -51,5 +56,5 @@ class Feed:
                     now,
                     copy.revision,
                 )
-            self._publisher.publish([copy] if is_fresh else [])
+            self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [])
             await asyncio.sleep(rounds.until_next(self._beat_at, self._clock.monotonic()))

@@ -1,7 +1,7 @@
 """Listings at a site's node: which source answers a query, and what stands in if that cannot."""
 
 import asyncio
-from collections.abc import AsyncIterator, Container, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import cast
@@ -33,7 +33,7 @@ from skerry.listing.query import AS_STORED, MAX_PAGE_ROWS, Listed, ListQuery, Sh
 from skerry.listing.rounds import ROUND_S
 from skerry.listing.search import Sought
 from skerry.listing.sources import FellSilent, Sources, Wanted
-from skerry.mapper import Homes
+from skerry.mapper import Homes, Reader
 from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms, some_of
 from skerry.mapper.fleet import FleetReader, Source
 from skerry.mapper.plan import Plan
@@ -57,7 +57,15 @@ async def _in_time(clock: Clock) -> AsyncIterator[None]:
 
 
 class SiteListing:
-    def __init__(self, homes: Homes, tokens: Tokens, disk: Disk | None = None) -> None:
+    def __init__(
+        self,
+        homes: Homes,
+        tokens: Tokens,
+        disk: Disk | None = None,
+        lacks_servers: Callable[[Reader], bool] = lambda _: False,
+    ) -> None:
+        """`lacks_servers` holds while a restored site's hosts may yet bring some back."""
+        self._lacks_servers = lambda: lacks_servers(homes.local)
         self._rpc, self._topology, self._tokens = homes.rpc, homes.topology, tokens
         self._clock, self._counts = homes.runtime.clock, homes.runtime.counts
         self._own = homes.topology.group(homes.site)
@@ -74,7 +82,7 @@ class SiteListing:
         self._markers = Markers(homes, tokens, self._mirror, self._sources.look_up)
         homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
         if not homes.is_worker:
-            Feed(homes, self._mirror, self._publisher)
+            Feed(homes, self._mirror, self._publisher, self._lacks_servers)
 
     def fleet(
         self, caller: Caller, complete: bool = False, showing: Showing = AS_STORED
@@ -99,6 +107,8 @@ class SiteListing:
             is_safe = self._is_kept(query, page) or showing.wants_row_ages or query.is_by_change
             if not is_safe and await self._awaits_quorum(began_at) and page.freshness.age_ms:
                 page = await self._page_with_own_writes(caller, query, start, filters, showing)
+            if self._lacks_servers() and query.site in (None, self._rpc.site):
+                page = self._of_restored_site(page, query, showing)
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters, showing):
@@ -243,6 +253,17 @@ class SiteListing:
             )
         return after_moved_marker(page, query, start) if has_moved else page
 
+    def _of_restored_site(self, page: MixedPage, query: ListQuery, showing: Showing) -> MixedPage:
+        if query.updated_at__gte is not None:
+            return page  # What the hosts bring back comes as changes.
+        if not showing.wants_row_ages:
+            raise Unavailable(
+                f"{self._rpc.site} was restored, and has yet to hear which servers some of its "
+                "hosts run. Start or fence those, or send freshness=true to get what is known."
+            )
+        named = tuple(dict.fromkeys((*page.freshness.unavailable_sites, self._rpc.site)))
+        return replace(page, freshness=replace(page.freshness, unavailable_sites=named))
+
     def _is_kept(self, query: ListQuery, page: MixedPage) -> bool:
         """Whether a cut would leave this site with the rows that the page has of sites in reach."""
         own, named = self._number, page.freshness.unavailable_sites
@@ -314,6 +335,8 @@ class SiteListing:
         sought = Sought(query, self._check(query), request.after, query.limit)
         if not await self._mirror.refresh(query=query):
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
+        if self._lacks_servers():
+            raise Unavailable(f"{self._rpc.site} was restored, and may lack some of its servers.")
         found = await self._mirror.search(sought)
         sent, packed = first_that_fit(found.rows, self._codec.pack_servers)
         return SitePage(packed, found.is_all and len(sent) == len(found.rows), self._clock.wall())

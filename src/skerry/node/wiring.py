@@ -19,7 +19,7 @@ from skerry.compute.key_claims import serve_key_claims
 from skerry.compute.key_life import KeyLife
 from skerry.compute.outlines import serve_outlines
 from skerry.compute.service import Compute
-from skerry.compute.settings import awaited_host, unheard_host
+from skerry.compute.settings import SERVERS, awaited_host, unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.directory.taking_back import serve_taking_back
 from skerry.listing import RegionListing, SiteListing, TenantFile
@@ -133,7 +133,7 @@ def _site_services(
         knows_its_use=lambda: not unheard_host(homes.local, homes.site),
         is_in_doubt=lambda tx: awaited_host(tx, homes.site) is not None,
     )
-    listing = SiteListing(homes, tokens, disk)
+    listing = SiteListing(homes, tokens, disk, SERVERS.is_pending)
     compute = Compute(homes, tokens, directory, quota, listing)
     return Services(homes, tokens, directory, quota, listing, compute, monitoring)
 
