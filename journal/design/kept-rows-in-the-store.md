@@ -62,4 +62,4 @@ and a site to a file, and a project's page waits for that sync, for at most 0.4 
 ## What is left
 
 At the peak hardly any project's rows are current, so a cut site then refuses most lists of the whole fleet. Keeping them current would mean following every change, as an index does.
-A leader that alone has no uplink leaves its site with doubted rows, though a neighbour could pass its requests on.
+A leader that alone reaches no index hands over. If it cannot, it leaves its site with doubted rows, though a neighbour could pass its requests on.

@@ -93,6 +93,21 @@ def test_a_site_denies_nothing_that_was_launched_while_only_its_leader_had_no_up
     assert () not in searches(fleet, NODES)
 
 
+def test_a_site_doubts_its_rows_while_only_its_leader_reaches_no_index(fleet, monkeypatch):
+    async def fail_to_hand_over(*_):
+        return False
+
+    leader = fleet.leader(CUT)
+    monkeypatch.setattr(leader.program.homes.replica, "hand_over", fail_to_hand_over)
+    fleet.world.internet.partition([leader.name], ["region-01/node-1", "region-01/node-2"])
+    fleet.world.run_for(10)
+    fleet.tenant.at(FAR).boot(site=FAR, name="web")
+    fleet.world.run_for(15)
+    assert fleet.leader(CUT) is leader
+    fleet.cut(CUT)
+    assert searches(fleet, NODES) == {None}
+
+
 @pytest.mark.parametrize("way", ["launched", "listed", "renamed"])
 def test_no_node_denies_what_another_showed_just_before_the_cut(fleet, way):
     near, far = fleet.tenant.at(NODES[1]), fleet.tenant.at(FAR)
