@@ -121,7 +121,7 @@ class Trial:
             self.world.run_for(1)
 
     def _write(self, site, server, is_removal=False) -> None:
-        self.stores[site].write(server, is_removal)
+        self.stores[site].save(server, is_removal)
         self.sites_of[server.project_id][server.site] = self.sites_of[None][server.site] = None
 
     def _launch(self) -> None:

@@ -35,11 +35,12 @@ class OneReplicaStore:
         self.is_leader, self.now_ms = False, 0
         self.duties, self.other_writes = [], 0
         self.revision, self.restored_at, self.synced_from = 0, 0, -math.inf
+        self._procedures = {}
         self._deletions = count()
         self._rows = SortedDict()
         self._feed: deque[Change] = deque(maxlen=FEED_CHANGES)
 
-    def write(self, server: Server, is_removal: bool = False) -> None:
+    def save(self, server: Server, is_removal: bool = False) -> None:
         self.revision += 1
         key = Server.schema.key_of(server)
         before, after = self._rows.pop(key, None), None
@@ -75,8 +76,11 @@ class OneReplicaStore:
         self.revision += 1
         return transaction(self)
 
-    def serve_write(self, *_procedure) -> None:
-        """Only the keeper's own writes are run."""
+    def serve_write(self, name: str, run, _allow) -> None:
+        self._procedures[name] = run
+
+    async def write(self, _group: str, name: str, argument: bytes, _timeout_s: float) -> bytes:
+        return await self.write_now(lambda writes: self._procedures[name](writes, None, argument))
 
     def while_leading(self, duty) -> None:
         self.duties.append(duty)

@@ -29,6 +29,7 @@ The leader's request stands at an index, which reports any change at once. Four 
 1. An index sends a project's first rows only once it has every change from before the site came to need them. A new reserve or a restore outdates older rows by its revision.
 2. A node that shows a far server which the rows lack marks them as outdated. That covers a leader which has just lost its uplink.
 3. While the leader follows no index, it asks every node whether it reaches one. If that goes on for over 5 s, all rows are doubted until it follows again.
+   That also refused a list in the first moment of a heal, so a list now waits up to 2 s for the doubt to end.
 4. A node with no majority could mark nothing, so it shows no such server.
 
 A stored time is a reading of the leader's monotonic clock, which each node learns to place on its own (`listing/moments.py`). The witnesses' time would have been

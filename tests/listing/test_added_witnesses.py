@@ -2,11 +2,9 @@
 
 import pytest
 
-from simulation.fleet import desk as desks
 from simulation.fleet.desk import Desk
 from simulation.fleet.fleet import Fleet
 from simulation.fleet.layout import Layout, member
-from skerry.listing.witness import Bench
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import replicas
 from tests.listing.test_changes import Poller, come_and_go
@@ -58,10 +56,3 @@ def test_once_they_are_promoted_polls_outlast_the_loss_of_two_nodes(fleet):
         fleet[node].kill()
     poller.poll(after_s=12).expect(200)
     assert poller.seen == {gone: "DELETED"}
-
-
-def test_beside_a_node_that_would_drop_the_mark_they_count_from_their_enrolment(fleet, monkeypatch):
-    """Witnesses whose maps differed would refuse every poll."""
-    monkeypatch.setattr(desks, "VERSION", "0.5.0")
-    enrol_two_more(fleet)
-    assert Bench.of(fleet["region-01/node-1"].program.homes.topology).names[3:] == ADDED

@@ -18,12 +18,14 @@ from skerry.listing.mirror import Mirror
 from skerry.listing.moments import Moments
 from skerry.listing.protocol import Ages, Codec
 from skerry.listing.query import Rendered
-from skerry.listing.rounds import SILENT_S
+from skerry.listing.rounds import ROUND_S, SILENT_S
 from skerry.listing.search import Sought
 from skerry.mapper import Homes
 from skerry.models.kept import IndexContact, KeptProject, KeptRows
 from skerry.models.servers import Server
 from skerry.runtime.errors import SkerryError
+
+RENEWAL_ROUNDS = 5
 
 
 class Kept:
@@ -39,6 +41,7 @@ class Kept:
         (query, filters, after, *_), local = sought, self._homes.local
         if (project_id := query.project_id) is None:
             return []
+        await self._await_renewal()
         has_quorum = await self._mirror.sync(math.inf) is not None
         project, rows = local.get(KeptProject, project_id), local.get(KeptRows, project_id)
         if not (project and rows and (contact := self._contact())):
@@ -55,6 +58,13 @@ class Kept:
         ages = msgspec.msgpack.decode(dating.ages, type=Ages)
         sites = int.from_bytes(ages.held) & ~(1 << self._mirror.copy.number)
         return [Copy(found, True, sites, ages, asked_at, is_outdated=is_outdated, slack_s=0)]
+
+    async def _await_renewal(self) -> None:
+        """At a heal the site is in touch for a moment before its leader follows an index again."""
+        for _ in range(RENEWAL_ROUNDS):
+            if not ((contact := self._contact()) and contact.is_doubted):
+                return
+            await asyncio.sleep(ROUND_S)
 
     async def was_in_touch_after(self, at: float) -> bool:
         """Whether the site heard from an index elsewhere after that, or may have."""

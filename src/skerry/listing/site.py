@@ -65,7 +65,7 @@ class SiteListing:
         lacks_servers: Callable[[Reader], bool] = lambda _: False,
     ) -> None:
         """`lacks_servers` holds while a restored site's hosts may yet bring some back."""
-        self._lacks_servers = lambda: lacks_servers(homes.local)
+        self._lacks_servers: Callable[[], bool] = lambda: lacks_servers(homes.local)
         self._rpc, self._topology, self._tokens = homes.rpc, homes.topology, tokens
         self._clock, self._counts = homes.runtime.clock, homes.runtime.counts
         self._own = homes.topology.group(homes.site)
