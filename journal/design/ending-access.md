@@ -24,7 +24,7 @@ The floor is a sequence of the home's log, and a login signs how much of that lo
 | what was looked at | finding |
 |---|---|
 | Edits by version | A user who changed the password in a loop near the home made an admin's disabling and deletion get 429, in the simulator. The home now keeps the record for an admin who lost. |
-| The queue of password hashes | A storm of logins shed an admin's reset. That now has its own thread. A user's own change must still check the old password in the common queue. |
+| The queue of password hashes | A storm of logins shed an admin's reset. That now has its own thread, and so has a user's own change that comes with a token. Users take turns on it, so one user's flood delays an admin by one hash. With no token, a change cannot be told from a guess before it is hashed, and so stays in the common queue. |
 | A transaction's 8 MiB | A project's deletion took its members' credentials along, with no bound. It now takes 5,000 records at most, and the rest are inert. |
 | A token that is good at one site | Any other site called it invalid, and so would not revoke it. |
 | The last admin | Refusing to remove it would itself refuse a change that ends access, and two homes could each remove one of the last two. `skerry fleet admin` is the way back. It sets the password before it gives the role. |

@@ -66,6 +66,19 @@ A token of 0.6.0 and a forged one look alike, so there is no way to honour only 
 The sign is the first [tick](counted-time.md). A wrong guess on the way: the first draft looked for the words with which a store refuses an unknown
 procedure, but a node refuses an unknown call in other words, so every old node would have passed for a silent one.
 
+## Admins' passwords
+
+A stolen site can guess at every password. The two commands that make an admin, `skerry fleet create` and `skerry fleet admin`, always generate 128 bits. Refusing any other
+password for an admin was weighed, and not built.
+
+| option | verdict |
+|---|---|
+| Refuse the admin role to a user whose password was chosen | No stored hash says which it was, so every admin of 0.6.0 would be locked out. `openstack role add admin` would always fail, as Keystone's API has no way to hand back a generated password. |
+| Refuse an admin's login with a short password | Length does not show that it is random, and a thief who guessed it can change it to a long one. |
+| Keep admins' hashes from sites | Nobody could administer a cut site, and a user's hash is everywhere before the role is given. |
+
+So an admin who gives that role to a user with a weak password still opens the fleet to a thief with a site's disk.
+
 ## What is left
 
 A thief with a token key and a live token can make what an exchange of that token could, until the login's end. Revoking the login's own token ends those.

@@ -1,5 +1,6 @@
 """No limit refuses a change that ends access, and what such changes store is bounded."""
 
+import asyncio
 from contextlib import suppress
 
 import pytest
@@ -121,3 +122,29 @@ def test_an_admin_resets_a_password_while_every_login_is_shed(fleet, monkeypatch
     path = f"{V3}/users/{fleet.tenant.user_id}"
     fleet.admin.request("PATCH", path, {"user": {"password": "new"}}).expect(200)
     assert statuses(fleet, fleet.tenant) == {401}
+
+
+def test_a_user_with_a_token_changes_the_password_while_every_login_is_shed(fleet, monkeypatch):
+    monkeypatch.setattr(passwords, "MAX_WAITING", 0)
+    path = f"{V3}/users/{fleet.tenant.user_id}/password"
+    right, wrong = ({"user": {"original_password": p, "password": "new"}} for p in (PASSWORD, "?"))
+    fleet.anonymous.at("site-002").post(path, right).expect(429)
+    fleet.tenant.at("site-002").post(path, wrong).expect(401)
+    fleet.tenant.at("site-002").post(path, right).expect(204)
+    assert statuses(fleet, fleet.tenant) == {401}
+
+
+def test_one_users_many_changes_of_password_do_not_hold_up_an_admins_reset(fleet):
+    async def slowly(work, *arguments):
+        await asyncio.sleep(0.5)
+        return work(*arguments)
+
+    fleet.endpoint(fleet.admin.endpoint).runtime.offload = slowly
+    path, tenant = f"{V3}/users/{fleet.tenant.user_id}", fleet.tenant.at(fleet.admin.endpoint)
+    for n in range(40):
+        change = {"user": {"original_password": f"guess {n}", "password": "mine"}}
+        tenant.begin("POST", f"{path}/password", change)
+    fleet.world.run_for(0.1)
+    reset = fleet.admin.begin("PATCH", path, {"user": {"password": "new"}})
+    fleet.world.run_for(3)
+    assert reset.done and reset.result().status == 200

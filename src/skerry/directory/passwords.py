@@ -3,12 +3,16 @@
 scrypt gives 64 bytes. The first 32 are the stored digest, and the rest are the private key that
 signs the secret's logins. Its last step is PBKDF2, which keys an HMAC with the secret and salts
 each half differently, so the digest tells nothing about the key (journal/design/signed-logins.md).
+
+A change of a password ends access, so no storm of logins may refuse it. It is `urgent_for` the user
+who is known to ask for it. Such hashes have a thread of their own, on which users take turns.
 """
 
 import asyncio
 import hashlib
 import hmac
 from collections import Counter
+from weakref import WeakValueDictionary
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -34,6 +38,7 @@ class Passwords:
         self._runtime, self._cost = runtime, cost
         self._threads = asyncio.Semaphore(MAX_HASHING)
         self._urgent_thread = asyncio.Lock()
+        self._urgent_turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._running: dict[bytes, asyncio.Task[bytes | None]] = {}
         self._running_for: Counter[bytes] = Counter()
         # The stock client logs in for every command, so right answers are remembered, under a
@@ -42,31 +47,30 @@ class Passwords:
         self._known_good: dict[bytes, bytes] = {}
 
     async def hash(
-        self, password: str, cost: int | None = None, is_urgent: bool = False
+        self, password: str, cost: int | None = None, urgent_for: str | None = None
     ) -> SecretHash:
-        """An urgent one has a thread of its own, so that no storm of logins can refuse it."""
         if not 0 < len(password) <= MAX_PASSWORD_CHARS:
             raise Invalid(f"A password must have 1 to {MAX_PASSWORD_CHARS} characters.")
         salt, cost = self._runtime.secret_bytes(16), cost or self._cost
-        if is_urgent:
-            async with self._urgent_thread:
-                derived = await self._runtime.offload(_scrypt, _utf8(password), salt, cost)
-        else:
-            derived = await self._derive(salt, password, salt, cost)
+        derived = await self._derive(salt, password, salt, cost, urgent_for)
         key = Ed25519PrivateKey.from_private_bytes(derived[32:])
         return SecretHash(cost, salt, derived[:32], key.public_key().public_bytes_raw())
 
-    async def matches(self, password: str, stored: SecretHash | None) -> bool:
-        return await self.login_key(password, stored) is not None
+    async def matches(
+        self, password: str, stored: SecretHash | None, urgent_for: str | None = None
+    ) -> bool:
+        return await self.login_key(password, stored, urgent_for) is not None
 
-    async def login_key(self, password: str, stored: SecretHash | None) -> Ed25519PrivateKey | None:
+    async def login_key(
+        self, password: str, stored: SecretHash | None, urgent_for: str | None = None
+    ) -> Ed25519PrivateKey | None:
         """None if the password is wrong."""
         if stored is None or len(password) > MAX_PASSWORD_CHARS:
             return None
         keyed = hmac.digest(self._memory_key, stored.digest + _utf8(password), "sha512")
         attempt, mask = keyed[:32], keyed[32:]
         if (masked := self._known_good.get(attempt)) is None:
-            derived = await self._derive(attempt, password, stored.salt, stored.cost)
+            derived = await self._derive(attempt, password, stored.salt, stored.cost, urgent_for)
             if not hmac.compare_digest(derived[:32], stored.digest):
                 return None
             if len(self._known_good) >= MAX_REMEMBERED:
@@ -74,8 +78,14 @@ class Passwords:
             masked = self._known_good[attempt] = _xor(derived[32:], mask)
         return Ed25519PrivateKey.from_private_bytes(_xor(masked, mask))
 
-    async def _derive(self, attempt: bytes, password: str, salt: bytes, cost: int) -> bytes:
+    async def _derive(
+        self, attempt: bytes, password: str, salt: bytes, cost: int, urgent_for: str | None
+    ) -> bytes:
         """Equal attempts share one hash. It runs to its end, so giving up frees no thread early."""
+        if urgent_for is not None:
+            turn = self._urgent_turns.setdefault(urgent_for, asyncio.Lock())
+            async with turn, self._urgent_thread:
+                return await self._runtime.offload(_scrypt, _utf8(password), salt, cost)
         if attempt not in self._running:
             is_full = len(self._running) >= MAX_WAITING
             if is_full or self._running_for[salt] >= MAX_WAITING_PER_ACCOUNT:

@@ -136,15 +136,21 @@ class SignIn:
         except Conflict:
             await make_visible(lambda held: held is not None)
 
-    async def change_password(self, user_id: str, original: str, new: str) -> None:
-        """Needs no token, as the user's home checks the original. Voids all the user's tokens."""
+    async def change_password(self, user_id: str, original: str, new: str, token: str = "") -> None:
+        """Needs no token, as the user's home checks the original. Voids all the user's tokens.
+
+        Only a token tells the request from a guess, and so keeps it out of the guesses' queue.
+        """
+        asker = None
+        with suppress(SkerryError):
+            asker = self._tokens.check(token).user_id
         # Checking here first keeps a storm of guesses away from the region.
-        if not await self._passwords.matches(
-            original, (await self._enabled_user(user_id)).password
-        ):
+        stored = (await self._enabled_user(user_id)).password
+        if not await self._passwords.matches(original, stored, urgent_for=asker):
             raise wrong_credentials()
         home = home_of(self._homes.topology, user_id)
-        request = _NewPassword(user_id, original, await self._passwords.hash(new))
+        hashed = await self._passwords.hash(new, urgent_for=user_id)
+        request = _NewPassword(user_id, original, hashed)
         make_visible = self._editor.before_change(User, (user_id,))
         await self._homes.rpc.call_group(
             home.name, _CHANGE_PASSWORD, request, TIMEOUT_S, has_effects=True
@@ -349,7 +355,7 @@ class SignIn:
             raise wrong_credentials()
         if request.new.is_same(user.password):
             return  # An earlier attempt of this same request has landed.
-        if not await self._passwords.matches(request.original, user.password):
+        if not await self._passwords.matches(request.original, user.password, urgent_for=user.id):
             raise wrong_credentials()
 
         def change(current: User) -> User:

@@ -209,8 +209,9 @@ class AccountRoutes:
 
     async def _change_password(self, request: Request) -> Response:
         change = request.json(_PasswordBody).user
+        token = request.headers.get("x-auth-token", "")
         await self._directory.sign_in.change_password(
-            request.params["id"], change.original_password, change.password
+            request.params["id"], change.original_password, change.password, token
         )
         return Response(204)
 
@@ -245,9 +246,9 @@ class AccountRoutes:
         if user.project_id is not None:
             fields.setdefault("default_project_id", user.project_id)
         if fields.get("password") is not None:
-            is_reset = request.method == "PATCH"  # It ends the user's tokens.
+            resetter = request.caller.user_id if request.method == "PATCH" else None
             passwords = self._directory.passwords
-            fields["password"] = await passwords.hash(fields["password"], is_urgent=is_reset)
+            fields["password"] = await passwords.hash(fields["password"], urgent_for=resetter)
         return fields
 
 
