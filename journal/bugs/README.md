@@ -12,6 +12,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](old-copy-misses-an-agent.md)
 - [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)
+- [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
 - [A credential or a grant outlived the deletion that should have ended it](cascade-skipped.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)

@@ -1,5 +1,7 @@
 # The default quota class is copied into a project when it is made
 
+*Partly superseded by [records passed over in an upgrade](../bugs/records-passed-over-in-an-upgrade.md): a site now fetches a class that it passed over, none is set during an upgrade, and a read of the defaults stays at its site.*
+
 **Decision.** The class is one directory record. A new project takes its three limits from it, in the transaction that makes the
 project, and keeps them. Making a project costs no more round trips than before, and does not need the class's region.
 

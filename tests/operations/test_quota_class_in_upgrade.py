@@ -34,10 +34,11 @@ def test_a_class_that_is_set_during_an_upgrade_is_never_silently_ignored(make_ol
     assert b"not upgraded" in set_class().expect(503).body
     assert admin().get(CLASS).json["quota_class_set"]["cores"] == DEFAULT_LIMIT.cores
     desk.run("restart", keeper)
-    set_class().expect(200)
-    assert b"Set its quota" in make_project("site-001").expect(504).body
+    assert b"not upgraded" in set_class().expect(503).body
 
     desk.run("restart")
+    eventually(lambda: set_class().status == 200)
+    eventually(lambda: admin("site-002").get(CLASS).json["quota_class_set"]["cores"] == 7)
     project_id = make_project("site-002").expect(201).json["project"]["id"]
     for part in ("", "/defaults"):
         shown = admin("site-002").get(f"{QUOTAS}/{project_id}{part}").json["quota_set"]

@@ -1,8 +1,11 @@
 """The default quota class, and the limits that it gave, outlast a restore of their region."""
 
+import pytest
+
+from tests.directory.test_passed_over import passing_over
 from tests.operations.simulated import by_restore
 from tests.operations.test_confirmed_changes import OTHER, bring_back, lose_while_apart
-from tests.operations.test_going_back import SITE
+from tests.operations.test_going_back import HOUSING, PLAIN, REGION, SITE
 from tests.quota.test_default_class import set_class
 
 
@@ -20,3 +23,22 @@ def test_a_class_and_a_project_that_it_limited_outlast_a_restore_without_their_e
     assert (shown["instances"], shown["cores"]) == (2, 10)
     bring_back(office, SITE)
     assert [made[0].launch(1, OTHER).status for _ in range(3)] == [202, 202, 403]
+
+
+@pytest.mark.parametrize(
+    ("late", "is_in_backup"),
+    [((*HOUSING, PLAIN), True), (HOUSING[:1], False), (HOUSING[1:], False)],
+)
+def test_a_class_outlasts_a_restore_from_sites_that_passed_it_over(
+    make_office, monkeypatch, late, is_in_backup
+):
+    office = make_office()
+    fleet = office.fleet
+    lose = None if is_in_backup else by_restore(office, REGION)
+    with passing_over(fleet, monkeypatch, *late):
+        set_class(fleet.admin, cores=7).expect(200)
+        lose = lose or by_restore(office, REGION)
+        fleet.new_tenant("after the backup")
+    office.run(lose())
+    office.world.run_for(10)
+    assert set_class(fleet.admin, instances=2).expect(200).json["quota_class_set"]["cores"] == 7

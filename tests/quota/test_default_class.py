@@ -7,6 +7,7 @@ from skerry.directory import log, project_region
 from skerry.directory.placement import home_of
 from skerry.models.directory import QuotaClass
 from skerry.models.quota import DEFAULT_LIMIT
+from tests.directory.test_login_keys import restart
 
 CLASS = f"{COMPUTE}/os-quota-class-sets/default"
 
@@ -99,9 +100,11 @@ def test_a_site_that_passed_the_class_over_still_gives_it(fleet, monkeypatch):
     assert fleet.leader(site).program.homes.local.get(QuotaClass, "default") is None
     admin = fleet.admin.at(site)
     project_id = new_project(admin, "new")
-    assert limits(admin, project_id) == limits(admin, project_id, "/defaults") == (3, 5)
+    assert limits(admin, project_id) == (3, 5)
     admin.delete(f"{COMPUTE}/os-quota-sets/{fleet.tenant.project_id}").expect(202)
     assert limits(admin, fleet.tenant.project_id) == (3, 5)
+    restart(fleet, *fleet.nodes(site))  # Its upgrade.
+    assert limits(admin, project_id, "/defaults") == (3, 5)
 
 
 def test_a_cut_site_shows_the_defaults_that_it_last_heard_of(make_fleet):

@@ -38,10 +38,11 @@ def _keepers(topology: Topology, housing: Collection[str]) -> set[str]:
     return {site.name for site in sites if topology.may_have_served(site)}
 
 
-async def await_copy(homes: Homes, region: str) -> None:
+async def await_copy(homes: Homes, region: str, is_new_kind: bool = False) -> None:
     """Return once enough groups hold all that the region has logged.
 
     That proves nothing if it has been restored meanwhile, which the caller must ask it afterwards.
+    A site of 0.6.0 holds no record of a new kind, however far it has copied (`passed_over.py`).
     """
     topology, clock, home = homes.topology, homes.runtime.clock, homes.topology.group(region)
     keepers, holders = _keepers(topology, home.housing), set[str]()
@@ -50,7 +51,7 @@ async def await_copy(homes: Homes, region: str) -> None:
     async def copy_at(group: str) -> None:
         while group not in holders:
             with suppress(SkerryError):
-                await _copy_at(homes, home, group)
+                await _copy_at(homes, home, group, is_new_kind and group in keepers)
                 return holders.add(group)
             await asyncio.sleep(ASK_EVERY_S)
 
@@ -81,7 +82,7 @@ async def await_copy(homes: Homes, region: str) -> None:
         ) from None
 
 
-async def _copy_at(homes: Homes, home: Group, group: str) -> None:
+async def _copy_at(homes: Homes, home: Group, group: str, must_be_upgraded: bool) -> None:
     async def watch() -> None:
         """A node of 0.6.0 cannot be hurried."""
         await asyncio.sleep(WATCH_AFTER_S)
@@ -94,4 +95,4 @@ async def _copy_at(homes: Homes, home: Group, group: str) -> None:
         await homes.rpc.call_group(group, COPY_NOW, home.name, left_s, SLOW_AFTER_S)
 
     left_s = time_left(homes.runtime.clock)
-    await first_answer([hurry, watch], left_s)
+    await first_answer([hurry] if must_be_upgraded else [hurry, watch], left_s)

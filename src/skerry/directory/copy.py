@@ -10,7 +10,7 @@ import asyncio
 from collections.abc import AsyncIterator, Set
 from typing import TypeVar
 
-from skerry.directory import log
+from skerry.directory import log, passed_over
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
@@ -184,7 +184,8 @@ class Copy:
                     self.cascades.after_deletion(tx, log.entry_key(entry)[0])
             settled = log.position(tx, batch.origin).settled
             if batch.survivors is not None and batch.floor <= settled:
-                self._keep_only(tx, batch.origin, batch.floor, set(batch.survivors))
+                survivors = passed_over.tags(tx).union(batch.survivors)
+                self._keep_only(tx, batch.origin, batch.floor, survivors)
             due = tx.get(DuePurge, batch.origin)
             if due and settled >= due.sequence:
                 self._purge(tx, due.origin, due.floor)

@@ -11,6 +11,7 @@ from functools import partial
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
+from skerry.directory import passed_over
 from skerry.directory.copied import await_copy
 from skerry.directory.log import Key, key_of, position
 from skerry.directory.nearby import abandon
@@ -163,12 +164,13 @@ class Editor:
         machine has no copy and waits for none, as it must work before any site does.
         """
         home, catch_up = self._home(key[0]), self._catch_up
+        is_new_kind = kind in passed_over.KINDS
         known = position(self._homes.local, home.number).sequence if catch_up else 0
 
         async def confirm(shows_it: Callable[[R | None], bool]) -> None:
             if catch_up is None:
                 return
-            copying = asyncio.ensure_future(await_copy(self._homes, home.name))
+            copying = asyncio.ensure_future(await_copy(self._homes, home.name, is_new_kind))
             try:
                 await catch_up(home)
                 await copying

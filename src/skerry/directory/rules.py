@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from skerry.directory import revocations
+from skerry.directory import revocations, ticks
 from skerry.directory.caller import Caller
 from skerry.directory.placement import home_of
 from skerry.directory.quota_class import logged_limit
@@ -21,6 +21,7 @@ from skerry.models.directory import (
     KeyPair,
     Membership,
     Project,
+    QuotaClass,
     Revocation,
     Role,
     ServerGroup,
@@ -28,7 +29,7 @@ from skerry.models.directory import (
     User,
 )
 from skerry.net.topology import Group, Topology, group_of
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQuota
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQuota, Unavailable
 
 MAX_KEY_PAIRS_PER_USER = 100
 MAX_CREDENTIALS_PER_USER = 100
@@ -79,6 +80,11 @@ def vet(
     context.require("admin")
     if isinstance(either, Tick) and context.caller:
         raise Forbidden("Only a region counts time.")
+    if isinstance(either, QuotaClass) and not ticks.has_begun(context.tx):
+        raise Unavailable(
+            "Some nodes are not upgraded yet, and would not store the default quota class. Nothing "
+            "was done. Finish the upgrade, and try again."
+        )
     held = before.password if isinstance(before, User) else None
     if isinstance(after, User) and held and held.login_key and held.is_same(after.password):
         after = replace(after, password=held)

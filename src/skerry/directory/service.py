@@ -9,6 +9,7 @@ from skerry.directory.home import DirectoryHome
 from skerry.directory.membership import Memberships, keep_topology_current
 from skerry.directory.migration import migrate_region
 from skerry.directory.opening import Opener, serve_openings
+from skerry.directory.passed_over import fetch_passed_over
 from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.restore import Restorer
 from skerry.directory.sign_in import SignIn
@@ -37,6 +38,7 @@ class Directory:
         keep_topology_current(homes)
         FeedReader(homes, copy)
         answer_about_upgrade(homes)
+        fetch_passed_over(homes)
         if homes.rpc.identity.role == "region":
             DirectoryHome(homes, tokens)
             FeedSource(homes)

@@ -16,7 +16,7 @@ from operator import attrgetter
 
 import msgspec
 
-from skerry.directory import log
+from skerry.directory import log, passed_over
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.log import Cursor, LogBatch
@@ -152,6 +152,7 @@ class Search:
         self._region = homes.topology.group(homes.group)
         self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
         self._shares: dict[str, Share] = {}
+        self._not_passed_over: dict[str, list[LogEntry]] = {}
         # The groups that have nothing more to give.
         self._taken: set[str] = set()
 
@@ -199,11 +200,13 @@ class Search:
             await self._take(region.name, self._topology.regions())
 
     async def _locate(self, site: Group) -> None:
-        if site.name not in self._shares:
+        homes, name, origin = self._homes, site.name, self._region.number
+        if name not in self._shares:
             with suppress(SkerryError):
                 async with self._turns:
-                    self._shares[site.name] = await self._homes.read(
-                        site.name, _SHARE, self._region.number, STEP_TIMEOUT_S
+                    self._shares[name], self._not_passed_over[name] = await asyncio.gather(
+                        homes.read(name, _SHARE, origin, STEP_TIMEOUT_S),
+                        passed_over.held_at(homes, name, origin, STEP_TIMEOUT_S),
                     )
 
     async def _take_from_sites(self, sites: list[Group], search: TakingBack) -> list[str]:
@@ -213,8 +216,11 @@ class Search:
         # The furthest first, as a site keeps no deletion that would undo another's older record.
         heard.sort(key=lambda name: self._shares[name].position.sequence, reverse=True)
         for name in heard:
-            if name in believed and name not in self._taken and await self._has_more(name):
-                await self._take(name, [self._region])
+            if name in believed and name not in self._taken:
+                with suppress(SkerryError):
+                    await passed_over.store(self._homes, self._not_passed_over[name])
+                if await self._has_more(name):
+                    await self._take(name, [self._region])
         rest = [name for name in heard if name not in self._taken]
         has_more = await asyncio.gather(*map(self._has_more, rest))
         self._taken.update(name for name, more in zip(rest, has_more, strict=True) if not more)
@@ -223,7 +229,7 @@ class Search:
     async def _has_more(self, site: str) -> bool:
         local, theirs = self._homes.local, self._shares[site].position
         ours = Cursor.at(local, self._region.number)
-        if ours.is_behind(theirs):
+        if ours.is_behind(theirs) or passed_over.missing(local, self._not_passed_over[site]):
             return True
         if theirs.previewed <= ours.sequence:
             return False

@@ -19,6 +19,7 @@ RIGHTS = {
     "directory.change_password": NODES,
     # Reading the directory, and a site's health and size.
     "directory.poll": NODES,
+    "directory.passed_over": NODES,
     "directory.find": NODES,
     "directory.signs_logins": REGIONS,
     "directory.find_named": NODES,
@@ -28,6 +29,7 @@ RIGHTS = {
     "directory.take_back": REGIONS,
     "directory.take_early": REGIONS,
     "directory.share": REGIONS,
+    "directory.not_passed_over": REGIONS,
     "directory.copy_now": NODES | OPERATOR,
     "directory.restored_past": NODES | OPERATOR,
     "directory.groups": NODES | OPERATOR,

@@ -65,10 +65,8 @@ async def show(call: Call) -> Response:
 
 
 async def show_defaults(call: Call) -> Response:
-    try:
-        limit = await call.services.directory.accounts.default_limit.get()
-    except Unavailable:
-        limit = DEFAULT_LIMIT  # As with a project's own limits, the last that this site heard of.
+    copied = call.services.directory.accounts.default_limit.copied
+    limit = DEFAULT_LIMIT if copied is None else copied
     quota_set = _quota_set(call, shown(limit)) | {"id": call.request.params["project"]}
     return json_response({"quota_set": quota_set})
 

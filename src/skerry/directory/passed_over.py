@@ -1,0 +1,132 @@
+"""Records that a group passed over while a node of 0.6.0 led it, as that knew no such kind.
+
+The group's copy has moved past them, so no feed sends them again. But every region's log keeps
+entries of all kinds. So each new leader reads these few from a region, and stores what it lacks.
+
+For the same reason, a site that lacks one is no evidence to a restored region. That keeps what it
+has, and asks every site for a later version.
+"""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from skerry.directory import log
+from skerry.directory.nearby import LOOK_TIMEOUT_S, first_answer, other_regions
+from skerry.directory.placement import home_of
+from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.models.directory import LogEntry, LogPosition, QuotaClass, Tick
+from skerry.net.rpc import any_node, regions
+from skerry.net.topology import Topology
+from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
+
+KINDS = (Tick, QuotaClass)
+"""None of their records is ever deleted."""
+RETRY_S = 2.0
+
+_LOGGED = Procedure[list[LogPosition], list[LogEntry]](
+    "directory.passed_over", list[LogPosition], list[LogEntry]
+)
+_COPIED = Procedure[int, list[LogEntry]]("directory.not_passed_over", int, list[LogEntry])
+
+
+def fetch_passed_over(homes: Homes) -> None:
+    if _is_region(homes):
+        homes.serve_read(_LOGGED, _logged, any_node)
+    else:
+        homes.serve_read(_COPIED, partial(_copied, homes.topology), regions)
+    homes.while_leading(partial(_fetch, homes))
+
+
+async def held_at(homes: Homes, site: str, origin: int, timeout_s: float) -> list[LogEntry]:
+    try:
+        return await homes.read(site, _COPIED, origin, timeout_s)
+    except Unavailable as error:
+        if OTHER_VERSION in error.message:
+            return []
+        raise
+
+
+async def store(homes: Homes, entries: list[LogEntry]) -> None:
+    def put(tx: Transaction) -> None:
+        for entry in missing(tx, entries):
+            if entry.body is not None:
+                tx.put_row(log.KINDS[entry.kind], entry.body)
+            if _is_region(homes):
+                tx.put(entry)
+
+    if missing(homes.local, entries):
+        await homes.write_now(put)
+
+
+def tags(reader: Reader) -> set[int]:
+    return {log.tag_of_record(record) for kind in KINDS for record in reader.query(kind)}
+
+
+async def _fetch(homes: Homes) -> None:
+    while True:
+        with suppress(SkerryError):
+            return await store(homes, await _latest_entries(homes))
+        await asyncio.sleep(RETRY_S)
+
+
+async def _latest_entries(homes: Homes) -> list[LogEntry]:
+    if _is_region(homes):
+        return _logged(homes.local, [])
+    if not (held := homes.local.query(LogPosition).all()):
+        return []
+    asks = [partial(homes.read, r, _LOGGED, held, LOOK_TIMEOUT_S) for r in other_regions(homes)]
+    return await first_answer(asks, LOOK_TIMEOUT_S)
+
+
+def _logged(reader: Reader, held: list[LogPosition]) -> list[LogEntry]:
+    if any(log.position(reader, each.origin).sequence < _reach(each) for each in held):
+        raise Unavailable("This region is behind the site that asks.")
+    of_kinds = (reader.query(LogEntry).where(kind=kind.schema.name) for kind in KINDS)
+    return [entry for found in of_kinds for entry in found if not _is_undone(reader, entry)]
+
+
+def _copied(topology: Topology, reader: Reader, origin: int) -> list[LogEntry]:
+    return [
+        LogEntry(
+            kind=kind.schema.name,
+            key=msgspec.msgpack.encode(key),
+            origin=origin,
+            sequence=record.sequence,
+            body=reader.row(kind, *key),
+        )
+        for kind in KINDS
+        for record in reader.query(kind)
+        if home_of(topology, (key := log.key_of(record))[0]).number == origin
+    ]
+
+
+def missing(reader: Reader, entries: list[LogEntry]) -> list[LogEntry]:
+    """Not those that lie ahead, which come in their turn."""
+
+    def is_missing(entry: LogEntry) -> bool:
+        if (kind := log.KINDS.get(entry.kind)) not in KINDS or kind is None:
+            return False
+        held = reader.get(kind, *log.entry_key(entry))
+        reach = _reach(log.position(reader, entry.origin))
+        return (held.sequence if held else 0) < entry.sequence <= reach
+
+    return [entry for entry in entries if is_missing(entry) and not _is_undone(reader, entry)]
+
+
+def _is_undone(reader: Reader, entry: LogEntry) -> bool:
+    """By an earlier restore of its home, as far as this group keeps a log."""
+    return any(
+        purge.origin == entry.origin and entry.sequence <= int(log.entry_key(purge)[0])
+        for purge in reader.query(LogEntry).where(kind=log.PURGE)
+    )
+
+
+def _reach(held: LogPosition) -> int:
+    return max(held.sequence, held.previewed)
+
+
+def _is_region(homes: Homes) -> bool:
+    return homes.rpc.identity.role == "region"

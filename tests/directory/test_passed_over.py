@@ -1,0 +1,99 @@
+"""A group that ran the last release gets the records whose kinds that release did not know."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from simulation.fleet import PASSWORD
+from skerry.directory import copied, log, passed_over, rules, ticks
+from skerry.directory.placement import home_of
+from skerry.mapper import replace
+from skerry.models.directory import QuotaClass, Tick
+from skerry.net.rpc import Method
+from tests.directory.test_login_keys import restart, upgrading  # noqa: F401
+from tests.directory.test_trust import FLAVORS
+from tests.quota.test_default_class import set_class
+
+LATE = "site-004"
+
+
+@contextmanager
+def passing_over(fleet, monkeypatch, *groups):
+    """As under the last release, their copies move past those kinds and store none."""
+    store = log._store
+
+    def store_known(tx, kind, key, body):
+        if tx.peer.name.split("/")[0] not in groups or kind not in passed_over.KINDS:
+            store(tx, kind, key, body)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(log, "_store", store_known)
+        yield
+        fleet.world.run_for(5)
+
+
+def upgrade(fleet, group):
+    restart(fleet, *fleet.nodes(group))
+    fleet.world.run_for(5)
+
+
+def count_a_day(fleet):
+    for region in fleet.operator.program.topology.regions():
+        home = fleet.leader(region.name)
+
+        def count(tx, region=region, topology=home.program.homes.topology):
+            for tick in tx.query(Tick).all():
+                if home_of(topology, tick.id).name == region.name:
+                    later = replace(tick, count=tick.count + ticks.ticks_in(86_400))
+                    log.append(tx, region.number, Tick, (tick.id,), later)
+
+        home.call(home.program.homes.write_now, count)
+
+
+def test_logins_at_a_site_that_was_upgraded_a_day_late_work_everywhere(wide, monkeypatch):
+    with passing_over(wide, monkeypatch, LATE):
+        count_a_day(wide)
+    upgrade(wide, LATE)
+    client = wide.anonymous.at(LATE).login("demo", PASSWORD, "demo")
+    assert {client.at(site).get(FLAVORS).status for site in wide.sites} == {200}
+    wide.tenant.at(LATE).get(FLAVORS).expect(401)
+
+
+@pytest.mark.parametrize("kind", ["site", "region"])
+def test_a_group_that_passed_over_the_quota_class_gets_it(wide, monkeypatch, kind):
+    topology = wide.operator.program.topology
+    other = next(r.name for r in topology.regions() if r is not home_of(topology, "default"))
+    group = LATE if kind == "site" else other
+    set_class(wide.admin, cores=100).expect(200)
+    wide.world.run_for(5)
+    with passing_over(wide, monkeypatch, group):
+        set_class(wide.admin, cores=7).expect(200)
+    upgrade(wide, group)
+    assert wide.leader(group).program.homes.local.get(QuotaClass, "default").limit.cores == 7
+
+
+def test_the_quota_class_is_refused_until_every_node_would_store_it(upgrading):  # noqa: F811
+    fleet = upgrading
+    *others, last = [node for group in fleet.groups for node in fleet.nodes(group)]
+    restart(fleet, *others)
+    assert b"not upgraded" in set_class(fleet.admin, cores=7).expect(503).body
+    restart(fleet, last)
+    fleet.world.run_for(10)
+    set_class(fleet.admin, cores=7).expect(200)
+
+
+def test_a_project_that_a_late_region_made_without_the_class_is_reported(fleet, monkeypatch):
+    def vet_as_the_last_release(context, before, after):
+        return replace(vet(context, before, after), limit=None)
+
+    set_class(fleet.admin, cores=7).expect(200)
+    vet = rules.vet
+    monkeypatch.setattr(rules, "vet", vet_as_the_last_release)
+    made = fleet.admin.post("/identity/v3/projects", {"project": {"name": "new"}})
+    assert b"Set its quota" in made.expect(504).body
+
+
+def test_sites_of_the_last_release_confirm_no_quota_class(fleet, monkeypatch):
+    monkeypatch.setattr(copied, "COPY_NOW", Method[str, None]("unknown to them", str, None))
+    fleet.admin.post("/identity/v3/projects", {"project": {"name": "new"}}).expect(201)
+    set_class(fleet.admin, cores=7).expect(504)
