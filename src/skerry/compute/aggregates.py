@@ -1,7 +1,6 @@
 """Named sets of one site's hosts. Flavors ask for them by their metadata."""
 
 from contextlib import suppress
-from functools import cache
 
 from skerry.compute import hosts, outlines
 from skerry.compute.admin_calls import AdminCalls, AdminGate, Signed, admin_procedure
@@ -12,15 +11,12 @@ from skerry.directory import Caller
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
 from skerry.models.hosts import NUMBERS_PER_SITE, Aggregate
-from skerry.net.channel import encode
 from skerry.net.topology import Group
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 MAX_AGGREGATES = 256
 # Of all a site's. They are listed in one reply, and a host leaves them in one transaction.
 MAX_BYTES = 6 << 20
-# Of the copy that each host's record has. They are all written in one transaction too.
-MAX_TRAIT_BYTES = 1024
 
 CREATE: Procedure[Signed[str], Aggregate] = admin_procedure("aggregates.create", str, Aggregate)
 GET: Procedure[Signed[int], Aggregate] = admin_procedure("aggregates.get", int, Aggregate)
@@ -130,28 +126,7 @@ def _change(tx: Transaction, number: int, change: AggregateChange) -> Aggregate:
     has_grown = len(after.hosts) > len(before.hosts) or any(change.metadata.values())
     if has_grown and sum(len(encode_record(each)) for each in aggregates) > MAX_BYTES:
         raise Invalid(f"A site's aggregates hold at most {MAX_BYTES >> 20} MiB. Nothing was done.")
-    affected = (
-        {*before.hosts, *after.hosts} if change.metadata else {*before.hosts} ^ {*after.hosts}
-    )
-    _copy_traits(tx, aggregates, affected)
     return after
-
-
-def _copy_traits(tx: Transaction, aggregates: list[Aggregate], names: set[str]) -> None:
-    of_host: dict[str, list[int]] = {name: [] for name in sorted(names)}
-    for index, aggregate in enumerate(aggregates):
-        for name in names.intersection(aggregate.hosts):
-            of_host[name].append(index)
-
-    @cache
-    def traits_of(indexes: tuple[int, ...]) -> tuple[tuple[str, str], ...]:
-        traits = sorted({item for i in indexes for item in aggregates[i].metadata.items()})
-        return tuple(traits) if len(encode(traits)) <= MAX_TRAIT_BYTES else ()
-
-    for name, indexes in of_host.items():
-        host, traits = hosts.existing(tx, name), traits_of(tuple(indexes))
-        if host.traits != traits:
-            tx.put(replace(host, traits=traits))
 
 
 def _delete(tx: Transaction, number: int) -> None:
