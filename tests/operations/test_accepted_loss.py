@@ -28,8 +28,9 @@ def test_a_replica_left_out_of_an_accepted_loss_agrees_with_the_others(desk):
 
     desk.lab.start(absent)
     desk.until_well(SITE)
+    # The lost launch's guest runs, so its server is adopted.
     for name in nodes:
-        assert [tenant.show(name, id_).status for id_ in (kept, lost, later)] == [200, 404, 200]
+        assert [tenant.show(name, id_).status for id_ in (kept, lost, later)] == [200, 200, 200]
 
 
 def test_no_loss_is_accepted_while_most_members_are_silent(desk):

@@ -76,6 +76,7 @@ def test_a_late_replica_takes_back_nothing_that_was_acknowledged(desk, tenant, b
 
 def test_a_replica_that_restarts_in_the_middle_is_restored_with_the_others(desk, tenant, backed_up):
     server, file = backed_up
+    desk.lab.kill(agent := f"{SITE}/agent")  # Or its host would give the new name back.
     rename(tenant, server, "after the backup").expect(200)
 
     def restart():
@@ -83,6 +84,7 @@ def test_a_replica_that_restarts_in_the_middle_is_restored_with_the_others(desk,
         desk.lab.start(LATE)
 
     restore_with_one_late(desk, file, restart)
+    desk.lab.start(agent)
 
     assert names_at_every_node(tenant, server) == {"vm"}
     assert all(list(desk.folder.data_dir(name).glob("before-restore-*")) for name in NODES)
