@@ -219,12 +219,12 @@ async def named(homes: Homes, site: str, change: Callable[[], Awaitable[Aggregat
         async with asyncio.timeout(HEARD_WITHIN_S):
             while True:
                 with suppress(SkerryError):
-                    asked = site, aggregate.name
-                    is_listed = await homes.read(region, HAS_AGGREGATE, asked, TIMEOUT_S)
-                    # Its site must know that too, or a cut would keep it from changing the rest.
-                    if is_listed and await is_heard(homes, aggregate):
+                    if await homes.read(region, HAS_AGGREGATE, (site, aggregate.name), TIMEOUT_S):
                         break
                 await asyncio.sleep(FIRST_RETRY_S)
+            # This site must know that too, or in a cut it would refuse to confirm the name again.
+            while site == homes.site and not await is_heard(homes, aggregate):
+                await asyncio.sleep(FIRST_RETRY_S / 10)
     except TimeoutError:
         raise OutcomeUnknown(
             f"{site} has the aggregate, but other sites may not list it until {region} hears of it."
