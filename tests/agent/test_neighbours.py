@@ -22,7 +22,7 @@ TARGET, BYSTANDER = Identity("agent", "s", "target"), Identity("agent", "s", "by
 
 
 class Sender:
-    site, name, goes_to = "s", "source", "target"
+    site, name, goes_to, left_with = "s", "source", "target", 2
 
     def __init__(self, directory, runner):
         self.runtime, self.handlers, self._run = real_runtime(), {}, runner.run
@@ -38,7 +38,7 @@ class Sender:
         self.handlers[method] = handler, allow
 
     async def call_group(self, *_):
-        return SimpleNamespace(goes_to=self.goes_to)
+        return SimpleNamespace(goes_to=self.goes_to, left_with=self.left_with)
 
     def ask(self, peer, method, request):
         handler, allow = self.handlers[method]
@@ -67,6 +67,12 @@ def test_only_the_sites_own_hosts_read_an_image(sender):
 def test_a_piece_names_nothing_but_a_checksum(name):
     with pytest.raises(ValidationError):
         READ.decode_request(encode(Piece(name, 0)))
+
+
+def test_a_copy_from_an_earlier_move_is_not_sent(sender):
+    sender.left_with = 6
+    with pytest.raises(Conflict):
+        sender.ask(TARGET, OFFER, KEY)
 
 
 def test_only_the_target_reads_a_disk_and_only_while_its_guest_has_stopped_to_move(sender):

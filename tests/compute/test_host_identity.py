@@ -318,6 +318,22 @@ def test_the_disk_that_a_server_moved_to_is_its_own_again_when_it_returns(site):
     assert finding.message.startswith(f"{HOST_1} keeps an older copy")
 
 
+def test_a_move_ends_on_its_source_if_its_target_has_only_a_copy_from_before_it(site):
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    oldest = site.hypervisor.guest(HOST_1, server_id)
+    migrate(site, server_id)
+    site.admin.act(server_id, "confirmResize").expect(204)
+    site.admin.wait_for(server_id, "ACTIVE")
+    site.admin.act(server_id, "migrate", {"host": HOST_1}).expect(202)
+    site.admin.wait_for(server_id, "VERIFY_RESIZE")
+    site.hypervisor._place(HOST_1, oldest)  # As after its old disk was accepted.
+    site.findings()
+    site.admin.act(server_id, "confirmResize").expect(409)
+    site.world.run_for(5)
+    assert (status(site, server_id), site.host_of(server_id)) == ("SHUTOFF", HOST_2)
+    assert site.powers_of(server_id) == {HOST_1: "stopped", HOST_2: "stopped"}
+
+
 def test_a_host_whose_agent_answers_is_not_evacuated(site, machine):
     server_id = boot(site)
     site.change(RACK.name, fenced=True, gives_up_disks=False)

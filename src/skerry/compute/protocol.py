@@ -143,6 +143,8 @@ class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
     # The two ends of its move, while its disk is to cross. The first is None if it cannot send.
     comes_from: Neighbour | None = None
     goes_to: str | None = None
+    # The generation with which its guest stopped for that move. A leader of 0.6.0 gives none.
+    left_with: int = 0
 
 
 class Stock(msgspec.Struct, frozen=True):

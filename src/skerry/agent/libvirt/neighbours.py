@@ -167,12 +167,13 @@ class Neighbours:
 
     async def _offer(self, peer: Identity, key: Key) -> Manifest | None:
         self._offers = {k: o for k, o in self._offers.items() if o.guest == self._guest(*k)}
-        target = (await self._blueprint(key)).goes_to if self._guest(*key) else None
+        plan = await self._blueprint(key) if self._guest(*key) else None
+        target, left_with = (plan.goes_to, plan.left_with) if plan else (None, 0)
         if target is not None and not speaks_for(peer, frozenset([target])):
             raise Forbidden(f"That guest is not moving to {peer.name}.")
         guest = self._guest(*key)
         is_leaving = guest and guest.operation is RESIZE and guest.power == "stopped"
-        if target is None or guest is None or not is_leaving:
+        if target is None or guest is None or not is_leaving or guest.generation < left_with:
             raise Conflict(f"{key[0]} has no such guest that has stopped for a move.")
         offer = self._offers.get(key)
         if offer is None or (offer.taker, offer.guest) != (peer.name, guest):
