@@ -57,3 +57,9 @@ With only that, a group's other members could be neither drained nor moved with 
 
 - The simulator took an adopted server for a second launch, and a name that came back for a second rename. Its checks now tell those apart by id and by `edited_at`.
 - A launch in the last 2 s before a power cut was missing from the revision that its agent had saved, so disks that lost it went unnoticed. A keepsake's revision now counts as seen.
+- A keepsake named no other server of its key. So a batch's repeat was answered with another id while the first server's host was silent, and for good if that server had been deleted. It now names the first. All the ids would cost a batch the square of its size.
+- A repeat whose flavor had been deleted got 400, "Nothing was done", while its server ran on a silent host. Looking a key up now waits as a launch does.
+- A tenant could delete a server that was locked since the backup while its host was silent. And an edit of a server that had moved to a silent host overwrote that host's later labels. Making both wait for every host would be simpler, but would stop all deletes for one dead host. So only a server whose guest does not run at its recorded host waits for all.
+- An unfinished delete on a host that returned late erased the disk that an evacuation had made since the restore.
+- Edits under 0.6.0 have no `edited_at`, and were lost in the tie. The row's revision now breaks it. It cannot if the restored site has already rewritten the row, as it does for a host that is down.
+- The file was replaced before its new bytes were synced, so a host's power cut after a delete could empty it. It is now synced first where guests are real.

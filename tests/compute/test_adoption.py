@@ -1,5 +1,7 @@
 """A restored site takes back from its hosts the records that its backup lacks."""
 
+import os
+
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
@@ -55,6 +57,8 @@ def test_a_server_that_was_launched_since_the_backup_comes_back_whole(site):
     go_back(site, backup)
     assert shown(site, server_id) == before
     assert before["OS-EXT-SRV-ATTR:user_data"] == USER_DATA
+    launched_at = site.admin.show(server_id).server["OS-SRV-USG:launched_at"]
+    assert launched_at.startswith(before["created"].removesuffix("Z"))
     assert [server["id"] for server in listed(site.tenant)] == [server_id]
     assert cores_used(site.tenant) == 2
     others = [site.tenant.boot(networks="auto") for _ in range(4)]
@@ -79,6 +83,37 @@ def test_its_key_makes_no_second_server(site, count):
     site.tenant.launch(2, site.name, key="k", **batch).expect(409)
     site.world.run_for(5)
     assert len(running(site)) == count
+
+
+@pytest.mark.parametrize("first_is", ["silent", "deleted"])
+def test_a_batchs_key_is_answered_with_its_first_server_whichever_come_back(site, first_is):
+    backup, batch = back_up(site), {"key": "k", "min_count": 3, "max_count": 3}
+    first = site.tenant.launch(1, site.name, **batch).expect(202).id
+    site.world.run_for(2)
+    if first_is == "silent":
+        site.switch_off(site.host_of(first))
+    else:
+        site.tenant.destroy(first).expect(204)
+        site.world.run_for(2)
+
+    for _ in range(2):
+        go_back(site, backup)
+        assert site.tenant.launch(1, site.name, **batch).expect(202).id == first
+
+
+def test_a_repeat_is_not_called_invalid_while_a_host_that_may_have_its_key_is_silent(site):
+    order, backup = {"key": "k", "flavorRef": new_flavor(site.fleet, "brief")}, back_up(site)
+    site.world.run_for(5)
+    first = site.tenant.launch(1, site.name, **order).expect(202).id
+    site.world.run_for(2)
+    site.admin.delete(f"{COMPUTE}/flavors/brief").expect(202)
+    site.switch_off(host := site.host_of(first))
+
+    go_back(site, backup)
+    site.tenant.launch(1, site.name, **order).expect(503)
+    site.switch_on(host)
+    site.world.run_for(5)
+    assert site.tenant.launch(1, site.name, **order).expect(202).id == first
 
 
 def test_no_server_is_called_absent_while_a_host_that_may_have_it_is_silent(site):
@@ -128,6 +163,26 @@ def test_an_edit_waits_for_the_host_that_may_hold_a_later_one(site):
     site.admin.put(f"{COMPUTE}/servers/{server_id}", {"server": {"name": "new"}}).expect(503)
 
 
+@pytest.mark.parametrize("has_moved", [True, False])
+def test_a_lock_that_only_a_silent_host_knows_is_neither_passed_nor_overwritten(site, has_moved):
+    server_id = site.tenant.boot()
+    backup = back_up(site)
+    if has_moved:
+        migrate(site, server_id, HOST_2 if site.host_of(server_id) == HOST_1 else HOST_1)
+        do(site, server_id, "confirmResize")
+    site.tenant.act(server_id, "lock", {"locked_reason": "precious"}).expect(202)
+    site.world.run_for(2)
+    before = shown(site, server_id)
+    site.switch_off(host := site.host_of(server_id))
+
+    go_back(site, backup)
+    site.tenant.put(f"{COMPUTE}/servers/{server_id}/tags/new").expect(503)
+    site.tenant.destroy(server_id).expect(503)
+    site.switch_on(host)
+    site.world.run_for(10)
+    assert shown(site, server_id) == before
+
+
 @pytest.mark.parametrize("is_in_the_backup", [True, False])
 def test_a_server_has_the_flavor_of_its_last_resize(site, is_in_the_backup):
     flavor, backup = new_flavor(site.fleet, "wide", vcpus=3, disk=100), back_up(site)
@@ -155,6 +210,25 @@ def test_a_delete_that_its_host_had_not_finished_is_finished(site, is_in_the_bac
     go_back(site, backup)
     site.tenant.show(server_id).expect(404)
     assert (running(site), cores_used(site.tenant)) == ([], 0)
+
+
+def test_a_forgotten_delete_does_not_erase_the_disk_that_an_evacuation_has_made_since(site):
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    backup = back_up(site)
+    site.misbehave(remove_ms=600_000)
+    site.admin.destroy(server_id).expect(204)
+    site.world.run_for(1)
+    site.switch_off(HOST_1)
+    site.misbehave()
+    go_back(site, backup)
+    site.change(HOST_1, fenced=True)
+    site.world.run_for(10)
+    do(site, server_id, "evacuate", {})
+    new_host = site.host_of(server_id)
+
+    site.switch_on(HOST_1)
+    site.world.run_for(10)
+    assert site.powers_of(server_id) == {new_host: "running"}
 
 
 @pytest.mark.parametrize("late", [HOST_1, HOST_2])
@@ -276,3 +350,13 @@ def test_keepsakes_outlive_their_process_and_a_torn_line(tmp_path):
     keepsakes.keep([later := Keepsake("h", "d", 4, b"")])
     assert Keepsakes(path).on("h") == [first, newer, later]
     assert path.stat().st_mode & 0o077 == 0
+
+
+def test_real_guests_keepsakes_are_on_the_disk_before_they_replace_the_file(tmp_path, monkeypatch):
+    path, synced = tmp_path / "keepsakes", []
+    keepsakes = Keepsakes(path, has_real_guests=True)
+    keepsakes.keep([Keepsake("h", "a", 1, b"stays"), Keepsake("h", "b", 1, b"goes")])
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append(os.fstat(file)))
+    keepsakes.drop("h", "b", erases=True)
+    now = path.stat()
+    assert [(file.st_ino, file.st_size) for file in synced] == [(now.st_ino, now.st_size)]

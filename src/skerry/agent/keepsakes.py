@@ -32,8 +32,8 @@ class Keepsakes:
     """One line for each that came, so the last for a guest counts. It outlives the process at once,
     and the machine after `sync`. With no path it is only in memory."""
 
-    def __init__(self, path: Path | None = None) -> None:
-        self._path = path
+    def __init__(self, path: Path | None = None, has_real_guests: bool = False) -> None:
+        self._path, self._has_real_guests = path, has_real_guests
         self._kept: defaultdict[str, dict[str, Keepsake]] = defaultdict(dict)
         self._room_bytes = 0
         self._is_synced = True
@@ -88,6 +88,9 @@ class Keepsakes:
         draft = path.with_name(f"{path.name}.new")
         with open(draft, "wb", opener=private_opener) as file:
             file.write(lines)
+            if self._has_real_guests:  # Or a power cut could leave an empty file under the name.
+                file.flush()
+                os.fsync(file.fileno())
         draft.replace(path)
         self._room_bytes = len(lines) + SLACK_BYTES
 

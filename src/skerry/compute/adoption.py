@@ -63,9 +63,11 @@ class Adoption:
         if kept is None:
             return
         if server := tx.get(Server, guest.server_id):
-            if kept.server.edited_at > server.edited_at:
+            # 0.6.0 dated no edit, so the later row has the later labels.
+            if (kept.server.edited_at, kept.server.revision) > (server.edited_at, server.revision):
                 labels = {name: getattr(kept.server, name) for name in _LABELS}
-                tx.put(replace(server, **labels), updated_at=tx.now_ms)
+                if (relabelled := replace(server, **labels)) != server:
+                    tx.put(relabelled, updated_at=tx.now_ms)
         elif self._is_forgotten(guest):
             self._revive(kept, guest)
 
@@ -88,9 +90,13 @@ class Adoption:
     def goes_on_deleting(self, guest: Guest) -> bool:
         """After it is compared. A delete that its host had yet to carry out is ordered again."""
         tx, kept = self._tx, self._kept.get(guest.server_id)
-        server = tx.get(Server, guest.server_id) if kept and kept.server.task == DELETING else None
+        if kept is None or kept.server.task != DELETING:
+            return False
+        server = tx.get(Server, guest.server_id)
         if server is None or server.task == DELETING:
             return False
+        if server.host != self._host and server.generation > kept.server.generation:
+            return False  # It was evacuated after the restore, and has a disk that nobody gave up.
         engine.save(tx, self._books, delete.start(tx, server))
         return True
 
@@ -119,6 +125,8 @@ class Adoption:
         bare = replace(server, status="ERROR", power="absent", task=None, generation=0, move=None)
         bare = replace(attachments.release(tx, bare), host=None, left_on=(), silent_host=None)
         bare = replace(bare, found_size=None, found_shape=None, group=self._group_of(server))
+        # Its host is usually sent the record before the boot, which is far nearer than today.
+        bare = replace(bare, launched_at=server.launched_at or server.created_at)
         tx.put(self._with_setup(bare, kept), updated_at=tx.now_ms)
         self._books.quota.charge(tx, server.project_id, bare.charge)
         if kept.key:

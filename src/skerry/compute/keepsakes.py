@@ -19,7 +19,7 @@ from skerry.net.topology import Group
 
 class Kept(msgspec.Struct, frozen=True, array_like=True, gc=False):
     server: Server
-    # Without the ids of its other servers, which their own hosts bring back.
+    # Of its other servers it names only the first, which a repeat is answered with.
     key: LaunchKey | None = None
     # Without the password, which is erased once the guest has it.
     setup: GuestSetup | None = None
@@ -39,7 +39,8 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
         if server.launch_key and (
             key := reader.get(LaunchKey, server.project_id, server.launch_key)
         ):
-            key = replace(key, server_ids=())
+            first = () if server.launch_index == 0 else key.server_ids[:1]
+            key = replace(key, server_ids=first)
         if server.has_setup and (setup := reader.get(GuestSetup, server_id)):
             setup = replace(setup, sealed_password=None)
     return Keepsake(host, server_id, claim.revision, _encode(Kept(server, key, setup)))

@@ -105,6 +105,7 @@ class Launches:
         caller.require("member")
         seen = tx.get(LaunchKey, caller.project_id, recall.order.idempotency_key or "")
         if seen is None or not seen.server_ids:
+            reconciled_settings(tx, self._site)  # A host may yet bring the key back.
             return None
         return self._first_answer(tx, seen, recall.order, recall.fingerprint)
 

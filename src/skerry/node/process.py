@@ -219,7 +219,7 @@ async def _agent(
     disk = DirectoryDisk(config.data_dir / witness.DIRECTORY)
     identity = DirectoryIdentity(runtime, disk)
     await identity.check()
-    kept = keepsakes.Keepsakes(config.data_dir / keepsakes.FILE_NAME)
+    kept = keepsakes.Keepsakes(config.data_dir / keepsakes.FILE_NAME, config.libvirt is not None)
     agent = Agent(rpc, await _open_driver(config, rpc), disk, identity, kept)
     caretaker = Caretaker(rpc, network, config, path)
     runtime.spawn(take_orders(rpc, caretaker), "take orders")
