@@ -43,6 +43,14 @@ def test_a_directory_that_another_host_has_opened_by_mistake_keeps_its_guests(tm
     assert FakeHypervisor(HOSTS, tmp_path).guests("h") == [kept]
 
 
+def test_a_host_that_is_taken_out_loses_its_guests_once_the_directory_is_believed(tmp_path):
+    apply(FakeHypervisor(HOSTS, tmp_path), "lost")
+    rest = FakeHypervisor([HostSpec("other", 4, 4096, 40)], tmp_path)
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(rest.watch(), 0.1))
+    assert lines(tmp_path) == []
+
+
 @pytest.mark.parametrize("shape", [(4, 1, 1), (1, 4096, 1), (1, 1, 40)])
 def test_what_does_not_fit_is_refused_and_stays_on_record(tmp_path, shape):
     hypervisor = FakeHypervisor(HOSTS, tmp_path)

@@ -53,7 +53,7 @@ class FakeHypervisor:
                 if event.event == "overcommit":
                     self.overcommit_attempts.append(event)
                 else:
-                    # Another host's are kept too, as this may be its directory.
+                    # Another host's are kept until `watch`, as this may be its directory.
                     self._guests.setdefault(event.host, {})
                     self._used.setdefault(event.host, Shape())
                     self._place(event.host, event.guest)
@@ -87,6 +87,11 @@ class FakeHypervisor:
         """Each change takes effect in one step."""
 
     async def watch(self) -> None:
+        """Its site has believed the directory, so a host that it no longer has is gone."""
+        if (gone := self._guests.keys() - self._physical.keys()) and self._directory is not None:
+            for host in gone:
+                del self._guests[host], self._used[host]
+            self._compact(self._directory)
         await asyncio.Event().wait()
 
     async def check_disk(self, host: str, wanted: Guest) -> None:
