@@ -1,7 +1,10 @@
 """Bugs that lose a disk or pass a quota, though the site's own books balance."""
 
+from unittest.mock import patch
+
 from simulation.planted import Bugs
 from skerry.compute import claims
+from skerry.compute.steps import found
 from skerry.mapper import replace
 
 BUGS = Bugs("guests")
@@ -18,10 +21,17 @@ def let_a_waiting_step_make_a_blank_disk(*_):
     return False
 
 
-@plant("compute.steps.found.note", "no quota is exceeded")
-def charge_a_guest_only_for_its_flavor(note_found, tx, books, server, guest):
-    flavor = server.flavor
-    shape = replace(guest.shape, vcpus=flavor.vcpus, ram_mb=flavor.ram_mb)
-    noted = note_found(tx, books, server, replace(guest, shape=shape))
-    claims.cover(tx, claims.claim_on(tx, server.host, server.id), guest.shape)
-    return noted
+@plant("compute.reconcile.Reconciler.reconcile", "no quota is exceeded")
+def charge_a_guest_only_for_its_flavor(reconcile, *arguments):
+    """Where hosts kept no records, as under 0.6.0. With one, a guest gets its true flavor back."""
+
+    def note_carelessly(tx, books, server, guest):
+        flavor = server.flavor
+        shape = replace(guest.shape, vcpus=flavor.vcpus, ram_mb=flavor.ram_mb)
+        noted = note(tx, books, server, replace(guest, shape=shape))
+        claims.cover(tx, claims.claim_on(tx, server.host, server.id), guest.shape)
+        return noted
+
+    note, (*before, _kept) = found.note, arguments
+    with patch.object(found, "note", note_carelessly):
+        return reconcile(*before, {})
