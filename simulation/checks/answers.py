@@ -87,8 +87,10 @@ class Effects:
             if is_repeat and launch not in self._records.forgotten_keys:
                 raise Violation("one key has one effect", f"launch {launch} was made twice")
             batch = self._batches[launch, after.request_id]
-            if not (after.id in batch and after.id in self._records.rewound_at):
-                batch.append(after.id)  # Or else a restored site has adopted it.
+            if after.id not in batch:
+                batch.append(after.id)
+            elif not self._is_adopted(after):
+                raise Violation("a delete is final", f"{after} came back")
             self._land(after.request_id)
         elif after and before and after.name != before.name:
             # A host gives back a later edit than the backup's, which keeps its own revision.
@@ -97,6 +99,14 @@ class Effects:
             if after.name in self._landed and not is_taken_back:
                 raise Violation("one request has one effect", f"renamed to {after.name} again")
             self._land(after.name)
+
+    def _is_adopted(self, server: Server) -> bool:
+        """Whether its site has gone back, and has had no record of it since then until now."""
+        went_back_at = self._records.went_back_at.get(server.site)
+        if went_back_at is None:
+            return False
+        versions = self._records.servers[server.id].since(math.nextafter(went_back_at, math.inf))
+        return not any(versions[:-1])
 
     def _history(self, history: History) -> None:
         done = Counter((past.request_id, past.action) for past in history.actions)
