@@ -116,6 +116,20 @@ def test_a_repeat_is_not_called_invalid_while_a_host_that_may_have_its_key_is_si
     assert site.tenant.launch(1, site.name, **order).expect(202).id == first
 
 
+@pytest.mark.parametrize("entry", ["site-001", "site-003"])
+def test_a_projects_use_includes_a_server_whose_host_is_silent(make_site, entry):
+    site = make_site(sites=4, hosts=2)
+    backup, server_id = back_up(site), site.tenant.boot(4, site.name)
+    site.world.run_for(10)
+    site.switch_off(site.host_of(server_id))
+
+    go_back(site, backup)
+    tenant = site.tenant.at(entry)
+    assert cores_used(tenant) == 4
+    assert tenant.get(f"{COMPUTE}/limits").headers["skerry-unavailable-sites"] == "1"
+    tenant.get(f"{COMPUTE}/limits?complete=true").expect(503)
+
+
 def test_no_server_is_called_absent_while_a_host_that_may_have_it_is_silent(site):
     gone = site.admin.boot(1, f"{site.name}:{HOST_2}")
     site.admin.destroy(gone).expect(204)

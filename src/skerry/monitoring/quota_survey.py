@@ -38,7 +38,7 @@ async def survey(inquirer: Inquirer, ledger: LedgerView, is_thorough: bool = Tru
     async def read(site: str) -> None:
         with suppress(SkerryError):
             view = await inquirer.site(site)
-            found[site] = view.holding
+            found[site] = None if view.holding.is_unavailable else view.holding
             await read_all(view.peers)
 
     async def read_all(sites: list[str]) -> None:

@@ -67,7 +67,8 @@ class SiteQuota:
             lambda: Holder(site, self._runner.wake_by, self._await_record),
             self._await_record,
         )
-        homes.serve_read(READ_SITE, partial(site_view, tokens, homes.group), nodes_and_operators)
+        view = partial(site_view, tokens, homes.group, knows_its_use)
+        homes.serve_read(READ_SITE, view, nodes_and_operators)
         homes.before_leading(upgrade.convert_site)
         homes.while_leading(partial(self._runner.lead, self._take_up))
 

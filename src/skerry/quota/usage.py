@@ -118,12 +118,15 @@ def require(tokens: Tokens, reader: Reader, token: str | None, role: Role, *proj
         raise Forbidden("This needs a token or an operator's certificate.")
 
 
-def site_view(tokens: Tokens, site: str, reader: Reader, inquiry: Inquiry) -> SiteView:
+def site_view(
+    tokens: Tokens, site: str, knows_its_use: Callable[[], bool], reader: Reader, inquiry: Inquiry
+) -> SiteView:
+    """A restored site counts as unavailable until its hosts have brought back their servers."""
     require(tokens, reader, inquiry.token, "reader", inquiry.project_id)
     require_converted(reader)
     rights = read_rights(reader, inquiry.project_id)
     pairs = reader.query(Pair).where(project_id=inquiry.project_id)
-    holding = Holding(site, rights.used, rights.idle, reserve=rights.reserve)
+    holding = Holding(site, rights.used, rights.idle, not knows_its_use(), rights.reserve)
     return SiteView(holding, list(dict.fromkeys(pair.peer for pair in pairs if pair.paid)))
 
 
