@@ -11,7 +11,7 @@ from skerry.directory.quota_class import DefaultLimit
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import ROLES, Grant, Project, Role, User
-from skerry.runtime.errors import Conflict, NotFound
+from skerry.runtime.errors import NotFound
 
 Account = TypeVar("Account", Project, User)
 
@@ -102,7 +102,4 @@ async def add_role(
         held = grant or first
         return replace(held, roles=tuple(r for r in ROLES if r == role or r in held.roles))
 
-    try:
-        await editor.create(token, first)  # The usual case, in one round trip.
-    except Conflict:
-        await editor.edit(token, Grant, (project_id, user_id), add)
+    await editor.create_or_edit(token, first, add)

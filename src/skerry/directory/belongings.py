@@ -131,8 +131,14 @@ class Credentials:
         return await self._editor.create(caller.token, credential), secret
 
     async def delete(self, caller: Caller, user_id: str, credential_id: str) -> None:
-        await self.get(caller, user_id, credential_id)
-        await self._editor.delete(caller.token, ApplicationCredential, (credential_id,))
+        def check(credential: ApplicationCredential) -> None:
+            if credential.user_id != user_id:
+                raise not_found(ApplicationCredential, credential_id)
+
+        caller.require_user(user_id)
+        if not HEX_ID.fullmatch(credential_id):
+            raise not_found(ApplicationCredential, credential_id)
+        await self._editor.delete(caller.token, ApplicationCredential, (credential_id,), check)
 
     def _of(self, user_id: str) -> list[ApplicationCredential]:
         return self._homes.local.query(ApplicationCredential).where(user_id=user_id).all()

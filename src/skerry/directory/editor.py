@@ -62,12 +62,26 @@ class Editor:
         kind, key = type(record), key_of(record)
         if record.unique_name is None or self._home(record.unique_name) is self._home(key[0]):
             confirm = self.before_change(kind, key)
-            created = await self._commit(token, kind, key, None, record, None)
+            attempt = partial(self._commit, token, kind, key, None, record, None)
+            created = await self._refusing_once_copied(kind, key, attempt)
             await confirm(partial(_is_same, created))
         else:
             created = await self.edit(token, kind, key, lambda old: _only_new(old, record))
         assert created is not None
         return created
+
+    async def create_or_edit(
+        self, token: str | None, first: R, change: Callable[[R | None], R]
+    ) -> None:
+        """For a record with no unique name that is usually new, which saves reading it."""
+        kind, key = type(first), key_of(first)
+        confirm = self.before_change(kind, key)
+        try:
+            created = await self._commit(token, kind, key, None, first, None)
+        except Conflict:
+            await self.edit(token, kind, key, change)
+        else:
+            await confirm(partial(_is_same, created))
 
     async def update(
         self,
@@ -99,12 +113,21 @@ class Editor:
         key: Key,
         change: Callable[[R | None], R | None],
     ) -> R | None:
-        """Apply `change`, which may run several times, to the record as its home has it.
+        """Apply `change`, which may run several times, to the record as its home has it."""
+        confirm = self.before_change(kind, key)
+        attempt = partial(self._edit_in_turn, token, kind, key, change)
+        stored = await self._refusing_once_copied(kind, key, attempt)
+        await confirm(partial(_is_same, stored))
+        return stored
 
-        This process's edits of one record take turns, so that only other processes' can race. A
-        loser is sent the new version, and so is back a round trip before the winner's next edit.
+    async def _edit_in_turn(
+        self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
+    ) -> R | None:
+        """This process's edits of one record take turns, so that only other processes' can race.
+
+        A loser is sent the new version, and so is back a round trip before the winner's next edit.
         """
-        runtime, confirm = self._homes.runtime, self.before_change(kind, key)
+        runtime = self._homes.runtime
         begin_by = deadline_within(runtime.clock) - LAST_ATTEMPT_S
         turn = self._turns.setdefault(Address(kind.schema.name, key), asyncio.Lock())
         try:
@@ -112,14 +135,12 @@ class Editor:
                 await turn.acquire()
         except TimeoutError:
             raise _contended(kind) from None
-        absence = None
         try:
             before, version = await self.fetch(kind, key)
             while True:
                 try:
                     after = change(before)
-                    stored = await self._commit(token, kind, key, before, after, version)
-                    break
+                    return await self._commit(token, kind, key, before, after, version)
                 except Conflict as conflict:
                     if "stale" not in conflict.details:
                         raise
@@ -127,22 +148,8 @@ class Editor:
                 if runtime.clock.monotonic() > begin_by:
                     raise _contended(kind)
                 before, version = _read(kind, *found) if found else await self.fetch(kind, key)
-        except NotFound as error:
-            absence = error
         finally:
             turn.release()
-        if absence is None:
-            await confirm(partial(_is_same, stored))
-            return stored
-        # To a caller who repeats a deletion that got 504, this says that it has succeeded.
-        try:
-            await confirm(partial(_is_same, before))
-        except OutcomeUnknown:
-            raise Unavailable(
-                f"{absence} But too few groups have copied that, so a restore could bring it back. "
-                "Nothing was done. Try again."
-            ) from None
-        raise absence
 
     async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
         address = Address(kind.schema.name, key)
@@ -163,27 +170,18 @@ class Editor:
         That waits until this node's copy has the change, and a restore would find it. An operator's
         machine has no copy and waits for none, as it must work before any site does.
         """
-        home, catch_up = self._home(key[0]), self._catch_up
-        is_new_kind = kind in passed_over.KINDS
-        known = position(self._homes.local, home.number).sequence if catch_up else 0
+        home = self._home(key[0])
+        known = self._positions([home])
 
         async def confirm(shows_it: Callable[[R | None], bool]) -> None:
-            if catch_up is None:
-                return
-            copying = asyncio.ensure_future(await_copy(self._homes, home.name, is_new_kind))
             try:
-                await catch_up(home)
-                await copying
-                # A restored home logs everything again, so a copy of its log proves nothing.
-                is_lost = await self._was_restored(home, known) and not shows_it(
+                is_lost = not await self._is_copied(home, kind, known) and not shows_it(
                     (await self.fetch(kind, key))[0]
                 )
             except SkerryError as error:
                 raise OutcomeUnknown(
                     f"{home.name} has stored the change, but cannot confirm it: {error}"
                 ) from None
-            finally:
-                abandon([copying])
             if is_lost:
                 raise OutcomeUnknown(
                     f"{home.name} stored the change, but was restored, and may have lost it. "
@@ -191,6 +189,58 @@ class Editor:
                 )
 
         return confirm
+
+    def before_refusal(self, kind: type[R], key: Key) -> Callable[[SkerryError], Awaitable[bool]]:
+        """Returns what to call before saying that a record exists, or is gone.
+
+        To a caller who repeats a change that got 504, that says that it has succeeded. So it waits
+        as the change did, for the home of the key or of the refusal's `homed_with`. It gives False
+        if that home was restored meanwhile, and the question must then be put again.
+        """
+        known = self._positions(self._homes.topology.regions())
+
+        async def stands(refusal: SkerryError) -> bool:
+            home = self._home(refusal.details.get("homed_with", key[0]))
+            try:
+                return await self._is_copied(home, kind, known)
+            except SkerryError:
+                raise Unavailable(
+                    f"{refusal} But this site cannot tell that a restore of {home.name} would find "
+                    "that. Nothing was done. Try again."
+                ) from None
+
+        return stands
+
+    async def _refusing_once_copied(
+        self, kind: type[R], key: Key, attempt: Callable[[], Awaitable[R | None]]
+    ) -> R | None:
+        while True:
+            stands = self.before_refusal(kind, key)
+            try:
+                return await attempt()
+            except (Conflict, NotFound) as refusal:
+                if await stands(refusal):
+                    raise
+
+    def _positions(self, homes: list[Group]) -> dict[str, int]:
+        if self._catch_up is None:
+            return {}
+        return {home.name: position(self._homes.local, home.number).sequence for home in homes}
+
+    async def _is_copied(self, home: Group, kind: type[R], known: dict[str, int]) -> bool:
+        """Waits for the copies. False if the home was restored since this node's were `known`."""
+        if self._catch_up is None:
+            return True
+        copying = asyncio.ensure_future(
+            await_copy(self._homes, home.name, kind in passed_over.KINDS)
+        )
+        try:
+            await self._catch_up(home)
+            await copying
+        finally:
+            abandon([copying])
+        # A restored home logs everything again, so a copy of its log proves nothing.
+        return not await self._was_restored(home, known[home.name])
 
     async def _was_restored(self, home: Group, since_sequence: int) -> bool:
         try:
@@ -246,7 +296,7 @@ class Editor:
             if is_abroad and its_key != key and known.unique_name == name:
                 holder, _ = await self.fetch(kind, its_key)
                 if holder is not None and holder.unique_name == name:
-                    raise name_taken(kind, name)
+                    raise name_taken(kind, name, its_key[0])
 
     def _home(self, id_or_name: str) -> Group:
         return home_of(self._homes.topology, id_or_name)
@@ -257,8 +307,9 @@ def not_found(kind: type[DirectoryRecord], identifier: str) -> NotFound:
     return NotFound(f"{noun} {identifier[:255]} could not be found.")
 
 
-def name_taken(kind: type[DirectoryRecord], name: str) -> Conflict:
-    return Conflict(f"A {kind.schema.name} with the name {name!r} already exists.")
+def name_taken(kind: type[DirectoryRecord], name: str, owner_id: str) -> Conflict:
+    message = f"A {kind.schema.name} with the name {name!r} already exists."
+    return Conflict(message, homed_with=owner_id)
 
 
 def _read(kind: type[R], body: bytes | None, version: int) -> tuple[R | None, int]:

@@ -118,7 +118,7 @@ class DirectoryHome:
         kind = self._kind_homed_here(Address(claim.kind, key))
         owner = tx.get(kind, *key)
         if owner is not None and owner.unique_name == claim.name:
-            raise name_taken(kind, claim.name)
+            raise name_taken(kind, claim.name, key[0])
         if log.version(tx, self._origin, kind, key) == claim.holder.basis:
             log.append(tx, self._origin, kind, key, owner)
 

@@ -34,7 +34,7 @@ from skerry.models.directory import (
     User,
 )
 from skerry.net import rpc
-from skerry.net.topology import Identity
+from skerry.net.topology import Identity, group_of
 from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import (
     Conflict,
@@ -121,6 +121,22 @@ class SignIn:
             return await self._tokens.confirm(token)
         return await self._tokens.authenticate(token)
 
+    async def to_revoke(self, token: str) -> Caller:
+        """Unauthenticated only if no restore can revive it. Any site will do for a local token."""
+        claims = parse(token).claims
+        signed_at = group_of(claims.signer)
+        has_settled = False
+        while not has_settled:
+            stands = self._editor.before_refusal(Revocation, (claims.user_id,))
+            try:
+                return await self._tokens.authenticate(token, signed_at)
+            except Unauthenticated as refusal:
+                if "homed_with" not in refusal.details:
+                    raise
+                has_settled = await stands(refusal)
+        # The copy may have shown a change that a restore has undone.
+        return await self._tokens.authenticate(token, signed_at)
+
     async def revoke(self, caller: Caller, subject: Caller) -> None:
         """Void the subject's token, and the tokens made from it."""
         caller.require_user(subject.user_id)
@@ -130,11 +146,8 @@ class SignIn:
             expires_at=subject.claims.expires_at_s * 1000,
             credential_id=subject.claims.credential_id or "",
         )
-        make_visible = self._editor.before_change(Revocation, log.key_of(revocation))
-        try:
+        with suppress(Conflict):
             await self._editor.create(caller.token, revocation)
-        except Conflict:
-            await make_visible(lambda held: held is not None)
 
     async def change_password(self, user_id: str, original: str, new: str, token: str = "") -> None:
         """Needs no token, as the user's home checks the original. Voids all the user's tokens.

@@ -212,8 +212,7 @@ class Tokens:
             raise Unauthenticated("The token's signing key was withdrawn. Log in again.")
         if proof and ticks.count_of(local, proof.tick_id) > proof.last_tick:
             raise _expired()
-        if reason := self._void_because(local, claims):
-            raise Unauthenticated(f"The token is no longer valid: {reason}. Log in again.")
+        self._require_not_void(local, claims)
         self._require_remembered(claims)
         needs_region, generation = claims.is_elevated, self._generation
         try:
@@ -333,7 +332,7 @@ class Tokens:
         )
         return (*member.token_keys, *lapsing)
 
-    def _void_because(self, local: Reader, claims: Claims) -> str | None:
+    def _require_not_void(self, local: Reader, claims: Claims) -> None:
         user_id, project_id = claims.user_id, claims.project_id
 
         def is_void(kind: type[_Basis], key: log.Key, seen: int, version: int) -> bool:
@@ -348,20 +347,19 @@ class Tokens:
 
         seen = claims.user_sequence
         if is_void(User, (user_id,), seen, seen):
-            return "its user was deleted or disabled, or has a new password"
+            raise _void("its user was deleted or disabled, or has a new password", user_id)
         if revocations.is_revoked(local, claims):
-            return "it was revoked"
+            raise _void("it was revoked", user_id)
         credential_id = claims.credential_id
         if credential_id and is_void(ApplicationCredential, (credential_id,), seen, seen):
-            return "its application credential was deleted"
+            raise _void("its application credential was deleted", user_id)
         if project_id is not None:
             seen = claims.project_sequence
             of_project, of_grant = claims.versions or (seen, seen)
             if is_void(Project, (project_id,), seen, of_project):
-                return "its project was deleted or disabled"
+                raise _void("its project was deleted or disabled", project_id)
             if is_void(Grant, (project_id, user_id), seen, of_grant):
-                return "its user lost a role in the project"
-        return None
+                raise _void("its user lost a role in the project", project_id)
 
     def _directory_changed(self, _change: object) -> None:
         self._generation += 1
@@ -371,6 +369,11 @@ def _make_room(cache: dict[str, _Verified] | dict[str, _Doubted], limit: int) ->
     if len(cache) >= limit:
         for oldest in list(cache)[: limit // 8]:
             del cache[oldest]
+
+
+def _void(reason: str, homed_with: str) -> Unauthenticated:
+    message = f"The token is no longer valid: {reason}. Log in again."
+    return Unauthenticated(message, homed_with=homed_with)
 
 
 def _expired() -> Unauthenticated:

@@ -13,11 +13,9 @@ from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
 from skerry.directory import Caller
 from skerry.directory.accounts import Account
-from skerry.directory.claims import parse
 from skerry.directory.passwords import MAX_PASSWORD_CHARS
 from skerry.directory.sign_in import Login, no_role, wrong_credentials
 from skerry.models.directory import Name, Project, User
-from skerry.net.topology import group_of
 from skerry.runtime.errors import Invalid, NotFound, Unauthenticated
 
 Secret = Annotated[str, msgspec.Meta(max_length=MAX_PASSWORD_CHARS)]
@@ -200,9 +198,10 @@ class AuthRoutes:
         if not token:
             raise Invalid("This request needs a token in the X-Subject-Token header.")
         try:
-            # A token that is good only at its signer's site can be revoked through any.
-            at = group_of(parse(token).claims.signer) if request.method == "DELETE" else ""
-            subject = await self._tokens.authenticate(token, at)
+            if request.method == "DELETE":
+                subject = await self._directory.sign_in.to_revoke(token)
+            else:
+                subject = await self._tokens.authenticate(token)
         except Unauthenticated as error:
             raise NotFound(f"The subject token is not valid. {error}") from None
         request.caller.require_user(subject.user_id)
