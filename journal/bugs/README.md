@@ -9,6 +9,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A busy node's listing waited past its deadline for a shared answer](shared-answer-outlasted-a-page.md)
 - [A busy site refused the launches that an election had held up](election-backlog-taken-for-overload.md)
 - [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
+- [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](old-copy-misses-an-agent.md)
 - [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)

@@ -40,8 +40,23 @@ Not as the rule was first written. Checking the claim found five cases in which 
 A holder's copy proves nothing if the region was restored between the change and the copy, as a restored region logs everything again.
 So the entry site asks the region afterwards. If there was a restore, it confirms only if the record still shows the change.
 
+## Refusals wait too
+
+With two of a region's three sites down, a revocation and a credential's deletion got 504 and then 404, and three creates got 504 and then 409.
+A caller takes those for success. Only deletions that went through the home had waited. Now the editor holds back every 404 and 409 of a change
+until the log of the home that it rests on is copied, and answers 503 otherwise. The other option was to hide a change until it is copied, which
+would leave a leaked token working for longer.
+
+## A restore that 0.6.0 left open
+
+The upgrade's refusal read only the region's own record of whom it awaited, and ignored one from before its latest loss. So a second restore, or a
+joint reboot during an upgrade by hand, dropped the awaited site's confirmed changes with no word. The sites hold copies of that record, and a region
+with no tick hears all of them anyway. It now goes by the latest copy, and stays shut until the operator gives those sites up.
+
 ## What remains
 
 - Changes of the fleet map, and the first admin, wait for no site, as they must work before any site runs. The map's master copy is the operator's.
-- A change that got 504 is visible, so its repeat can get 404 or 409. That is no confirmation.
+- A change that got 504 shows in reads, so a client that looks first takes it for done. Lists come from the site's own copy, and must work in a cut.
+- A logout or a new password that got 504 makes its own repeat fail with 401. That is answered before admission, so waiting there would let anybody
+  with a dead token make the site call across the WAN.
 - If the region and all of a change's holders lose their disks, it is lost. Nothing that is left can tell that it was made.

@@ -1,6 +1,7 @@
 """A restored region finds every change of the directory that it confirmed, whoever is silent."""
 
 import asyncio
+from functools import partial
 from itertools import permutations
 
 import pytest
@@ -26,8 +27,10 @@ from tests.operations.test_going_back import (
     make_project,
 )
 from tests.quota.probes import fill
+from tests.quota.test_restored_projects import keep_launching
 
 FLAVORS, KEY_PAIRS = f"{COMPUTE}/flavors", f"{COMPUTE}/os-keypairs"
+TOKENS = "/identity/v3/auth/tokens"
 OTHER, THIRD = HOUSING[1:]
 
 
@@ -40,11 +43,11 @@ def store_of(office, group=REGION):
     return office.fleet.leader(group).program.homes.local
 
 
-def write_at_region(office, transaction):
+def write_at(office, group, transaction):
     async def commit():
-        await office.fleet.current_leader(REGION).program.homes.write_now(transaction)
+        await office.fleet.current_leader(group).program.homes.write_now(transaction)
 
-    office.fleet.leader(REGION).run(commit())
+    office.fleet.leader(group).run(commit())
 
 
 def lose_while_apart(office, prepare, behind, silent, changes):
@@ -73,7 +76,7 @@ def test_access_that_was_ended_stays_ended_while_the_entry_site_is_silent(
         admin.delete(f"{USERS}/{gone.user_id}").expect(204)
         password = {"user": {"original_password": PASSWORD, "password": "new"}}
         changed.at(entry).post(f"{USERS}/{changed.user_id}/password", password).expect(204)
-        admin.delete("/identity/v3/auth/tokens", {"X-Subject-Token": out.token}).expect(204)
+        admin.delete(TOKENS, {"X-Subject-Token": out.token}).expect(204)
         roles = f"{PROJECTS}/{demoted.project_id}/users/{demoted.user_id}/roles"
         admin.delete(f"{roles}/member").expect(204)
 
@@ -85,6 +88,36 @@ def test_access_that_was_ended_stays_ended_while_the_entry_site_is_silent(
     kept.at(behind).get(FLAVORS).expect(200)
     fleet.anonymous.at(behind).try_login("gone", PASSWORD, "gone").expect(401)
     fleet.anonymous.at(behind).login("changed", "new", "changed")
+
+
+@either_way
+def test_a_lowered_limit_binds_whenever_the_entry_site_returns(make_office, prepare):
+    office = make_office()
+    tenant = office.fleet.new_tenant("web", cores=20)
+
+    def changes():
+        office.fleet.admin.set_limits(tenant.project_id, cores=2).expect(200)
+
+    office.run(lose_while_apart(office, prepare, [OTHER], [SITE], changes))
+    replies, stop = keep_launching(tenant, OTHER)
+    bring_back(office, SITE)
+    stop()
+    assert (replies.count(202), replies[-1]) == (2, 403)
+
+
+def test_two_regions_that_are_lost_together_find_their_changes_without_the_entry_site(make_office):
+    office = make_office(sites=6, regions=2, hosts=1)
+    losses = [by_restore(office, region) for region in office.fleet.regions]
+    made = [make_project(office, region=region) for region in office.fleet.regions]
+    office.stop(SITE)
+    repairs = [lose() for lose in losses]
+
+    async def restore_both(crew):
+        await asyncio.gather(*(repair(crew) for repair in repairs))
+
+    office.run(restore_both)
+    for name in made:
+        office.fleet.admin.at(OTHER).post(PROJECTS, {"project": {"name": name}}).expect(409)
 
 
 def test_a_new_tenant_is_whole_and_within_its_limit_after_two_restores(make_office):
@@ -124,6 +157,58 @@ def test_a_change_that_one_site_holds_is_not_confirmed_and_ends_the_same_everywh
     bring_back(office, entry)
     for site in fleet.sites:
         fleet.anonymous.at(site).login("gone", PASSWORD, "gone")
+
+
+def repeatable_changes(office):
+    """Each call, with the status of its repeat."""
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("one", cores=8)
+    out = office.fleet.new_tenant("out", cores=8)
+    credential = make_credential(tenant, name="robot").json["application_credential"]
+    credentials = f"{USERS}/{tenant.user_id}/application_credentials"
+    flavor = {"id": "made", "name": "made", "vcpus": 1, "ram": 1, "disk": 1}
+    office.world.run_for(3)
+    return [
+        (partial(admin.delete, TOKENS, {"X-Subject-Token": out.token}), 404),
+        (partial(tenant.delete, f"{credentials}/{credential['id']}"), 404),
+        (partial(admin.post, PROJECTS, {"project": {"name": "made"}}), 409),
+        (partial(admin.post, FLAVORS, {"flavor": flavor}), 409),
+        (partial(tenant.post, KEY_PAIRS, {"keypair": {"name": "laptop"}}), 409),
+    ]
+
+
+def test_a_repeat_says_that_a_change_is_done_only_once_it_is_copied(make_office):
+    office = make_office()
+    changes = repeatable_changes(office)
+    office.stop(OTHER, THIRD)
+    assert [(call().status, call().status) for call, _ in changes] == [(504, 503)] * len(changes)
+    bring_back(office, OTHER)
+    for call, status in changes:
+        call().expect(status)
+
+
+def test_a_token_that_an_unconfirmed_change_has_ended_is_not_called_revoked(make_office):
+    office = make_office()
+    admin, out = office.fleet.admin, office.fleet.new_tenant("out", cores=8)
+    revoke = partial(admin.delete, TOKENS, {"X-Subject-Token": out.token})
+
+    def changes():
+        admin.delete(f"{PROJECTS}/{out.project_id}/users/{out.user_id}/roles/member").expect(504)
+        revoke().expect(503)
+
+    office.run(lose_while_apart(office, by_restore, [OTHER, THIRD], [SITE], changes))
+    bring_back(office, SITE)
+    out.get(FLAVORS).expect(200)
+    revoke().expect(204)
+    revoke().expect(404)
+
+
+@pytest.mark.xfail(strict=True, reason="A read shows a change that is not confirmed.")
+def test_a_client_that_looks_before_it_deletes_is_not_told_that_the_user_is_gone(make_office):
+    office = make_office()
+    admin, gone = office.fleet.admin, office.fleet.new_tenant("gone", cores=8)
+    office.stop(OTHER, THIRD)
+    admin.delete(f"{USERS}/{gone.user_id}").expect(504)
+    assert admin.get(f"{USERS}/{gone.user_id}").status != 404
 
 
 @pytest.mark.parametrize("how", ["cut", "stopped"])
@@ -204,11 +289,30 @@ def test_a_region_does_not_serve_with_a_restore_that_the_last_release_left_open(
     office = make_office()
     gaps = (migration.Gap((SITE,)),)
     origin = office.fleet.groups[REGION].number
-    write_at_region(office, lambda tx: tx.put(migration.Gaps(origin=origin, sequence=1, gaps=gaps)))
+    write_at(
+        office, REGION, lambda tx: tx.put(migration.Gaps(origin=origin, sequence=1, gaps=gaps))
+    )
     office.stop(REGION), office.start(REGION)
     office.world.run_for(20)
     office.fleet.admin.post(PROJECTS, {"project": {"name": "new"}}).expect(503)
     assert "take-back" in str(office.run(lambda crew: crew.statuses(REGION)))
+
+
+@pytest.mark.parametrize("known_to", [REGION, OTHER])
+def test_nor_does_it_pass_over_that_restore_when_it_is_lost_again(
+    make_office, monkeypatch, known_to
+):
+    monkeypatch.setattr(ticks, "until_upgraded", lambda *_: asyncio.Event().wait())
+    office = make_office()
+    origin, gaps = office.fleet.groups[REGION].number, (migration.Gap((SITE,)),)
+    left_open = migration.Gaps(origin=origin, sequence=1, gaps=gaps)
+    write_at(office, known_to, lambda tx: tx.put(left_open))
+    repair = by_restore(office, REGION)()
+    with pytest.raises(OutcomeUnknown, match=f"0.6.0 restored it without {SITE}"):
+        office.run(repair)
+    make_project(office, status=503)
+    assert office.run(repair, word=Word(given_up=(SITE,))).unheard == [SITE]
+    make_project(office)
 
 
 def test_the_operator_sees_one_list_of_who_is_awaited(make_office):

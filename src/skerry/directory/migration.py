@@ -1,5 +1,6 @@
 """What a region of 0.6.0 may have left half done when it was upgraded."""
 
+from collections.abc import Iterable
 from functools import partial
 
 from msgspec import Struct
@@ -45,6 +46,13 @@ def unfinished_restore(region: str, sites: list[str]) -> str:
     )
 
 
+def stranded_sites(topology: Topology, copies: Iterable[Gaps | None]) -> list[str]:
+    """Those that the latest of these copies of one region's gaps still awaits."""
+    latest = max(filter(None, copies), key=lambda held: held.sequence, default=None)
+    awaited = {site for gap in latest.gaps for site in gap.sites} if latest else ()
+    return [site.name for site in topology.sites() if site.name in awaited]
+
+
 def has_outlived_old_endpoints(reader: Reader, topology: Topology, origin: int) -> bool:
     """One of 0.6.0 confirmed a change that only its own site held. Ticks begin after them."""
     ticks = (tick for tick in reader.query(Tick) if home_of(topology, tick.id).number == origin)
@@ -58,9 +66,9 @@ def migrate_region(homes: Homes) -> None:
 async def _migrate(homes: Homes, origin: int) -> None:
     local = homes.local
     check, held = local.get(VouchCheck, origin), local.get(Gaps, origin)
-    if held and held.revision > local.restored_at:
-        awaited = {site for gap in held.gaps for site in gap.sites}
-        if sites := [site.name for site in homes.topology.sites() if site.name in awaited]:
-            return homes.replica.withdraw(unfinished_restore(homes.group, sites))
+    # If it has gone back since, its search for its changes names those sites (`taking_back.py`).
+    is_of_this_epoch = held and held.revision > local.restored_at
+    if is_of_this_epoch and (sites := stranded_sites(homes.topology, [held])):
+        return homes.replica.withdraw(unfinished_restore(homes.group, sites))
     if check and check.is_open and check.restored_at == local.restored_at:
         homes.replica.admit_loss("an earlier release had yet to check a vouch")

@@ -20,7 +20,7 @@ from skerry.directory import log, passed_over
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.log import Cursor, LogBatch
-from skerry.directory.migration import has_outlived_old_endpoints
+from skerry.directory.migration import Gaps, has_outlived_old_endpoints, stranded_sites
 from skerry.directory.procedures import POSITION, may_read
 from skerry.directory.standing import DIRECTORY
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
@@ -54,6 +54,7 @@ class Share(msgspec.Struct, frozen=True):
     position: LogPosition
     is_whole: bool
     """False if the site has never caught up, or has itself gone back since."""
+    gaps: Gaps | None = None
 
 
 GIVE_WORD = Procedure[Word, Progress]("directory.give_word", Word, Progress)
@@ -90,7 +91,9 @@ def _give_word(tx: Transaction, word: Word) -> Progress:
 
 def _share(reader: Reader, origin: int) -> Share:
     held = log.position(reader, origin)
-    return Share(held, held.settled > 0 and not DIRECTORY.is_pending(reader))
+    return Share(
+        held, held.settled > 0 and not DIRECTORY.is_pending(reader), reader.get(Gaps, origin)
+    )
 
 
 def serve_taking_back(homes: Homes) -> None:
@@ -166,12 +169,22 @@ class Search:
             doubted = await self._take_from_sites(sites, search)
             silent = {g.name for g in (*others, *sites)} - self._taken - {*doubted}
             is_due = bool(others) or clock.monotonic() >= patient_until
-            is_over = not doubted and (not silent or (is_due and self._can_spare(silent, sites)))
+            stranded = self._stranded(search)
+            has_enough = not silent or (is_due and self._can_spare(silent, sites))
+            is_over = has_enough and not doubted and not stranded
             with suppress(SkerryError):
-                await homes.write_now(partial(_note, silent, doubted, is_over))
+                await homes.write_now(partial(_note, silent, doubted, stranded, is_over))
                 if is_over:
                     return
             await asyncio.sleep(RETRY_S)
+
+    def _stranded(self, search: TakingBack) -> list[str]:
+        """Its backup may be older than 0.6.0's restore, so the sites' copies count too."""
+        local, origin = self._homes.local, self._region.number
+        if has_outlived_old_endpoints(local, self._topology, origin):
+            return []
+        copies = [local.get(Gaps, origin), *(share.gaps for share in self._shares.values())]
+        return [s for s in stranded_sites(self._topology, copies) if s not in search.given_up]
 
     def _can_spare(self, silent: set[str], sites: list[Group]) -> bool:
         topology, region = self._topology, self._topology.group(self._region.name)
@@ -262,9 +275,13 @@ class Search:
             self._taken.add(group)
 
 
-def _note(silent: set[str], doubted: list[str], is_over: bool, tx: Transaction) -> None:
-    DIRECTORY.note(tx, () if is_over else (*silent, *doubted))
+def _note(
+    silent: set[str], doubted: list[str], stranded: list[str], is_over: bool, tx: Transaction
+) -> None:
+    DIRECTORY.note(tx, () if is_over else (*silent, *doubted, *stranded))
     search = search_of(tx)
-    now = replace(search, silent=tuple(sorted(silent)), doubted=tuple(doubted))
+    now = replace(
+        search, silent=tuple(sorted(silent)), doubted=tuple(doubted), stranded=tuple(stranded)
+    )
     if now != search:
         tx.put(now)

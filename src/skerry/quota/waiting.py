@@ -133,7 +133,8 @@ def unreachable(project_id: str, groups: list[str]) -> Refused:
     return Unavailable(
         f"Cannot check the quota of project {project_id}: this site holds too few of its rights, "
         f"and {cause}. Nothing was done. Try again later. An admin can "
-        "raise the limit, or reserve part of it for this site.",
+        "raise the limit, or reserve part of it for this site, unless `skerry doctor` says that "
+        "its region is recovering its quota rights.",
         sites=groups,
     )
 
