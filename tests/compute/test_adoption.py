@@ -147,6 +147,16 @@ def test_no_server_is_called_absent_while_a_host_that_may_have_it_is_silent(site
     assert shown(site, server_id)["status"] == "ACTIVE"
 
 
+def test_a_listing_that_names_such_a_site_shows_its_servers_as_unknown(site):
+    site.admin.boot(1, f"{site.name}:{HOST_2}")
+    backup = back_up(site)
+    site.switch_off(HOST_1)
+    go_back(site, backup)
+    listing = site.admin.list("freshness=true").expect(200).json
+    assert listing["freshness"]["unavailable_sites"] == [site.name]
+    assert [server["status"] for server in listing["servers"]] == ["UNKNOWN"]
+
+
 @pytest.mark.parametrize("is_in_the_backup", [True, False])
 @pytest.mark.parametrize("agent_is_away", [True, False])
 def test_edits_since_the_backup_come_back(site, is_in_the_backup, agent_is_away):

@@ -262,7 +262,13 @@ class SiteListing:
                 "hosts run. Start or fence those, or send freshness=true to get what is known."
             )
         named = tuple(dict.fromkeys((*page.freshness.unavailable_sites, self._rpc.site)))
-        return replace(page, freshness=replace(page.freshness, unavailable_sites=named))
+
+        def age_of(server_id: str) -> tuple[int, bool]:
+            age_ms, is_unavailable = page.age_of(server_id)
+            return age_ms, is_unavailable or site_in(server_id) == self._number
+
+        freshness = replace(page.freshness, unavailable_sites=named)
+        return replace(page, freshness=freshness, age_of=age_of)
 
     def _is_kept(self, query: ListQuery, page: MixedPage) -> bool:
         """Whether a cut would leave this site with the rows that the page has of sites in reach."""
