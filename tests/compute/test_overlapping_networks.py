@@ -7,10 +7,12 @@ import pytest
 from skerry.compute.attachments.addresses.network import default_network
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import SettingsChange
+from skerry.compute.settings import settings_of
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
 from tests.node.test_old_register import EXAMPLE
+from tests.quota.test_restored_projects import by_restore
 
 NETWORK = "192.0.2.0/28"
 
@@ -75,6 +77,42 @@ def test_a_cut_site_keeps_its_network_and_holds_up_no_other(fleet):
         node.kill()
     with pytest.raises(Unavailable, match="site-004"):
         take(fleet, "site-003", NETWORK)
+
+
+def silence(fleet, site):
+    for node in fleet.nodes(site):
+        node.kill()
+
+
+def test_a_network_that_a_site_took_just_before_it_fell_silent_is_not_free(fleet):
+    fleet.operator.begin(change(fleet, "site-004", NETWORK))
+    stores = [node.program.homes.local for node in fleet.nodes("site-004")]
+    deadline = fleet.world.now + 10
+    while not any(settings_of(store, "site-004").network == NETWORK for store in stores):
+        assert fleet.world.now < deadline
+        fleet.world.run_for(0.0001)
+    fleet.cut("site-004")
+    with pytest.raises(Conflict, match="site-004"):
+        take(fleet, "site-002", NETWORK)
+
+
+def test_a_site_takes_no_network_that_its_region_cannot_hear_of(fleet):
+    silence(fleet, "region-01")
+    with pytest.raises(Unavailable, match="region-01"):
+        take(fleet, "site-004", NETWORK)
+    assert network_at(fleet, "site-004") == default_network(4)
+    take(fleet, "site-004", NETWORK, may_overlap=True)
+
+
+def test_a_restored_region_does_not_vouch_for_a_silent_sites_old_network(fleet):
+    fleet.world.run_for(2)
+    go_back = by_restore(fleet, "region-01")
+    take(fleet, "site-004", NETWORK)
+    silence(fleet, "site-004")
+    go_back()
+    fleet.world.run_for(10)
+    with pytest.raises(Unavailable, match="site-004"):
+        take(fleet, "site-002", NETWORK)
 
 
 def test_a_site_that_is_added_later_gets_a_default_network_that_no_site_was_given(tmp_path):

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from functools import partial
+from typing import TypeVar
 
 import msgspec
 
@@ -16,8 +17,9 @@ from skerry.compute.attachments.addresses.network import Network, network_of
 from skerry.compute.region_witness import serve_site_revisions
 from skerry.compute.settings import settings_of
 from skerry.directory import Caller, Tokens
-from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record
+from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
 from skerry.models.hosts import Aggregate, KnownAggregate, KnownNetwork, SiteSettings
+from skerry.models.networks import WantedNetwork
 from skerry.models.restores import HeardRestore
 from skerry.net.rpc import nodes_and_operators
 from skerry.net.topology import group_of
@@ -30,6 +32,8 @@ from skerry.runtime.errors import (
     Unauthenticated,
     Unavailable,
 )
+
+T = TypeVar("T")
 
 TIMEOUT_S = 2.0
 HEARD_WITHIN_S = 4.0
@@ -45,6 +49,8 @@ class Outline(msgspec.Struct, frozen=True):
     revisions: dict[int, int]
     # Some that the region lacks.
     aggregates: list[Aggregate]
+    # The network that the site is about to take.
+    wanted: str | None = None
 
 
 # Returns the revisions that the region then holds.
@@ -54,6 +60,8 @@ TELL_AGAIN: Procedure[int, None] = Procedure("outlines.tell_again", int, None)
 NETWORKS: Procedure[None, dict[str, Network]] = Procedure(
     "outlines.networks", None, dict[str, Network]
 )
+# Each site's network, and any that it wants. It lacks the sites that are unheard since a restore.
+HELD: Procedure[None, dict[str, list[str]]] = Procedure("outlines.held", None, dict[str, list[str]])
 # Takes a site and a name. It needs no token, as one that a cut site gave is good only there.
 HAS_AGGREGATE: Procedure[tuple[str, str], bool] = Procedure(
     "outlines.has_aggregate", tuple[str, str], bool
@@ -70,6 +78,7 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     """For region nodes."""
     homes.serve_write(TELL, _store, lambda peer: peer.role == "site")
     homes.serve_read(NETWORKS, _networks, nodes_and_operators)
+    homes.serve_read(HELD, _held, nodes_and_operators)
     homes.serve_read(HAS_AGGREGATE, _has_aggregate, lambda peer: peer.role == "site")
     AdminGate(homes, tokens).read(AGGREGATES, _aggregates)
     recover(homes, _OUTLINES, partial(_own_sites, homes), partial(_ask_again, homes))
@@ -93,8 +102,9 @@ def _note_restore(tx: Transaction, restored_at: int) -> None:
 def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
     site, known = tx.peer.site, tx.get(KnownNetwork, tx.peer.site)
     cidr, gateway = outline.network
-    if known is None or (known.cidr, known.gateway) != (cidr, gateway):
-        tx.put(KnownNetwork(site=site, cidr=cidr, gateway=gateway))
+    told = KnownNetwork(site=site, cidr=cidr, gateway=gateway, wanted=outline.wanted)
+    if known is None or known.revision <= tx.restored_at or replace(known, revision=0) != told:
+        tx.put(told)
     held = {}
     for row in tx.query(KnownAggregate).where(site=site).all():
         if row.id in outline.revisions:
@@ -109,6 +119,11 @@ def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
 
 def _networks(reader: Reader, _: None) -> dict[str, Network]:
     return {row.site: Network(row.cidr, row.gateway) for row in reader.query(KnownNetwork)}
+
+
+def _held(reader: Reader, _: None) -> dict[str, list[str]]:
+    heard = (row for row in reader.query(KnownNetwork) if row.revision > reader.restored_at)
+    return {row.site: list(filter(None, (row.cidr, row.wanted))) for row in heard}
 
 
 def _aggregates(reader: Reader, sites: list[str]) -> list[Aggregate]:
@@ -136,6 +151,7 @@ class Outliner:
         if not homes.is_worker:
             homes.watch(Aggregate, lambda _: self._changed.set())
             homes.watch(SiteSettings, lambda _: self._changed.set())
+            homes.watch(WantedNetwork, lambda _: self._changed.set())
             homes.watch(HeardRestore, lambda _: self._hear_of_restore())
 
     def _hear_of_restore(self) -> None:
@@ -153,13 +169,15 @@ class Outliner:
                 told, self._is_in_doubt = None, False
             site, aggregates = homes.topology.group(homes.site), homes.local.query(Aggregate).all()
             network = network_of(settings_of(homes.local, site.name), site.number)
+            change = homes.local.get(WantedNetwork, site.name)
+            wanted = change.cidr if change else None
             revisions = {aggregate.id: aggregate.revision for aggregate in aggregates}
             self._heard = {
                 (each.id, each.name)
                 for each in aggregates
                 if held.get(each.id) == each.revision or (each.id, each.name) in self._heard
             }
-            if (told, held) == (network, revisions):
+            if (told, held) == ((network, wanted), revisions):
                 try:
                     async with asyncio.timeout(REPEAT_S):
                         await self._changed.wait()
@@ -168,29 +186,54 @@ class Outliner:
                 continue
             lacking = (each for each in aggregates if held.get(each.id) != each.revision)
             some = list(until_full(lacking, lambda each: len(encode_record(each))))
+            outline = Outline(network, revisions, some, wanted)
             try:
-                held = await homes.write(site.region, TELL, Outline(network, revisions, some))
+                held = await homes.write(site.region, TELL, outline)
             except SkerryError:
                 told = None
                 await backoff.pause()
             else:
-                told = network
+                told = network, wanted
                 backoff.reset()
 
 
 async def known_networks(homes: Homes) -> dict[str, Network]:
+    return await _as_heard(homes, NETWORKS, lambda default: default)
+
+
+async def held_networks(homes: Homes) -> dict[str, list[str]]:
+    """Each other site's network, and any that it is about to take."""
+    return await _as_heard(homes, HELD, lambda default: [default.cidr])
+
+
+async def is_held(homes: Homes, site: str, cidr: str) -> bool:
+    """Whether its region soon says that the site has or wants that network."""
+    region = homes.topology.group(site).region
+    with suppress(TimeoutError):
+        async with asyncio.timeout(HEARD_WITHIN_S):
+            while True:
+                with suppress(SkerryError):
+                    if cidr in (await homes.read(region, HELD, None, TIMEOUT_S)).get(site, ()):
+                        return True
+                await asyncio.sleep(FIRST_RETRY_S / 2)
+    return False
+
+
+async def _as_heard(
+    homes: Homes, procedure: Procedure[None, dict[str, T]], of_unbuilt: Callable[[Network], T]
+) -> dict[str, T]:
     """It lacks the sites that have served, and whose region is silent or has not heard of them."""
-    topology, found = homes.topology, dict[str, Network]()
+    topology, found = homes.topology, dict[str, T]()
 
     async def ask(region: str) -> None:
         with suppress(SkerryError):
-            told = await homes.read(region, NETWORKS, None, TIMEOUT_S)
+            told = await homes.read(region, procedure, None, TIMEOUT_S)
             found.update((s.name, told[s.name]) for s in sites[region] if s.name in told)
 
     sites = defaultdict(list)
     for site in topology.sites():
         if not topology.may_have_served(site):
-            found[site.name] = network_of(SiteSettings(site=site.name), site.number)
+            found[site.name] = of_unbuilt(network_of(SiteSettings(site=site.name), site.number))
         elif site.name != homes.site:
             sites[site.region].append(site)
     await asyncio.gather(*map(ask, sites))

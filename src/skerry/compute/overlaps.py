@@ -1,7 +1,7 @@
 """No two sites give out one address, unless an operator has asked for that.
 
-A site first stores the network that it wants, and only then are the others read. So of two changes
-that race, at least one sees the other.
+A site first stores the network that it wants, and tells its region, which answers for it in a cut.
+Only then are the others read. So of two changes that race, at least one sees the other.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from ipaddress import IPv4Network
 
 from skerry.compute.admin_calls import AdminCalls, AdminGate, Signed, admin_procedure
 from skerry.compute.attachments.addresses.network import network_of, usable
-from skerry.compute.outlines import known_networks
+from skerry.compute.outlines import held_networks, is_held
 from skerry.compute.settings import settings_of
 from skerry.directory import Caller
 from skerry.mapper import Homes, Procedure, Reader, Transaction
@@ -62,11 +62,11 @@ async def changing(
 async def _require_free(
     homes: Homes, calls: AdminCalls, caller: Caller | None, site: str, cidr: str
 ) -> None:
-    """A silent site has the network that its region last heard of."""
-    asking = calls.read_everywhere(caller, TAKEN), known_networks(homes)
+    is_told = await is_held(homes, site, cidr)
+    asking = calls.read_everywhere(caller, TAKEN), held_networks(homes)
     (taken, _), told = await asyncio.gather(*asking)
     answered = {name for name, _ in taken}
-    taken += [(name, network.cidr) for name, network in told.items() if name not in answered]
+    taken += [(name, held) for name in told if name not in answered for held in told[name]]
     for name, other in taken:
         if name != site and IPv4Network(cidr).overlaps(IPv4Network(other)):
             raise Conflict(
@@ -78,6 +78,11 @@ async def _require_free(
         raise Unavailable(
             f"Cannot tell whether {cidr} overlaps the network of {some_of(unknown)}. Nothing "
             f"was changed. Try again later. {_OR_ALLOW}"
+        )
+    if not is_told:
+        raise Unavailable(
+            f"{homes.topology.group(site).region} has not heard that {site} wants {cidr}, so "
+            f"another site could take it in a cut. Nothing was changed. {_OR_ALLOW}"
         )
 
 

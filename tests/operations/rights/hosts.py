@@ -35,6 +35,7 @@ RIGHTS = {
     # Reading the directory, and a site's health and size.
     "hosts.settings": NODES | OPERATOR,
     "outlines.networks": NODES | OPERATOR,
+    "outlines.held": NODES | OPERATOR,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "outlines.has_aggregate": SITES,
     "outlines.is_heard": PEER | SITES,
