@@ -17,5 +17,9 @@ listing for the page that the marker followed. Each repair of the remembered pla
 **What the first draft missed.** It read the marker's server from the index, which can be a version behind the page that listed it. A
 server that had just been renamed then looked as if it had never moved. The home has the latest version, so it is asked first.
 
-**What is left.** The bound on `updated_at` assumes that a site's clock is not set back between two changes of one server. If the home is silent, the index's
+**A clock that goes back.** The bound on `updated_at` took a server's last stamp for its latest. After a site's clocks were set back by a minute, a marker
+skipped a row with 200. Stamps that never go back would mend that, but a clock that was once a year ahead would then date that server's deletion a year ahead too.
+So a server notes that it was stamped out of order, and as a marker it may then have stood anywhere.
+
+**What is left.** If the home is silent, the index's
 last version is used, and the page names that site.

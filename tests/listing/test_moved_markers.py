@@ -184,6 +184,27 @@ def test_no_change_makes_a_marker_skip_a_row(tenant, servers, rename, key, way, 
         assert reply.status == 400 or set(listed[at + 1 :]) - {changed} <= set(found(reply))
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_clock_that_is_set_back_makes_no_marker_skip_a_row(
+    fleet, tenant, servers, rename, is_deleted
+):
+    def set_clocks(skew_s):
+        for node in fleet.nodes(HERE):
+            node.wall_skew_s = skew_s
+
+    order = "sort_key=updated_at&changes-before=2999-01-01T00:00:00Z"
+    set_clocks(60)
+    rename("b", "b"), rename("c", "c")
+    assert names(tenant.list(f"{order}&limit=1")) == "c"
+    set_clocks(0)
+    if is_deleted:
+        tenant.destroy(servers["c"]).expect(204)
+        tenant.wait_for(servers["c"], "DELETED")
+    else:
+        rename("c", "c"), rename("c", "c")
+    assert b"may have moved" in tenant.list(f"{order}&marker={servers['c']}").expect(400).body
+
+
 def test_a_marker_is_placed_by_its_home_and_not_by_an_index_that_lags(fleet, tenant, servers):
     tenant.put(f"/compute/v2.1/servers/{servers['c']}", {"server": {"name": "0"}}).expect(200)
     assert names(tenant.list(f"{BY_NAME}&limit=1")) == "0"

@@ -67,7 +67,7 @@ class Adoption:
             if (kept.server.edited_at, kept.server.revision) > (server.edited_at, server.revision):
                 labels = {name: getattr(kept.server, name) for name in _LABELS}
                 if (relabelled := replace(server, **labels)) != server:
-                    tx.put(relabelled, updated_at=tx.now_ms)
+                    tx.put(relabelled.stamped(tx.now_ms))
         elif self._is_forgotten(guest):
             self._revive(kept, guest)
 
@@ -85,7 +85,7 @@ class Adoption:
             self._books.quota.release(tx, server.project_id, server.charge.beyond(built.charge))
         if kept.server.image_id == guest.image_id and kept.server.task != DELETING:
             built = self._with_setup(built, kept)
-        return tx.put(built, updated_at=tx.now_ms)
+        return tx.put(built.stamped(tx.now_ms))
 
     def goes_on_deleting(self, guest: Guest) -> bool:
         """After it is compared. A delete that its host had yet to carry out is ordered again."""
@@ -127,7 +127,7 @@ class Adoption:
         bare = replace(bare, found_size=None, found_shape=None, group=self._group_of(server))
         # Its host is usually sent the record before the boot, which is far nearer than today.
         bare = replace(bare, launched_at=server.launched_at or server.created_at)
-        tx.put(self._with_setup(bare, kept), updated_at=tx.now_ms)
+        tx.put(self._with_setup(bare, kept).stamped(tx.now_ms))
         self._books.quota.charge(tx, server.project_id, bare.charge)
         if kept.key:
             held = tx.get(LaunchKey, server.project_id, kept.key.key)

@@ -21,7 +21,7 @@ def show(tx: Transaction, name: str) -> bool:
     servers = hosts.servers_on(tx, name)
     behind = iter([each for each in servers if each.host == name and each.silent_host != mark])
     for server in tx.while_room(behind):
-        tx.put(replace(server, silent_host=mark), updated_at=tx.now_ms)
+        tx.put(server.stamped(tx.now_ms), silent_host=mark)
     is_unfinished = next(behind, None) is not None
     # Halfway, it must count as behind whichever way the host then turns.
     if not is_unfinished or not host.up:

@@ -30,6 +30,7 @@ SITE_TIMEOUT_S = 3.0
 _CHANGED_BY_DELETION = frozenset(("updated_at", "vm_state", "status"))
 _NEVER_CHANGED = frozenset(("created_at", "id", "site"))
 _LAST_TEXT = chr(0x10FFFF) * 256
+_LAST_MS = 2**48 - 1
 
 # It takes a token and an id, and also finds a server that was lately deleted.
 FIND = Method[tuple[str, str], Server | None](
@@ -123,6 +124,8 @@ def _outermost(server: Server, query: ListQuery, is_highest: bool) -> bytes:
         name, is_high = key.removeprefix("-"), is_highest != key.startswith("-")
         if name in _NEVER_CHANGED or (name == "name" and server.first_name is None):
             fields[name] = getattr(server, name)
+        elif name == "updated_at" and server.was_set_back:
+            fields[name] = _LAST_MS if is_high else 0
         elif name == "updated_at":
             fields[name] = (max if is_high else min)(server.created_at, server.updated_at)
         else:

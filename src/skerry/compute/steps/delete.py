@@ -34,7 +34,7 @@ def start(tx: Transaction, server: Server) -> Server:
 
 
 def erase_records(tx: Transaction, books: Books, server: Server) -> Server:
-    server = replace(server, revision=tx.revision, updated_at=tx.now_ms)
+    server = replace(server.stamped(tx.now_ms), revision=tx.revision)
     books.quota.release(tx, server.project_id, server.charge)
     attachments.release(tx, server)
     history.forget(tx, server)

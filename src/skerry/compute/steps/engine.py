@@ -33,7 +33,7 @@ def save(tx: Transaction, books: Books, server: Server) -> Server:
         return delete.erase_records(tx, books, server)
     if server.silent_host not in (None, server.host):
         server = replace(server, silent_host=None)
-    return tx.put(server, updated_at=tx.now_ms)
+    return tx.put(server.stamped(tx.now_ms))
 
 
 def take_report(tx: Transaction, books: Books, report: Report) -> None:
