@@ -62,6 +62,18 @@ def test_a_kept_row_has_its_true_age_and_can_be_shown_and_paged(fleet):
     assert found(tenant.list(f"limit=1&marker={shop}")) == {}
 
 
+def test_a_cut_site_lists_its_kept_rows_by_their_zone_and_by_their_id(fleet):
+    shop, _ = open_shop(fleet), open_till(fleet)
+    stranger = fleet.new_tenant("stranger").at(CUT)
+    cut(fleet)
+    tenant = fleet.tenant.at(CUT)
+    for query in ("availability_zone=site-001", f"uuid={shop}"):
+        assert found(tenant.list(query)) == {"shop": "UNKNOWN"}
+        tenant.list(f"{query}&changes-since=2020-01-01T00:00:00Z").expect(503)
+        stranger.list(query).expect(503)
+    assert found(tenant.list("availability_zone=site-002")) == {}
+
+
 def test_a_cut_site_still_creates_a_server_whose_name_it_knew_to_be_free(fleet):
     shop = open_shop(fleet)
     open_till(fleet)
@@ -161,6 +173,7 @@ def test_a_site_that_lost_track_serves_its_own_servers_and_denies_no_other(
     for query in ("", "name=web-2", "limit=1"):
         assert f"availability_zone={CUT}".encode() in tenant.list(query).expect(503).body
     tenant.get("/network/v2.0/ports").expect(503)
+    tenant.list("availability_zone=site-001").expect(503)
     for query in ("freshness=true", f"availability_zone={CUT}"):
         assert found(tenant.list(query))["web-2"] == "ACTIVE"
     for name in ("web-2", "^web-2$"):

@@ -228,9 +228,9 @@ class Sources:
         return self.merge(wanted, [_dated(own, *clock), *indexed.copies], indexed.notes)
 
     async def from_index_alone(self, wanted: Wanted) -> MixedPage | None:
-        """For when a site cannot answer for itself. None if no index answers either."""
+        """For when a site cannot answer for itself. None if nothing stands in for it."""
         copies, notes, answered = indexed = await self._ask(wanted, NO_SITE)
-        if answered is None:
+        if answered is None and (wanted.sites & self._own or not copies):
             return None
         if wanted.sites & self._own:
             # A client counts on seeing at its own site what it just did there. Without a quorum
