@@ -60,7 +60,25 @@ and a site to a file, and a project's page waits for that sync, for at most 0.4 
   So the region's other nodes keep such a file too.
 - **Rows were first dated only when they changed.** A site that was answered just before the files were gathered stayed blind for 4 minutes. An index now also answers when the sites that it knows change.
 
+## Must kept rows be current to count?
+
+Outdated rows could count as known too, and a busy project could then always list. But the site has been told that those rows lack something, and tools would
+create what it lacks. On five real sites, each with three launches a second, one site was cut. There was one run of each release.
+
+| the project last changed elsewhere | 0.6.0: its list / a free name | now |
+|---|---|---|
+| 30 s or more before the cut | whole / free | whole / free |
+| 8 or 15 s before | whole / 503 | 503 / 503 |
+| 4 s before | lacked that server, with 200 / 503 | 503 / 503 |
+| all the time (five projects) | 200 with 51 to 75 servers / 503 | 503 / 503 |
+
+So a name is found free as often as before. The cost is the second row, whose list happened to be whole.
+
 ## What is left
+
+After every index has restarted, a silent site's projects are known only if each index node's file can be read. So a second dead site at which an index node stands, or an
+index node with an empty disk, gets every project refused. Both were seen on six real sites. A surviving index cannot tell what the other listed while it was off itself. Each index
+node could have its region's other nodes save all its pairs, and not only those of its own site. That has not been tried.
 
 At the peak hardly any project's rows are current, so a cut site then refuses most lists of the whole fleet. Keeping them current would mean following every change, as an index does.
 A leader that alone reaches no index hands over. If it cannot, it leaves its site with doubted rows, though a neighbour could pass its requests on.

@@ -13,14 +13,14 @@ def fleet(make_fleet):
     return make_fleet(sites=5)
 
 
-def black_out(fleet, dead, meanwhile=lambda node: None):
+def black_out(fleet, dead, meanwhile=lambda node: None, also_dead=None):
     nodes = [node for group in fleet.groups for node in fleet.nodes(group)]
     topology = nodes[0].program.homes.topology
     for node in nodes:
         node.power_off()
         meanwhile(node)
     for node in nodes:
-        if topology.member(node.name).site != dead:
+        if topology.member(node.name).site not in (dead, also_dead):
             node.start()
     fleet.world.run_for(60)
 
@@ -42,6 +42,18 @@ def test_only_its_own_projects_are_refused_after_a_blackout(fleet, dead):
         assert found(stranger.at(CUT).list("name=free")) == {}
         user.at(CUT).list("name=free").expect(503)
     fleet.admin.at(CUT).list("all_tenants=true").expect(503)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An index's file has no other copy")
+@pytest.mark.parametrize("fault", ["dead", "wiped"])
+def test_other_projects_are_not_refused_if_an_index_node_is_lost_too(fleet, fault):
+    def wipe(node):
+        if fault == "wiped" and node.name == "region-01/node-2":
+            node.drive.wipe()
+
+    stranger, _ = stranger_and_user(fleet, FAR)
+    black_out(fleet, FAR, wipe, also_dead="site-002" if fault == "dead" else None)
+    assert found(stranger.at(CUT).list("name=free")) == {}
 
 
 def test_a_site_that_is_cut_afterwards_tells_them_apart_too(fleet):

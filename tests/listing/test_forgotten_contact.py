@@ -157,6 +157,22 @@ def test_the_site_learns_what_a_parted_node_gave_a_client_that_reads_ages(fleet)
     assert () not in searches(fleet, NODES)
 
 
+@pytest.mark.parametrize("is_shown", [False, True])
+def test_the_rest_of_a_site_answers_the_same_whatever_a_parted_node_showed(fleet, is_shown):
+    """To refuse because it might have shown a server, a site would have to refuse in both."""
+    node = part_first_node(fleet)
+    fleet.world.run_for(25)
+    if is_shown:
+        fleet.tenant.at(FAR).boot(site=FAR, name="web")
+        fleet.world.run_for(2)
+        assert "web" in found(fleet.tenant.at(node).list("freshness=true"))
+    for name in NODES[1:]:
+        reply = fleet.tenant.at(name).list("name=web&freshness=true")
+        assert found(reply) == {}
+        assert FAR in reply.json["freshness"]["unavailable_sites"]
+        fleet.tenant.at(name).list("name=web&complete=true").expect(503)
+
+
 def test_a_node_that_has_rejoined_its_site_leaves_no_doubt_when_it_restarts(fleet):
     node = part_first_node(fleet)
     fleet.tenant.at(FAR).boot(site=FAR, name="web")

@@ -178,3 +178,12 @@ def test_a_launch_finds_a_site_that_has_just_joined(fleet, unheard_of_site):
     fleet.tenant.at("site-001").launch(site="nowhere").expect(400)
     fleet.cut("site-001")
     fleet.tenant.at("site-001").launch(site="nowhere").expect(503)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a site knows its hosts")
+@pytest.mark.parametrize("path", [HYPERVISORS, SERVICES, "/placement/resource_providers"])
+def test_a_list_of_hosts_has_those_of_a_silent_site(fleet, path):
+    host = register(fleet, "site-003", "far-away")
+    fleet.world.run_for(5)
+    fleet.cut("site-003")
+    assert host.name.encode() in fleet.admin.at("site-001").get(path).body
