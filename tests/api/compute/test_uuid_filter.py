@@ -38,6 +38,8 @@ def test_across_a_cut_it_is_unknown_or_refused_and_never_absent(make_fleet):
     (row,) = tenant.get(f"{COMPUTE}/servers/detail?uuid={known}").expect(200).json["servers"]
     assert (row["id"], row["status"]) == (known, "UNKNOWN")
     tenant.get(f"{COMPUTE}/servers?uuid={unheard}").expect(503)
-    island.get(f"{COMPUTE}/servers?uuid={near}").expect(503)
+    (row,) = island.get(f"{COMPUTE}/servers/detail?uuid={near}").expect(200).json["servers"]
+    assert (row["id"], row["status"]) == (near, "UNKNOWN")
+    island.get(f"{COMPUTE}/servers?uuid={tenant.boot(site='site-002')}").expect(503)
     assert ids(island, f"uuid={unheard}&complete=true") == [unheard]
     assert ids(tenant, f"uuid={near}&complete=true") == [near]
