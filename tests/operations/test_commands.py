@@ -164,7 +164,10 @@ def test_a_retired_site_frees_its_rights_leaves_the_listings_and_cannot_return(d
     assert "is retired" in desk.refusal("group", "add", NODES[0], "--address", "127.0.0.1:1")
 
 
-def test_a_site_restored_from_an_old_backup_keeps_the_guests_that_it_forgot(desk, tmp_path):
+@pytest.mark.parametrize("has_record", [True, False])
+def test_a_site_restored_from_an_old_backup_keeps_the_guests_that_it_forgot(
+    desk, tmp_path, has_record
+):
     tenant = desk.fleet.new_tenant("forgotten", cores=8)
 
     def boot(flavor):
@@ -185,14 +188,22 @@ def test_a_site_restored_from_an_old_backup_keeps_the_guests_that_it_forgot(desk
     host = desk.fleet.admin.get(f"{SERVERS}/{forgotten}").json["server"]["OS-EXT-SRV-ATTR:host"]
     # The backup's copy of the map predates these certificates.
     desk.run("rotate", "certificates", SITE)
+    desk.lab.kill(agent := f"{SITE}/agent")
+    if not has_record:
+        (desk.folder.data_dir(agent) / ".keepsakes").unlink()
     desk.run("group", "restore", SITE, file, "--yes", "--discard-current")
+    desk.lab.start(agent)
 
-    eventually(lambda: tenant.statuses("site-001") == {known: "ACTIVE"})
+    shown = dict.fromkeys([known, forgotten] if has_record else [known], "ACTIVE")
+    eventually(lambda: tenant.statuses("site-001") == shown)
     _, new_address = eventually(lambda: boot("c2"))
     assert len({known_address, forgotten_address, new_address}) == 3
     assert sum(guests().values()) == 3
     assert eventually(lambda: tenant.launch("site-001").expect(202, 403)).status == 403
-    desk.run("host", "remove-guest", host, forgotten, "--yes")
+    if has_record:
+        tenant.at(SITE).send("DELETE", f"{SERVERS}/{forgotten}").expect(204)
+    else:
+        desk.run("host", "remove-guest", host, forgotten, "--yes")
     eventually(lambda: tenant.launch("site-001", "c4").status == 202)
     assert list(desk.folder.data_dir(NODES[0]).glob("before-restore-*/log-*"))
 
