@@ -17,7 +17,7 @@ from skerry.listing.feed import Feed
 from skerry.listing.filters import Filters
 from skerry.listing.forwarded import ANY_PROJECT, LAST_REVISION, Forwarded
 from skerry.listing.markers import Markers, Start, after_moved_marker, with_end
-from skerry.listing.merge import MixedPage, after_empty, site_in
+from skerry.listing.merge import UNKNOWN_AGE_S, MixedPage, after_empty, site_in
 from skerry.listing.mirror import Mirror
 from skerry.listing.plans import Route, plan_of, route_of
 from skerry.listing.protocol import (
@@ -102,12 +102,13 @@ class SiteListing:
         self._sources.reuse.count_page()
         async with _in_time(self._clock):
             start = await self._markers.start(caller, query)
-            began_at = self._clock.monotonic()
+            # The last host may be heard after the rows were read.
+            began_at, lacked_servers = self._clock.monotonic(), self._lacks_servers()
             page = await self._page_with_own_writes(caller, query, start, filters, showing)
             is_safe = self._is_kept(query, page) or showing.wants_row_ages or query.is_by_change
             if not is_safe and await self._awaits_quorum(began_at) and page.freshness.age_ms:
                 page = await self._page_with_own_writes(caller, query, start, filters, showing)
-            if self._lacks_servers() and query.site in (None, self._rpc.site):
+            if (lacked_servers or self._lacks_servers()) and query.site in (None, self._rpc.site):
                 page = self._of_restored_site(page, query, showing)
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
@@ -261,12 +262,12 @@ class SiteListing:
                 f"{self._rpc.site} was restored, and has yet to hear which servers some of its "
                 "hosts run. Start or fence those, or send freshness=true to get what is known."
             )
-        named = tuple(dict.fromkeys((*page.freshness.unavailable_sites, self._rpc.site)))
 
         def age_of(server_id: str) -> tuple[int, bool]:
-            age_ms, is_unavailable = page.age_of(server_id)
-            return age_ms, is_unavailable or site_in(server_id) == self._number
+            is_own = site_in(server_id) == self._number
+            return (at_most_ms(UNKNOWN_AGE_S), True) if is_own else page.age_of(server_id)
 
+        named = tuple(dict.fromkeys((*page.freshness.unavailable_sites, self._rpc.site)))
         freshness = replace(page.freshness, unavailable_sites=named)
         return replace(page, freshness=freshness, age_of=age_of)
 
