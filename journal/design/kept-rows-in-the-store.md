@@ -80,5 +80,9 @@ After every index has restarted, a silent site's projects are known only if each
 index node with an empty disk, gets every project refused. Both were seen on six real sites. A surviving index cannot tell what the other listed while it was off itself. Each index
 node could have its region's other nodes save all its pairs, and not only those of its own site. That has not been tried.
 
+Lists of hosts have no kept rows, so with one of five real sites cut, the list of hypervisors had 48 of 60 hosts elsewhere, and 12 at that site, both with 200. To refuse them would
+let any cut site stop every admin's list. Each region could keep its sites' hosts, as it keeps their aggregates. That has not been built, and Nova has no state for a hypervisor
+of which nothing is known: `down` would invite tools to evacuate it.
+
 At the peak hardly any project's rows are current, so a cut site then refuses most lists of the whole fleet. Keeping them current would mean following every change, as an index does.
 A leader that alone reaches no index hands over. If it cannot, it leaves its site with doubted rows, though a neighbour could pass its requests on.
