@@ -32,10 +32,16 @@ def statuses(fleet, client):
 
 
 def register_images(tenant, number):
+    """Five at a time: each waits for its copy, so one after another they build up no backlog."""
     text = random.Random(1).randbytes
-    for _ in range(number):
+
+    def begin():
         properties = {f"property-{n}": text(127).hex() for n in range(128)}
-        tenant.post("/image/v2/images", {"name": "bulky", **properties}).expect(201)
+        return tenant.begin("POST", "/image/v2/images", {"name": "bulky", **properties})
+
+    for first in range(0, number, 5):
+        for pending in [begin() for _ in range(min(5, number - first))]:
+            pending.result().expect(201)
 
 
 def local(fleet, group):
