@@ -15,7 +15,9 @@ def test_a_server_that_a_restore_brings_back_is_listed_where_it_was_seen_gone(ma
     server_id = tenant.boot(site=site.name)
     backup = back_up(site)
     tenant.destroy(server_id).expect(204)
+    deadline = fleet.world.now + 0.5
     while tenant.show(server_id).expect(200, 404).status != 404:
+        assert fleet.world.now < deadline
         fleet.world.run_for(0.01)
     seen_gone_at = fleet.world.now
     assert tenant.list().expect(200).json["servers"] == []

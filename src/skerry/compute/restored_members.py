@@ -80,7 +80,7 @@ def _take_out_of_group(tx: Transaction, _region: str, group_id: str) -> bool:
     for server_id in tx.while_room(_members(tx, group_id)):
         server = tx.get(Server, server_id)
         assert server is not None, f"the claim of {server_id} outlived it"
-        tx.put(replace(server, group=None, updated_at=tx.now_ms))
+        tx.put(server.stamped(tx.now_ms), group=None)
         for claim in claims.claims_of(tx, server):
             tx.put(replace(claim, group_id=None))
     return bool(_members(tx, group_id))
