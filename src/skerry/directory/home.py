@@ -145,8 +145,8 @@ class DirectoryHome:
 def require_restored(reader: Reader) -> None:
     if log.is_restoring(reader):
         raise Unavailable(
-            "The home region was restored from a backup, and is taking back its later changes from "
-            "the other regions. Nothing was done. Try again shortly."
+            "The home region was restored or lost its power, and is taking back its later changes "
+            "from other groups. Nothing was done. Try again; `skerry doctor` says whom it awaits."
         )
 
 
