@@ -44,7 +44,7 @@ A keepsake is never trusted further than its guest: it must name that guest's id
 - A delete that the host had not finished is in the keepsake, and is ordered again.
 - A server that was deleted after the restore is in the site's list of deletions, and a late host does not bring it back.
 - One that was deleted after the backup still comes back in ERROR. Hosts could remember their deletions, but nothing tells them how old a backup may be, and a busy
-  host deletes thousands of servers a day. A missing guest may also be a lost disk, which must not pass for a delete.
+  host deletes thousands of servers a day. A missing guest may also be a lost disk, which must not pass for a delete. So this is a known issue, and no proven limit.
 
 ## Fences
 

@@ -236,6 +236,17 @@ def test_a_delete_that_its_host_had_not_finished_is_finished(site, is_in_the_bac
     assert (running(site), cores_used(site.tenant)) == ([], 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Hosts remember no finished delete")
+def test_a_server_that_was_deleted_since_the_backup_stays_gone(site):
+    server_id = site.tenant.boot()
+    backup = back_up(site)
+    site.tenant.destroy(server_id).expect(204)
+    site.world.run_for(5)
+
+    go_back(site, backup)
+    site.tenant.show(server_id).expect(404)
+
+
 def test_a_forgotten_delete_does_not_erase_the_disk_that_an_evacuation_has_made_since(site):
     server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
     backup = back_up(site)

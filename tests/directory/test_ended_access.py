@@ -198,6 +198,20 @@ def test_a_site_restored_in_a_cut_logs_in_no_user_that_it_knew_to_be_deleted(mak
     fleet.anonymous.at(site).try_login("gone", PASSWORD, "gone").expect(401)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Or nobody could log in there")
+def test_a_site_restored_in_a_cut_refuses_the_first_admins_former_password(make_fleet):
+    fleet, site = make_fleet(sites=4, hosts=1), "site-004"
+    operator, admin = fleet.operator, fleet.admin
+    backup = operator.run(download_backup(operator.runtime, operator.program.rpc, site))
+    change = {"user": {"original_password": PASSWORD, "password": "another one"}}
+    admin.post(f"/identity/v3/users/{admin.user_id}/password", change).expect(204)
+    fleet.world.run_for(5)
+    fleet.cut(site)
+    restore(fleet, site, backup)
+    fleet.world.run_for(30)
+    fleet.anonymous.at(site).try_login("admin", PASSWORD, "admin").expect(401, 503)
+
+
 @pytest.mark.parametrize("is_cut", [True, False])
 def test_a_restored_site_takes_no_token_that_was_revoked_since_its_backup(make_fleet, is_cut):
     fleet, site = make_fleet(sites=4, hosts=1), "site-004"
