@@ -29,6 +29,14 @@ def is_told_to_end(process):
     return int(status.split("ShdPnd:")[1].split()[0], 16) >> (signal.SIGTERM - 1) & 1
 
 
+def test_a_whole_host_is_started_by_its_name(make_guests):
+    lab = make_guests().lab
+    (host,) = (host["name"] for host in lab.cluster["sites"][0]["hosts"])
+    lab.kill(host)
+    states = {process.name: process.state for process in lab.start(host)}
+    assert states == {MACHINE: "running", AGENT: "running"}
+
+
 def test_an_agent_killed_in_a_launch_or_a_delete_neither_doubles_nor_leaks_a_guest(make_guests):
     guests = make_guests()
     lab, tenant = guests.lab, guests.tenant

@@ -53,8 +53,16 @@ class Lab:
 
     def start(self, *names: str, rebooted: bool = False) -> list[Process]:
         """Returns when they listen. A replica may still be recovering."""
-        self.order(Act("reboot" if rebooted else "start", _some(names)))
-        return self.wait_for(names, lambda process: process.state == "running" or process.paused)
+        named = self.processes(*_some(names))
+        # An agent exits if its host's libvirt daemon does not answer yet, so agents go last.
+        agents = [p.name for p in named if p.role == "agent" and not p.pid]
+        if others := [p.name for p in named if p.name not in agents]:
+            self.order(Act("reboot" if rebooted else "start", others))
+        if daemons := [p.name for p in named if p.role == "libvirt"]:
+            self.wait_for(daemons, _has_started)
+        if agents:
+            self.order(Act("start", agents))
+        return self.wait_for(names, _has_started)
 
     def wait_for(self, names: Sequence[str], is_done: Callable[[Process], bool]) -> list[Process]:
         deadline = time.monotonic() + START_TIMEOUT_S
@@ -135,6 +143,10 @@ class Lab:
                 f"There is no lab in {self.folder.path}. Name its directory with --dir, "
                 "or make one with `skerry lab up --sites N`."
             )
+
+
+def _has_started(process: Process) -> bool:
+    return process.state == "running" or process.paused
 
 
 def _some(names: Sequence[str]) -> list[str]:
