@@ -1,12 +1,14 @@
 """What a guard lets through, frame by frame."""
 
 import signal
+import socket
 
 import pytest
 from msgspec.structs import replace
 
 from skerry.agent.guard.protocol import tap_of
 from skerry.models.filters import ICMP, TCP, UDP, Filters, Nic, Port, Rule, SecurityGroup, mac_of
+from skerry.runtime.socket_paths import short_path
 from tests.agent.guard.wire import (
     EVERYONE,
     GROUP,
@@ -16,6 +18,7 @@ from tests.agent.guard.wire import (
     Wire,
     arp,
     complaint,
+    fragments,
     frame,
     packet,
 )
@@ -127,6 +130,50 @@ def test_a_connection_ends_with_its_rule(wire):
     assert passes() == ({"red2"}, {"wire"})
     wire.order(with_red_2_in(OUT))
     assert passes() == (set(), set())
+
+
+@pytest.mark.parametrize("old_tap", ["blue", "wire"])
+@pytest.mark.parametrize("rules", [(OUT,), (OUT, Rule("ingress", UDP, (161, 161)))])
+def test_a_guest_inherits_no_connection_from_its_addresss_last_holder(wire, old_tap, rules):
+    assert "open" in wire.send(old_tap, packet(BLUE, OPEN, port=5000, source_port=161))
+    heir = nic(21, "red")
+    ports = {"open": PORTS["open"], "heir": Port(heir, ("own",))}
+    wire.order(Filters(ports, GROUPS | {"own": SecurityGroup(rules)}))
+
+    def arrives():
+        return "heir" in wire.send("open", packet(OPEN, heir, port=161, source_port=5000))
+
+    assert arrives() == (len(rules) > 1)
+    assert "open" in wire.send("heir", packet(heir, OPEN, port=5000, source_port=161))
+    assert arrives()
+
+
+def test_a_connection_outlives_a_change_of_other_ports(wire):
+    assert wire.send("red1", packet(RED_1, ROUTER, port=53, source_port=5000)) == {"wire"}
+    wire.order(Filters(PORTS | {"first": Port(nic(40, "odd"), ("open",))}, GROUPS))
+    assert wire.send("wire", packet(ROUTER, RED_1, port=5000, source_port=53)) == {"red1"}
+
+
+def test_a_member_that_sends_to_another_by_way_of_the_gateway_reaches_it(wire):
+    """As one does that was built before its network grew."""
+    routed = packet(RED_1, replace(RED_2, mac=ROUTER.mac))
+    assert wire.send("red1", routed) - {"wire"} == {"red2"}
+    routed, straight = packet(RED_1, replace(FAR_RED, mac=ROUTER.mac)), packet(RED_1, FAR_RED)
+    assert wire.send("red1", routed, straight[:12]) == {"wire"}
+    routed = packet(BLUE, replace(RED_2, mac=ROUTER.mac))
+    assert wire.send("blue", routed, routed[:12]) == {"wire"}
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_fragments_are_judged_as_their_whole_packet(wire, step):
+    def arrives(tap, sender, port):
+        pieces = fragments(sender, RED_2, port)
+        return any("red2" in wire.send(tap, each, pieces[1][-16:]) for each in pieces[::step])
+
+    assert arrives("red1", RED_1, 80) and arrives("wire", FAR_RED, 80)
+    assert not arrives("blue", BLUE, 80) and not arrives("blue", RED_1, 80)
+    wire.order(with_red_2_in(Rule("ingress", UDP, (80, 80))))
+    assert arrives("blue", BLUE, 80) and not arrives("blue", BLUE, 81)
 
 
 def test_an_icmp_error_arrives_only_about_what_the_guest_has_sent(wire):
@@ -252,6 +299,18 @@ def test_a_bad_order_is_refused_and_changes_nothing(wire):
     assert "no bridge site9" in wire.order(FILTERS, bridge="site9").error
     assert red_is_joined(wire)
     assert_apart(wire)
+
+
+def test_bytes_that_are_no_order_are_refused(wire):
+    order = b"\x82\xabsite_bridge\xa5site0\xa7filters"
+    nested = order + b"\x81\xa1x" + b"\x91" * 100_000 + b"\xc0"
+    for sent in (b"", b"\xc1", order, order + b"\x81\xa5ports\x81\xa1\xff\x80", nested):
+        with socket.socket(socket.AF_UNIX) as agent, short_path(wire.socket) as path:
+            agent.connect(path)
+            agent.sendall(sent)
+            agent.shutdown(socket.SHUT_WR)
+            assert b"refuses the order" in agent.recv(4096), sent[:40]
+    assert red_is_joined(wire)
 
 
 def test_names_never_become_rules(wire):

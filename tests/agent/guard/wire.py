@@ -66,9 +66,17 @@ def complaint(sender, receiver, about):
     return _in_ip(sender, receiver, ICMP, _summed(b"\3\4" + bytes(6) + about[14:], 2))
 
 
-def _in_ip(sender, receiver, protocol, body):
+def fragments(sender, receiver, port):
+    """Of one UDP packet. The last ends in its tag."""
+    body = struct.pack("!HHHH", 20_000 + next(_tags), port, 2024, 0) + bytes(2000) + _tag()
+    number, has_more = next(_tags) << 16, 0x2000
+    first = _in_ip(sender, receiver, UDP, body[:1400], number | has_more)
+    return first, _in_ip(sender, receiver, UDP, body[1400:], number | 1400 // 8)
+
+
+def _in_ip(sender, receiver, protocol, body, piece=0):
     ends = socket.inet_aton(sender.address) + socket.inet_aton(receiver.address)
-    header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(body), 0, 64, protocol, 0) + ends
+    header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(body), piece, 64, protocol, 0) + ends
     return frame(sender, receiver.mac, IPV4, _summed(header, 10) + body)
 
 

@@ -5,7 +5,8 @@ bridge table writes both ports into the frame's mark, and the IP table judges by
 is allowed gets the mark PASSED, without which `links.py` lets nothing leave the bridge.
 
 Every packet is matched against the rules, and not only a connection's first. So a connection ends
-when the rule that allowed it goes.
+when the rule that allowed it goes. The tracker knows a connection by addresses, which pass from one
+project to another, so each is signed by the guest that began it, and only that guest gets replies.
 """
 
 from collections.abc import Iterable, Iterator
@@ -13,7 +14,7 @@ from ipaddress import IPv4Address, IPv4Network
 
 from skerry.agent.guard.links import BRIDGE, INNER_END, OUTER_END, PASSED
 from skerry.agent.guard.protocol import TAP_PREFIX, tap_of
-from skerry.models.filters import MAC_PREFIXES, Direction, Filters, Port, Rule
+from skerry.models.filters import ANYWHERE, MAC_PREFIXES, Direction, Filters, Port, Rule
 
 # A mark holds the sender's slot, and above it the receiver's.
 SLOT_BITS = 12
@@ -25,12 +26,19 @@ ZONE = 0x534B
 _WAYS: tuple[Direction, ...] = ("ingress", "egress")
 _ARP = "ether type arp arp htype 1 arp ptype ip arp hlen 6 arp plen 4"
 
+# Each with its tap's name, which ends in a hash of its server's id.
+_Slots = dict[int, tuple[str, Port]]
+
 
 def ruleset(filters: Filters) -> str:
     """One transaction, which replaces both tables."""
     open_ports = [(tap_of(key), port) for key, port in sorted(filters.ports.items()) if port.groups]
     slots = dict(enumerate(open_ports, UPLINK_SLOT + 1))
-    tables = {"bridge": _bridge_table(slots), "ip": _ip_table(slots, filters)}
+    numbers = {name: number for number, name in enumerate(sorted(filters.groups))}
+    tables = {
+        "bridge": _bridge_table(slots, filters, numbers),
+        "ip": _ip_table(slots, filters, numbers),
+    }
     lines = []
     for family, body in tables.items():
         table = f"table {family} skerry"
@@ -38,13 +46,25 @@ def ruleset(filters: Filters) -> str:
     return "\n".join(lines) + "\n"
 
 
-def _bridge_table(slots: dict[int, tuple[str, Port]]) -> Iterator[str]:
+def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> Iterator[str]:
+    for name, number in numbers.items():
+        macs = {nic.address: nic.mac for nic in filters.groups[name].members}
+        elements = _elements(f"{address} : {mac}" for address, mac in macs.items())
+        yield f"map macs_{number} {{ type ipv4_addr : ether_addr; {elements} }}"
+    to_no_guest = " ".join(_by_prefix("daddr", "!=", prefix) for prefix in MAC_PREFIXES)
     for slot, (_, port) in slots.items():
         address, mac = IPv4Address(port.nic.address), port.nic.mac
         yield _chain(
             f"from_{slot}",
             f"ether saddr != {mac} drop",
             f"meta mark set {slot}",
+            # A guest whose mask is from before its network grew sends to the gateway, whose MAC
+            # address would hide from another member who the sender is.
+            *(
+                f"ether type ip {to_no_guest} ether daddr set ip daddr map @macs_{numbers[name]}"
+                for name in port.groups
+                if name in numbers and filters.groups[name].members
+            ),
             f"ether type ip ip saddr {address} accept",
             "ether type ip ip saddr 0.0.0.0 udp sport 68 udp dport 67 accept",
             f"{_ARP} arp saddr ether {mac} arp saddr ip {address} accept",
@@ -84,29 +104,36 @@ def _bridge_table(slots: dict[int, tuple[str, Port]]) -> Iterator[str]:
         "input priority -200",
         f'iifname "{TAP_PREFIX}*" drop',
         f'iifname {{ "{INNER_END}", "{OUTER_END}" }} drop',
-        *(_from_prefix(prefix) + " drop" for prefix in MAC_PREFIXES),
+        *(_by_prefix("saddr", "==", prefix) + " drop" for prefix in MAC_PREFIXES),
     )
 
 
-def _from_prefix(prefix: str) -> str:
+def _by_prefix(end: str, test: str, prefix: str) -> str:
     octets = prefix.split(":")
     rest = ["00"] * (6 - len(octets))
-    return f"ether saddr & {':'.join(['ff'] * len(octets) + rest)} == {':'.join(octets + rest)}"
+    return f"ether {end} & {':'.join(['ff'] * len(octets) + rest)} {test} {':'.join(octets + rest)}"
 
 
-def _ip_table(slots: dict[int, tuple[str, Port]], filters: Filters) -> Iterator[str]:
-    numbers = {name: number for number, name in enumerate(sorted(filters.groups))}
+def _ip_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> Iterator[str]:
     for name, number in numbers.items():
         group = filters.groups[name]
-        members = ", ".join(f"{IPv4Address(nic.address)} . {nic.mac}" for nic in group.members)
-        elements = f"elements = {{ {members} }};" if members else ""
+        elements = _elements(f"{nic.address} . {nic.mac}" for nic in group.members)
         yield f"set members_{number} {{ type ipv4_addr . ether_addr; {elements} }}"
         for way in _WAYS:
             yield _chain(f"{way}_{number}", *_allowing(group.rules, way, numbers))
-    for slot, (_, port) in slots.items():
-        for way in _WAYS:
-            jumps = [f"jump {way}_{numbers[name]}" for name in port.groups if name in numbers]
-            yield _chain(f"{way}_of_{slot}", *jumps, "drop")
+        inward = (rule for rule in group.rules if rule.direction == "ingress")
+        matches = filter(None, (_match(rule, "ingress", numbers) for rule in inward))
+        yield _chain(f"unasked_{number}", *(f"{match} goto pass" for match in matches))
+    for slot, (tap, port) in slots.items():
+        signature = int(tap[-8:], 16) | 1
+        firsts = {
+            "egress": f"ct direction original ct state != related ct mark set {signature}",
+            "ingress": f"ct direction reply ct mark != {signature} goto unasked_of_{slot}",
+            "unasked": "",
+        }
+        for kind, first in firsts.items():
+            jumps = [f"jump {kind}_{numbers[name]}" for name in port.groups if name in numbers]
+            yield _chain(f"{kind}_of_{slot}", first, *jumps, "drop")
     yield _chain("pass", f"meta mark set {PASSED} accept")
     receivers = {UPLINK_SLOT: "pass"} | {slot: f"ingress_of_{slot}" for slot in slots}
     by_mark = {str(slot << SLOT_BITS): chain for slot, chain in receivers.items()}
@@ -126,24 +153,34 @@ def _ip_table(slots: dict[int, tuple[str, Port]], filters: Filters) -> Iterator[
 
 def _allowing(rules: Iterable[Rule], way: Direction, numbers: dict[str, int]) -> Iterator[str]:
     """For packets that go that way: those of its own rules, and replies to the other way's."""
-    peer, verdict = ("saddr", "goto pass") if way == "ingress" else ("daddr", "goto sent")
+    verdict = "goto pass" if way == "ingress" else "goto sent"
     # Such as "fragmentation needed", about a connection that the receiver has sent on.
     for has_sent in ("ct direction reply", "ct status seen-reply"):
         yield f"ct state related meta l4proto icmp {has_sent} {verdict}"
     for rule in rules:
-        if rule.remote_group is not None and rule.remote_group not in numbers:
-            continue
-        is_reply = rule.direction != way
-        match = [f"ct direction {'reply' if is_reply else 'original'}"]
-        if rule.prefix is not None:
-            match.append(f"ip {peer} {IPv4Network(rule.prefix)}")
-        if rule.remote_group is not None:
-            match.append(f"ip {peer} . ether {peer} @members_{numbers[rule.remote_group]}")
-        if rule.protocol is not None:
-            match.append(f"meta l4proto {rule.protocol}")
-        if rule.ports is not None:
-            match.append(f"th {'sport' if is_reply else 'dport'} {{ {_range(*rule.ports)} }}")
-        yield " ".join([*match, verdict])
+        if match := _match(rule, way, numbers):
+            direction = "original" if rule.direction == way else "reply"
+            yield f"ct direction {direction} {match} {verdict}"
+
+
+def _match(rule: Rule, way: Direction, numbers: dict[str, int]) -> str | None:
+    """None if it names a group that is not known."""
+    if rule.remote_group is not None and rule.remote_group not in numbers:
+        return None
+    peer, end = "saddr" if way == "ingress" else "daddr", "d" if rule.direction == way else "s"
+    match = [f"ip {peer} {IPv4Network(rule.prefix or ANYWHERE)}"]
+    if rule.remote_group is not None:
+        match.append(f"ip {peer} . ether {peer} @members_{numbers[rule.remote_group]}")
+    if rule.protocol is not None:
+        match.append(f"meta l4proto {rule.protocol}")
+    if rule.ports is not None:
+        match.append(f"th {end}port {{ {_range(*rule.ports)} }}")
+    return " ".join(match)
+
+
+def _elements(items: Iterable[str]) -> str:
+    listed = ", ".join(items)
+    return f"elements = {{ {listed} }};" if listed else ""
 
 
 def _range(first: int, last: int) -> str:

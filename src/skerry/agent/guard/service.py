@@ -49,7 +49,7 @@ class Guard:
             filters = _after(self._filters, order)
             if len(filters.ports) > MAX_PORTS:
                 raise ValueError(f"It has more than {MAX_PORTS} ports")
-        except (ValueError, msgspec.DecodeError) as error:
+        except (ValueError, RecursionError, msgspec.DecodeError) as error:
             return Outcome(f"Its guard refuses the order: {error}")
         if (order.site_bridge, filters) != (self._site_bridge, self._filters):
             self._site_bridge, self._filters, self._generation = order.site_bridge, filters, None
