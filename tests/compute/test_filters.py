@@ -8,7 +8,9 @@ from skerry.compute.filters import FILTERS, FilterFeed, FilterPoll
 from skerry.models.filters import Nic
 from skerry.models.hosts import Hypervisor
 from tests.compute.sites import HOST_1, HOST_2
+from tests.compute.test_adoption import go_back
 from tests.compute.test_real_hosts import SOUND, real_image, refusal, set_drivers
+from tests.compute.test_restore import back_up, restore
 
 NETWORK = "/network/v2.0"
 NUMBERS = {None: None, "icmp": 1, "tcp": 6}
@@ -153,3 +155,30 @@ def test_fake_hosts_make_their_site_do_nothing_for_filters(make_site, monkeypatc
     site = make_site()
     server_id = site.tenant.boot(1, site.name, networks="auto")
     assert [guest.options for guest in site.guests_of(server_id).values()] == [None]
+
+
+def test_a_restored_site_opens_no_port_that_was_closed_since_its_backup(site):
+    server_id = boot(site, HOST_1, "default", "skerry-open")
+    backup = back_up(site)
+    site.tenant.act(server_id, "removeSecurityGroup", {"name": "skerry-open"}).expect(202)
+    site.world.run_for(5)
+    closed = told(site, HOST_1).filters.ports
+
+    site.switch_off(HOST_1)
+    restore(site, backup)
+    site.world.run_for(5)
+    unheard = told(site, HOST_1)
+    assert (unheard.filters.ports, unheard.barred) == ({}, set())
+    site.tenant.act(server_id, "addSecurityGroup", {"name": "skerry-ssh"}).expect(409, 503)
+    site.switch_on(HOST_1)
+    site.world.run_for(30)
+    assert told(site, HOST_1).filters.ports == closed
+
+
+def test_a_restore_gives_back_the_groups_and_mac_of_a_server_that_it_forgot(site):
+    backup = back_up(site)
+    server_id = boot(site, HOST_1, "skerry-ssh")
+    site.world.run_for(5)
+    before = told(site, HOST_1)
+    go_back(site, backup)
+    assert told(site, HOST_1) == before and server_id in before.filters.ports

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from skerry.compute.attachments import addresses
+from skerry.compute.claims import is_unheard
 from skerry.compute.protocol import HOLD_S
 from skerry.compute.sessions import is_agent_of, require_hosts
 from skerry.mapper import Homes, Reader, RecordChange, replace
@@ -85,7 +86,7 @@ class FilterFeed:
                 reader, guest.address or "", claim.server_id
             ):
                 barred.append(claim.server_id)
-            elif port and not claim.unknown:
+            elif port and not (claim.unknown or _is_from_backup(reader, claim)):
                 ports[claim.server_id] = port
             projects.add(guest.project_id)
         groups: dict[str, SecurityGroup] = {}
@@ -147,6 +148,11 @@ class FilterFeed:
 
 
 _REMOTE_GROUPS = {rule.remote_group for group in FIXED_GROUPS.values() for rule in group.rules}
+
+
+def _is_from_backup(reader: Reader, claim: Claim) -> bool:
+    """Then its host may know of a later change of groups, and keeps the port that it has."""
+    return claim.revision <= reader.restored_at and is_unheard(reader, claim.host)
 
 
 def _key(project_id: str, name: str) -> str:
