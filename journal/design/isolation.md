@@ -40,6 +40,40 @@ A host whose agent is dead keeps its list of a group's members. A member may be 
 Two bytes are a prefix by which hosts keep guests away from themselves, and two make it unique at the site. That leaves 16 bits. They come from the project
 and not the server, so that launching again gives no new try. Existing guests keep their MAC addresses, which their config drives name.
 
+A hash alone was the first version. Among 50,000 projects, 53% would share theirs with another, and a host with an old list admits
+whoever has a member's two addresses. So a site now gives each block of MAC addresses to one project, in a row, and the next project with that hash
+steps on to a free one. A real guest's launch pays one read. Refusing the second project would have shut out about 8 of a site's 1,000, and
+there are no bits for a longer hash. A restore takes a block back with the first server that has it.
+
+## An address has a past
+
+The tracker knows a connection by its addresses and ports. A project could send from port 161 to a second guest of its own and give up the address.
+That second guest then reached port 161 of the next holder as a "reply", if the two shared a host. The entry is also made on the receiver's host, so the next holder need not land where the last one was.
+
+| Option | Result |
+|---|---|
+| Delete an address's entries when a port appears | Not built. It needs another tool, and a crash between the rules and the deletion leaves them. |
+| A guest's host signs the connections that it begins, in the tracker's mark | Chosen. It is part of the one transaction. |
+
+A reply that lacks the receiver's signature is judged as a new packet. Dropping it would close an open port to a peer that keeps its own port, as NTP does.
+
+## A backup has old groups
+
+A restored site handed out its backup's groups before it had taken its hosts' records back, which reopened any port that had been closed since.
+It now says nothing of a port whose claim is from the backup until that host is heard, and the guard keeps what it has. Withholding all of the host's ports would stall a boot that the site waits for.
+
+## A network that has grown
+
+An older guest keeps its mask, and sends to the new addresses through the gateway, whose MAC address is no member's. Trusting the gateway
+would admit forged addresses from beyond it. So the sender's host readdresses such a frame to the member, from a map of the group's members.
+The map slows each change. Building and loading the rules for 40 ports took a median of 78 ms in place of 64 with 1,320 members, and 429 ms in place of
+282 with 16,000 (worst 539 and 316), over 7 alternate runs on a busy machine.
+
+## A leader of 0.6.0
+
+It stores a launch's group names unread, and its rows looked like those from before the upgrade, so they were open whatever the 202 had said. Refusing would stop a site's
+launches during the upgrade. An endpoint now adds an empty name, after taking the key's fingerprint, and a row that has it is in just the groups named.
+
 ## Reaching a new server
 
 | Option | Result |
@@ -48,7 +82,7 @@ and not the server, so that launching again gives no new try. Existing guests ke
 | `default` lets in SSH from anywhere | Tenants would reach each other with nobody having asked. |
 | Neutron's `default`, and two shared groups that a tenant may add | Chosen. |
 
-The open group also says truthfully what existing servers have. It is the stored field's default, so there is no migration. The two are shared and
+The open group also says truthfully what existing servers have. It is what a row without the field means, so there is no migration. The two are shared and
 owned by no project, so that a tool which deletes a project's groups passes them by.
 
 ## Every packet meets the rules

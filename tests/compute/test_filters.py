@@ -182,3 +182,19 @@ def test_a_restore_gives_back_the_groups_and_mac_of_a_server_that_it_forgot(site
     before = told(site, HOST_1)
     go_back(site, backup)
     assert told(site, HOST_1) == before and server_id in before.filters.ports
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_projects_with_one_hash_never_get_one_mac_address(site, monkeypatch, is_restored):
+    """Or a host with an old list of members would admit the other project at a reused address."""
+    monkeypatch.setattr("skerry.models.filters._hash_of", lambda _: 0xFFFF)
+    stranger, backup = site.fleet.new_tenant("stranger"), back_up(site)
+    own = [nic_of(site.tenant, boot(site, host)).mac for host in (HOST_1, HOST_2)]
+    if is_restored:
+        site.world.run_for(5)
+        go_back(site, backup)
+    strange = boot(site, HOST_2, tenant=stranger)
+    nic = nic_of(stranger, strange)
+    assert [mac[:11] for mac in (*own, nic.mac)] == ["fa:17:ff:ff", "fa:17:ff:ff", "fa:17:00:00"]
+    assert told(site, HOST_2).filters.ports[strange].nic == nic
+    assert site.guests_of(strange)[HOST_2].mac == nic.mac

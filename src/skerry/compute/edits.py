@@ -5,6 +5,7 @@ from msgspec import UNSET
 from skerry.compute.limits import check_labels
 from skerry.compute.orders import Edit
 from skerry.mapper import Reader, replace
+from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict, NotFound
@@ -36,6 +37,8 @@ def check_is_enforced(reader: Reader, server: Server, edit: Edit) -> None:
 
 
 def edited(server: Server, edit: Edit) -> Server:
+    others = [name for name in server.group_names if name != DEFAULT_GROUP]
+    server = replace(server, left_default_group=DEFAULT_GROUP not in server.group_names)
     given = {name: value for name in _REPLACEABLE if (value := getattr(edit, name)) is not UNSET}
     if edit.name not in (UNSET, server.name):
         given["first_name"] = server.first_name or server.name
@@ -43,9 +46,9 @@ def edited(server: Server, edit: Edit) -> Server:
         raise NotFound(f"Server {server.id} is not in the default security group.")
     if edit.add_tag in server.tags:
         raise Conflict(f"Server {server.id} already has that tag.", has_tag=True)
-    if edit.leave_group not in (None, *server.other_groups):
+    if edit.leave_group not in (None, *others):
         raise NotFound(f"Server {server.id} is not in the security group {edit.leave_group}.")
-    groups = {*server.other_groups, edit.join_group} - {edit.leave_group}
+    groups = {*others, edit.join_group} - {edit.leave_group}
     server = replace(server, **given, other_groups=tuple(sorted(filter(None, groups))))
     metadata = server.metadata | edit.merge_metadata
     if edit.remove_metadata is not None and metadata.pop(edit.remove_metadata, None) is None:

@@ -215,7 +215,8 @@ class Launches:
         index: int,
         name: str,
     ) -> Server:
-        order, now_ms, groups = launch.order, tx.now_ms, launch.order.security_groups
+        order, now_ms = launch.order, tx.now_ms
+        groups = tuple(filter(None, order.security_groups))  # Without NO_OTHER_GROUP.
         has_setup = not (order.user_data is None and launch.public_key is None and sealed is None)
         server = Server(
             id=server_id,
@@ -239,7 +240,6 @@ class Launches:
             description=order.description,
             metadata=order.metadata,
             tags=order.tags and tuple(dict.fromkeys(order.tags)),
-            security_groups=groups,
             access_ipv4=order.access_ipv4,
             access_ipv6=order.access_ipv6,
             disk_config=order.disk_config,

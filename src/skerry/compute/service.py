@@ -33,6 +33,7 @@ from skerry.directory.placement import home_of
 from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image, ServerGroup
+from skerry.models.filters import NO_OTHER_GROUP
 from skerry.models.servers import (
     GroupRule,
     KeyClaim,
@@ -363,6 +364,7 @@ class Compute:
             made = home_of(self._homes.topology, group.id).number, group.sequence
             rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1, *made)
         fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)
+        order = replace(order, security_groups=(*order.security_groups, NO_OTHER_GROUP))
         launch = Launch(
             caller.token, request_id, order, flavor, rule, fingerprint, reads_compact=True
         )

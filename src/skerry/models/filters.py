@@ -14,13 +14,14 @@ from msgspec import Meta, Struct
 ICMP, TCP, UDP, SCTP = 1, 6, 17, 132
 ANYWHERE = "0.0.0.0/0"
 MAC_PREFIXES = ("fa:16:3e", "fa:17")
+MAC_BLOCKS = 1 << 16
 
 Direction = Literal["ingress", "egress"]
 Mac = Annotated[str, Meta(pattern=r"\A[0-9a-f]{2}(:[0-9a-f]{2}){5}\Z")]
 _PortNumber = Annotated[int, Meta(ge=0, le=65_535)]
 
 
-def mac_of(address: str, project_id: str | None = None) -> str:
+def mac_of(address: str, project_id: str | None = None, step: int = 0) -> str:
     """A site's network is at most a /16, so no two of its guests get the same.
 
     With a project, it differs from that of another project's server which had the address before.
@@ -29,12 +30,17 @@ def mac_of(address: str, project_id: str | None = None) -> str:
     packed = socket.inet_aton(address)
     if project_id is None:
         return f"{MAC_PREFIXES[0]}:{packed[1:].hex(':')}"
-    return f"{_prefix_of(project_id)}:{packed[2:].hex(':')}"
+    return f"{MAC_PREFIXES[1]}:{(mac_block(project_id, step).to_bytes(2) + packed[2:]).hex(':')}"
+
+
+def mac_block(project_id: str, step: int) -> int:
+    """A site gives each block to one project, which takes as many steps as it needs to find one."""
+    return (_hash_of(project_id) + step) % MAC_BLOCKS
 
 
 @lru_cache(maxsize=4096)
-def _prefix_of(project_id: str) -> str:
-    return f"{MAC_PREFIXES[1]}:{hashlib.sha256(project_id.encode()).digest()[:2].hex(':')}"
+def _hash_of(project_id: str) -> int:
+    return int.from_bytes(hashlib.sha256(project_id.encode()).digest()[:2])
 
 
 class Rule(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -93,6 +99,8 @@ class FixedGroup(NamedTuple):
 
 
 DEFAULT_GROUP, SSH_GROUP, OPEN_GROUP = "default", "skerry-ssh", "skerry-open"
+# Sent among a launch's groups, which a leader of 0.6.0 stores unread. It says that they are all.
+NO_OTHER_GROUP = ""
 _ALL_OUT = Rule("egress", prefix=ANYWHERE)
 FIXED_GROUPS = {
     DEFAULT_GROUP: FixedGroup(

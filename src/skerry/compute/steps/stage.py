@@ -71,7 +71,12 @@ def guest_of(
         specs = tuple(sorted(flavor.extra_specs.items()))
         factor = flavor.rxtx_factor or 1.0
         options = GuestOptions(
-            server.config_drive, server.disk_config, factor, specs, server.has_project_mac
+            server.config_drive,
+            server.disk_config,
+            factor,
+            specs,
+            server.has_project_mac,
+            server.mac_step,
         )
     return Guest(
         server.id,

@@ -12,9 +12,10 @@ from skerry.compute.attachments.interface import Evict, SiteFacts
 from skerry.compute.orders import Finding, LaunchOrder
 from skerry.compute.protocol import Blueprint
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.hosts import Address, Claim, Guest, SpareAddress
+from skerry.models.filters import MAC_BLOCKS, mac_block
+from skerry.models.hosts import Address, Claim, Guest, MacBlock, SpareAddress
 from skerry.models.servers import Server, ServerFlavor
-from skerry.runtime.errors import NoCapacity
+from skerry.runtime.errors import Conflict, NoCapacity
 
 
 def offer(
@@ -33,7 +34,22 @@ def offer(
 
 def reserve(tx: Transaction, server: Server, offered: str) -> Server:
     tx.add(Address(address=offered, server_id=server.id))
-    return replace(server, address=offered)
+    step = _claim_mac_block(tx, server.project_id) if server.has_project_mac else 0
+    return replace(server, address=offered, mac_step=step)
+
+
+def _claim_mac_block(tx: Transaction, project_id: str) -> int:
+    for step in range(MAC_BLOCKS):
+        if _holds_mac_block(tx, project_id, step):
+            return step
+    raise Conflict(f"The site has given all its MAC addresses to {MAC_BLOCKS} other projects.")
+
+
+def _holds_mac_block(tx: Transaction, project_id: str, step: int) -> bool:
+    """It takes one that is free."""
+    number = mac_block(project_id, step)
+    held = tx.get(MacBlock, number) or tx.add(MacBlock(number=number, project_id=project_id))
+    return held.project_id == project_id
 
 
 def release(tx: Transaction, server: Server) -> Server:
@@ -78,6 +94,8 @@ def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
         return True
     if (own := tx.get(Server, guest.server_id)) and own.address not in (None, guest.address):
         return False
+    if own and own.has_project_mac:
+        _holds_mac_block(tx, own.project_id, own.mac_step)
     held = tx.get(Address, guest.address)
     if held and held.server_id not in ("", guest.server_id):
         holder = tx.get(Server, held.server_id)
