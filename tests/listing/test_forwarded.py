@@ -5,6 +5,13 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.listing import BOUND_MS
+from skerry.listing.filters import Filters
+from skerry.listing.forwarded import Note
+from skerry.listing.merge import LONGEST_CALL_S, Copy, merge
+from skerry.listing.protocol import Ages
+from skerry.listing.query import ListQuery
+from skerry.listing.search import Sought
+from skerry.mapper import replace
 from tests.compute.test_restore import back_up, restore
 
 
@@ -32,3 +39,32 @@ def test_a_server_that_a_restore_brings_back_is_listed_where_it_was_seen_gone(ma
             judged += 1
         fleet.world.run_for(0.1)
     assert judged
+
+
+def page_after_a_late_answer(fleet, answer, kept):
+    """The rows were kept 2 s ago, and the answer to a slow call came a second later."""
+    query, now = ListQuery(project_id=answer.project_id), 100.0
+    copy = Copy(kept, True, 1 << 1, Ages(b"\x02", {}, 0, {}), now - 2, slack_s=0)
+    note = Note(answer.id, 1, answer.project_id, answer, answer.revision, now - 1)
+    topology = fleet["site-001/node-1"].program.homes.topology
+    return merge(
+        Sought(query, Filters(query), None, query.limit), 1 << 1, [copy], [note], topology, now
+    )
+
+
+@pytest.mark.parametrize(("revision", "status"), [(4, "ACTIVE"), (6, "RESIZE")])
+def test_the_later_of_a_late_answer_and_a_kept_row_is_listed(
+    make_fleet, make_server, revision, status
+):
+    kept = make_server(revision=5)
+    answer = replace(kept, status="RESIZE", revision=revision)
+    page = page_after_a_late_answer(make_fleet(), answer, [kept])
+    assert [server.status for server in page.rows] == [status]
+    assert page.freshness.unavailable_sites == ()
+
+
+def test_a_late_answer_that_the_kept_rows_lack_does_not_pass_for_recent(make_fleet, make_server):
+    page = page_after_a_late_answer(make_fleet(), answer := make_server(), [])
+    assert page.rows == [answer]
+    assert page.age_of(answer.id)[0] >= LONGEST_CALL_S * 1000
+    assert page.freshness.unavailable_sites == ("site-001",)

@@ -11,7 +11,7 @@ from contextlib import suppress
 
 import msgspec
 
-from skerry.listing.asking import Indexes
+from skerry.listing.asking import LAST_S, Indexes
 from skerry.listing.keeper import OUTDATE, Keeper, is_current
 from skerry.listing.merge import LAST_KNOWN_AGE_S, Copy
 from skerry.listing.mirror import Mirror
@@ -23,6 +23,7 @@ from skerry.listing.search import Sought
 from skerry.mapper import Homes
 from skerry.models.kept import IndexContact, KeptProject, KeptRows
 from skerry.models.servers import Server
+from skerry.runtime.errands import time_left
 from skerry.runtime.errors import SkerryError
 
 RENEWAL_ROUNDS = 5
@@ -60,8 +61,12 @@ class Kept:
         return [Copy(found, True, sites, ages, asked_at, is_outdated=is_outdated, slack_s=0)]
 
     async def _await_renewal(self) -> None:
-        """At a heal the site is in touch for a moment before its leader follows an index again."""
-        for _ in range(RENEWAL_ROUNDS):
+        """At a heal the site is in touch for a moment before its leader follows an index again.
+
+        A request that has already waited for an index keeps half of what was left for it.
+        """
+        spare_s = time_left(self._homes.runtime.clock) - LAST_S / 2
+        for _ in range(min(RENEWAL_ROUNDS, int(spare_s / ROUND_S))):
             if not ((contact := self._contact()) and contact.is_doubted):
                 return
             await asyncio.sleep(ROUND_S)

@@ -4,9 +4,9 @@ A copy is an index's answer, a site's own, or what this site kept for a cut. A n
 row, which wins if it has a later revision than the site's winner. Merging comes before paging.
 """
 
+import dataclasses
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
 from functools import partial
 
 from msgspec.structs import replace
@@ -31,7 +31,7 @@ LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
 MixedPage = AgedPage[Server | Rendered]
 
 
-@dataclass(slots=True, frozen=True)
+@dataclasses.dataclass(slots=True, frozen=True)
 class Copy:
     """What one source has of a page. Sets of sites are numbers, with bit n for site n."""
 
@@ -64,10 +64,33 @@ class Copy:
         return max(ages.by_site.get(site, ages.others) + at_most_ms(now - self.asked_at), 0)
 
     def has(self, note: Note, now: float) -> bool:
-        """Whether it is as new as the note. Without a revision, its age has to show that."""
+        """Whether it is as new as the note. Without a revision, its age or its row shows that."""
         if (revision := self.ages.revisions.get(note.site)) is not None:
             return note.revision <= revision
-        return self.age_ms(note.site, now) < (now - note.noted_at + self.slack_s) * 1000
+        if self.age_ms(note.site, now) < (now - note.noted_at + self.slack_s) * 1000:
+            return True
+        row = self._row(note)
+        return row is not None and note.revision <= row.revision
+
+    def dated_for(self, notes: list[Note], now: float) -> "Copy":
+        """A row that it lacks may have been deleted since, while the note was on its way here.
+
+        So that site is given the greatest age that such a note can have.
+        """
+        by_site = dict(self.ages.by_site)
+        for note in notes:
+            if note.server and note.site not in self.ages.revisions and not self._row(note):
+                older_ms = _oldest_ms(note, now) - self.age_ms(note.site, now)
+                if older_ms > 0 and not self.exact >> note.site & 1:
+                    age_ms = self.ages.by_site.get(note.site, self.ages.others) + older_ms
+                    by_site[note.site] = max(by_site.get(note.site, age_ms), age_ms)
+        if by_site == self.ages.by_site:
+            return self
+        return dataclasses.replace(self, ages=replace(self.ages, by_site=by_site))
+
+    def _row(self, note: Note) -> Server | None:
+        rows = (s for s in self.servers if s.id == note.server_id and isinstance(s, Server))
+        return next(rows, None)
 
     def date(self, sites: int, now: float) -> tuple[int, int]:
         """The greatest age among those of the sites that are available, and the others."""
@@ -100,6 +123,8 @@ def merge(
     now: float,
 ) -> MixedPage:
     query, winners = sought.query, _winners(copies, sites, now)
+    notes = [note for note in notes if not _winner(winners, note.site).has(note, now)]
+    winners = [(copy.dated_for(notes, now), won) for copy, won in winners] if notes else winners
     servers: list[Server | Rendered] = []
     ends, age_ms, unknown, stale = [], 0, sites, 0
     for copy, won in winners:
@@ -111,7 +136,7 @@ def merge(
             ends.append(query.position(copy.servers[-1]))
         oldest_ms, late = copy.date(won, now)
         age_ms, unknown, stale = max(age_ms, oldest_ms), unknown & ~won, stale | late
-    if notes := [note for note in notes if not _winner(winners, note.site).has(note, now)]:
+    if notes:
         servers = _overlay(servers, notes, sought)
     servers, cursor = query.cut(servers, ends)
     groups = filter(None, map(topology.site_by_number, _numbers(stale | unknown)))
@@ -208,7 +233,10 @@ def _age_of(
     """A listed server's age, and whether its site is unavailable."""
     copy = _winner(winners, site := site_in(server_id))
     if copy is _NO_COPY:
-        noted_at = next(note.noted_at for note in notes if note.server_id == server_id)
-        return at_most_ms(now - noted_at + LONGEST_CALL_S), True
+        return _oldest_ms(next(n for n in notes if n.server_id == server_id), now), True
     age_ms = copy.age_ms(site, now)
     return age_ms, age_ms > BOUND_MS or bool(copy.doubted >> site & 1)
+
+
+def _oldest_ms(note: Note, now: float) -> int:
+    return at_most_ms(now - note.noted_at + LONGEST_CALL_S)
