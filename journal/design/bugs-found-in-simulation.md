@@ -60,6 +60,24 @@ A fix can pass a seed just by sending it another way, so both were also run on t
 stuck, and the new rule was switched on then: they agreed within 0.2 s.
 Test: `test_a_write_whose_acknowledgements_were_lost_commits_while_reads_go_on`.
 
+**A late answer hid a newer kept row** (fleet seed 7100682). A forwarded migration took 3.2 s to be answered.
+With no index in reach, the endpoint listed the row of that answer, at revision 82, over the row that its site had kept,
+at 95, and gave it the kept rows' age. Kept rows state no revision of their site, and the answer had merely arrived
+after them. The rows' own revisions now decide. If the kept rows lack the server, it may be new or deleted since, so
+its site gets the greatest age that the answer can have, and is named up to 5 s sooner after a cut. Sending each site's
+revision with the kept rows would be exact, but 300 of them would use up the allowance of 1,000 bytes a second.
+Tests: `test_the_later_of_a_late_answer_and_a_kept_row_is_listed` and the next.
+
+**A list ran out of time at a heal** (fleet seed 7100718). It waited for an index until 2 s were left, and then for
+2 s for its leader to renew the kept rows, and so got 503 at a site that had servers to show. The second wait now leaves
+a second. The seed is its only test.
+
+**A region awaited a change that it refused** (fleet seeds 7100747 and 91215). After a power cut a region takes no
+change until enough sites have answered. In one seed it awaited a site that was being retired. In the other, the sites
+refused its leader, a new node that had yet to be published. Either change needed that region. The first fix
+told only the regions of a retirement, and the second seed still failed. A repair that meets that refusal now sends the
+map straight to every node. Test: `test_a_site_can_be_retired_while_its_region_awaits_it`.
+
 ## Mistakes in the simulator
 
 Most first failures were the simulator's. Each was traced to its cause before a check was changed.

@@ -12,6 +12,7 @@ from skerry.directory import migration, ticks
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.taking_back import Word
 from skerry.mapper import replace
+from skerry.node.repair import removal
 from skerry.recovery import awaited
 from skerry.runtime.errors import OutcomeUnknown
 from tests.api.identity.test_keystone import make_credential, use_credential
@@ -283,6 +284,20 @@ def test_a_region_that_was_lost_before_its_upgrade_had_ended_waits_for_every_sit
         office.run(repair)
     office.start(PLAIN)
     assert office.run(repair).unheard == []
+
+
+def test_a_site_can_be_retired_while_its_region_awaits_it(make_office, monkeypatch):
+    monkeypatch.setattr(ticks, "until_upgraded", lambda *_: asyncio.Event().wait())
+    office = make_office(sites=4)
+    lose = by_restore(office, REGION)
+    office.stop(PLAIN)
+    with pytest.raises(OutcomeUnknown, match=f"no answer from {PLAIN}"):
+        office.run(lose())
+    with pytest.raises(OutcomeUnknown, match="Run `skerry fleet publish`"):
+        office.run(removal.retire, PLAIN)
+    office.world.run_for(15)
+    office.run(lambda crew: crew.publish())
+    office.fleet.admin.post(PROJECTS, {"project": {"name": "new"}}).expect(201)
 
 
 def test_a_region_does_not_serve_with_a_restore_that_the_last_release_left_open(make_office):

@@ -146,7 +146,8 @@ def require_restored(reader: Reader) -> None:
     if log.is_restoring(reader):
         raise Unavailable(
             "The home region was restored or lost its power, and is taking back its later changes "
-            "from other groups. Nothing was done. Try again; `skerry doctor` says whom it awaits."
+            "from other groups. Nothing was done. Try again; `skerry doctor` says whom it awaits.",
+            is_restoring=True,
         )
 
 

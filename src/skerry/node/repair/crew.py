@@ -112,6 +112,9 @@ class Crew:
         try:
             await self.operator.publish()
         except SkerryError as error:
+            if error.details.get("is_restoring"):
+                # It may await a site that has just been retired, or sites that refuse its new node.
+                await self.brief(whole_map=True)
             raise OutcomeUnknown(
                 f"The change is in the register, but not all of the fleet has it: {error} "
                 "Run `skerry fleet publish` when the regions can be reached."
