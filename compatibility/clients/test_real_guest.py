@@ -7,7 +7,8 @@ import three_sites
 
 
 @pytest.mark.skipif(
-    not os.environ.get("SKERRY_NEED_LIBVIRT"), reason="set SKERRY_NEED_LIBVIRT; see docs/guests.md"
+    not os.environ.get("SKERRY_NEED_LIBVIRT"),
+    reason="set SKERRY_NEED_LIBVIRT; see docs/reference/guests.md",
 )
 def test_a_real_guest_prints_its_user_data_on_its_console(tmp_path, wait_until):
     lab = three_sites.Lab(tmp_path / "lab")

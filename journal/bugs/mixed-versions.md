@@ -10,7 +10,7 @@ server and reported failure.
 
 **Fix.** The commands ask the machines (`node/repair/versions.py`), and an enrolling machine states its own. Restarts,
 enrolment, restores and drains refuse a fleet with anything older than 0.5.0. Beside 0.5.0, a group does not go back in time
-until its own nodes are upgraded, nor a region until all are. [The manual](../../docs/repair.md#upgrade) has the table.
+until its own nodes are upgraded, nor a region until all are. [The manual](../../docs/reference/repair.md#upgrade) has the table.
 
 **What remains.** A machine that does not answer is passed over, or one cut site would stop every repair. Nothing stops a
 node that is started by hand on a later version.

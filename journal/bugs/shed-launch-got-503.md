@@ -6,7 +6,7 @@
 
 **Cause.** Every failure to write the key's route was turned into a 503. So was the refusal of an overloaded site to which a launch with no key had moved on.
 
-**Fix.** Both stay 429, as [overload](../../docs/api.md#overload) does everywhere else.
+**Fix.** Both stay 429, as [overload](../../docs/reference/api.md#overload) does everywhere else.
 
 **Cost.** None. Both statuses promise that nothing was done.
 

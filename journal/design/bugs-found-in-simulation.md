@@ -5,7 +5,7 @@ and planted bugs show that the checks can fail.
 
 **Result.** The simulator found the bugs below, and their seeds are kept as tests. Most first failures were its own.
 
-[docs/simulation.md](../../docs/simulation.md) describes the simulator. Every seed named here is in
+[docs/internals/simulation.md](../../docs/internals/simulation.md) describes the simulator. Every seed named here is in
 `simulation/failed_seeds.toml`, which the tests run. The model's finding is in
 [recovery-model.md](recovery-model.md).
 

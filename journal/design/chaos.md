@@ -55,7 +55,7 @@ its return. Asking it whether it has recovered would excuse one that never does.
 
 | seeds | what | outcome |
 |---|---|---|
-| 1, 11-14, 21 | A site without its majority answered a show of its own VM with 200 from the index: flagged `UNKNOWN`, but 3 s stale, and from a replica that was still recovering. `docs/api.md` allowed it and the fourth promise does not. | Now 503. None in 1.2 million later reads at a home. |
+| 1, 11-14, 21 | A site without its majority answered a show of its own VM with 200 from the index: flagged `UNKNOWN`, but 3 s stale, and from a replica that was still recovering. `docs/reference/api.md` allowed it and the fourth promise does not. | Now 503. None in 1.2 million later reads at a home. |
 | 11-14, two of them | During an election a listing left out a VM that the same site had acknowledged, without naming the site. The simulator found this first. | Fixed; not seen again. |
 | 7002 | A read through another site got 503 after 4 s while one region node was frozen. | Every hedge went through that node. Changed. |
 | 7001 | Launches got 503 three seconds after a frozen ledger leader had been replaced. | The site now retries past it. |

@@ -9,7 +9,7 @@ These were the manual's figures until 0.5.0, and are kept as they were written. 
 ## The machines
 
 All are AMD EPYC virtual machines on shared hosts, whose speed varies by half. The figures for 100 and 300 sites come from machines of 8 cores with about twelve whole sites
-on each. Others send the load over HTTPS, through a software tunnel, and [relays](../../docs/lab.md#the-wan) add the WAN's delay and loss. There even a launch with its rights in hand takes about 8 ms,
+on each. Others send the load over HTTPS, through a software tunnel, and [relays](../../docs/reference/lab.md#the-wan) add the WAN's delay and loss. There even a launch with its rights in hand takes about 8 ms,
 and 20 to 40 at p99. The two versions ran on the same machines, one after the other, and one load generator drove both.
 
 ```sh
@@ -69,7 +69,7 @@ This is one run of each version, with 300 sites on 24 machines, the stated load,
 ## One site at the fleet's peak
 
 `benchmarks/hot_site.py` sends one site launches, each with its delete, nine status reads and a detailed fleet-wide page of 100, and checks every answer. The site's three nodes
-have 8 cores each for themselves and their [workers](../../docs/workers.md), in a fleet of six sites with 1% loss. The target is 2,000 launches a second with a p99 under 50 ms for ten minutes. **It is missed.**
+have 8 cores each for themselves and their [workers](../../docs/internals/workers.md), in a fleet of six sites with 1% loss. The target is 2,000 launches a second with a p99 under 50 ms for ten minutes. **It is missed.**
 
 These are three runs of each version in turn, of only 8 s a rate, on a 32-core EPYC machine that ran nothing else. No answer was wrong and no server was lost.
 They were taken before [a fix to how busy nodes read](one-record-a-turn.md).
@@ -104,7 +104,7 @@ The scripts are in `benchmarks/`.
 | A tenant loses its only site | | It launches a median of 246 to 259 of its 499 spare cores elsewhere, where 0.3.0 gave 166 to 170. The same runs. | |
 | A fleet squeezed from five cores to one for 10 s | | Goodput was 36 to 48% of normal and still falling, where 0.3.0 had 22 to 31%. It was normal 4 s afterwards. `collapse.py`, 30 sites, three runs. | |
 | Floods of the dearest calls | no election; others' p99 within 2x | No flood caused an election, where five of twelve did in 0.3.0. Another tenant's status p99 rose from 1 ms to between 2 and 57. `floods.py`, simulated with real CPU time, [one run](bounded-work.md). | met for elections only |
-| One tenant's burst | listings never past 5 s | [Others' rows stay at 1.1 s](../../docs/listings.md#figures). A burst across a whole region [passed the bound](../../docs/guarantees.md#figures). | met for one tenant |
-| 1,000 sites | a site's cost within 25% of its cost at 300 | [The listing's cost for each site is about flat](../../docs/listings.md#figures), simulated, but its age is past 1.5 s at p99. No real fleet of that size was run. | not shown |
+| One tenant's burst | listings never past 5 s | [Others' rows stay at 1.1 s](../../docs/reference/listings.md#figures). A burst across a whole region [passed the bound](../../docs/guarantees.md#figures). | met for one tenant |
+| 1,000 sites | a site's cost within 25% of its cost at 300 | [The listing's cost for each site is about flat](../../docs/reference/listings.md#figures), simulated, but its age is past 1.5 s at p99. No real fleet of that size was run. | not shown |
 | One site beside Kubernetes, Nomad and Nova | five times the best | Not run for 0.4.0. | not shown |
 | An idle site; 5% of sites cut at the peak | | Not timed for 0.4.0. | not shown |

@@ -216,7 +216,7 @@ The table of promises was brought up to that commit by reading. Ten files of tes
 | The same node gets the create, with an idempotency key | 202, so a twin is made |
 | A launch at a connected site names an unknown zone, while another region's nodes are all dead | 503; with no fault it is 400 |
 
-[Servers](../../docs/lifecycle.md#launching) gives the first two as limits. At that commit the changelog and `docs/guarantees.md` stated the refusal without them.
+[Servers](../../docs/reference/lifecycle.md#launching) gives the first two as limits. At that commit the changelog and `docs/guarantees.md` stated the refusal without them.
 
 ## Run E: a third of the peak
 
@@ -352,7 +352,7 @@ acknowledged: 114.7 s against 117.8 in A, and 0.9 s against 1.5 and 2.1 in B. In
 
 ### The rest
 
-A failed poll now ends the later ones, which gives a latecomer its own poll again, and a ledger that is short of CPU overlaps none, an exception that `docs/quota.md` lacks at that commit. The [earlier review's](#the-review-of-4053bc7c4a3c14) outside count was repeated for 1,600 seeds, half of them with
+A failed poll now ends the later ones, which gives a latecomer its own poll again, and a ledger that is short of CPU overlaps none, an exception that `docs/reference/quota.md` lacks at that commit. The [earlier review's](#the-review-of-4053bc7c4a3c14) outside count was repeated for 1,600 seeds, half of them with
 spells short of CPU. None of 126,462 answers of 403 was false, and no limit was exceeded. Its planted fault gave 108 false answers in 200 seeds. The two new refusals in repairs were read and not run.
 
 ## The review of `4053bc7..c4a3c14`
@@ -366,7 +366,7 @@ lost, late and repeated notes, stalls, forgetful leaders and changing limits, ag
 - **A latecomer can lose its own poll.** A pool that gives up on a site answers its latest recall, which fails every overlapping poll at once. Played note by note, a launch
   that had waited 0.25 s got 503, where `4053bc7` began another poll for it. In all, 503s fell from 7,062 to 5,333 in the same 400 seeds.
 - The Spin model has one poll at a time, so it does not cover the overlap.
-- `docs/listings.md` now says that a row with an age of 0 can lack a change that was acknowledged during its read or the reply's journey. `docs/guarantees.md` at that commit
+- `docs/reference/listings.md` now says that a row with an age of 0 can lack a change that was acknowledged during its read or the reply's journey. `docs/guarantees.md` at that commit
   still counted from the reply. A page can also now be short when its site is cut off while it is made.
 
 ## Not covered

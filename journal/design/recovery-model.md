@@ -27,7 +27,7 @@ disks only. Old disks, the mark, snapshots and changes of members were unproved.
 - **The mark is a model of its own.** The main one assumes what it shows.
 
 Five replicas with two entries and one crash then take 23 million states and 12 minutes of one core.
-The sizes are in [docs/simulation.md](../../docs/simulation.md).
+The sizes are in [docs/internals/simulation.md](../../docs/internals/simulation.md).
 
 ## What it found
 

@@ -62,7 +62,7 @@ a disk that keeps its writes. The agents' processes still died with each cut.
 
 ## The install
 
-Three sites and a region were installed by [operations.md](../../docs/operations.md), from a wheel: 12 nodes and
+Three sites and a region were installed by [operations.md](../../docs/reference/operations.md), from a wheel: 12 nodes and
 4 hosts. The operator's directory was made with the wheel of `feaae89`, and all else ran `d8c34d6`. Each of
 the nine machines delayed all that it sent by 15 ms and lost 1% of it, inside a site too.
 

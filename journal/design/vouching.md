@@ -24,7 +24,7 @@ index name one entry, on which everything else in Raft rests.
 ## Why our checks missed it
 
 - The simulator and the model both kept forgetful disks within what the store survives by itself, so
-  neither ever needed a vouch. `docs/simulation.md` listed it as not covered, and we let that stand.
+  neither ever needed a vouch. `docs/internals/simulation.md` listed it as not covered, and we let that stand.
 - The true log could only grow. It had no way to say that a loss was allowed, so the fault could not
   simply be added to the storm.
 - The one test of `--accept-loss` emptied two disks while the third was up. No replica was left out, so

@@ -1,4 +1,4 @@
-"""The steps that docs/guests.md gives for a host."""
+"""The steps that docs/reference/guests.md gives for a host."""
 
 import re
 import subprocess
@@ -7,7 +7,7 @@ from pathlib import Path
 from skerry.compute.orders import HostSpec
 from skerry.node.config import AgentConfig, Tls, load_config, save_config
 
-MANUAL = (Path(__file__).parents[2] / "docs" / "guests.md").read_text()
+MANUAL = (Path(__file__).parents[2] / "docs/reference/guests.md").read_text()
 
 
 def test_its_commands_change_the_driver_of_an_enrolled_agent(tmp_path):

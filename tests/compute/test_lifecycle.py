@@ -2,7 +2,7 @@ from pathlib import Path
 
 from skerry.compute.lifecycle import STEPS
 
-MANUAL = Path(__file__).parents[2] / "docs" / "lifecycle.md"
+MANUAL = Path(__file__).parents[2] / "docs/reference/lifecycle.md"
 
 
 def test_the_manual_shows_the_table_that_the_code_follows():

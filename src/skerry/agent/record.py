@@ -1,7 +1,7 @@
 """The fake hypervisor's file: one JSON event a line, from which its guests can be replayed.
 
 It is written before each report but never synced, so it outlives the process and not the machine,
-as running guests do. docs/lifecycle.md describes the format for outside checkers.
+as running guests do. docs/reference/lifecycle.md describes the format for outside checkers.
 """
 
 from collections.abc import Iterable, Iterator

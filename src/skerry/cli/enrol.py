@@ -66,7 +66,7 @@ def enrol(directory: Path, data_dir: Path | None, driver: str | None) -> None:
     command = "agent" if isinstance(config, AgentConfig) else "node"
     first = ""
     if isinstance(config, AgentConfig) and config.driver == "libvirt":
-        first = f"Add its `libvirt` table to {config_path}, as docs/guests.md says.\n"
+        first = f"Add its `libvirt` table to {config_path}, as docs/reference/guests.md says.\n"
     click.echo(
         f"Enrolled {name}. {first}Start it, as root, with:\n"
         f"  cp {shlex.quote(str(unit))} /etc/systemd/system/\n"

@@ -126,7 +126,7 @@ def lab() -> None:
 @click.option(
     "--driver",
     type=click.Choice(["fake", "libvirt"]),
-    help="libvirt boots real guests; see docs/guests.md.  [default: fake]",
+    help="libvirt boots real guests; see docs/reference/guests.md.  [default: fake]",
 )
 @click.option(
     "--machine",

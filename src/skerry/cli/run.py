@@ -78,4 +78,6 @@ def guard_run(socket: Path) -> None:
         lock_directory(socket.parent, f"Another guard is running on {socket.parent}.")
         serve(socket, lambda: notify(READY))
     except OSError as error:
-        raise Invalid(f"Cannot guard at {socket}: {cause_of(error)}. See docs/guests.md.") from None
+        raise Invalid(
+            f"Cannot guard at {socket}: {cause_of(error)}. See docs/reference/guests.md."
+        ) from None

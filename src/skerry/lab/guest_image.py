@@ -19,7 +19,9 @@ def build_image(path: Path) -> None:
     """Write a raw disk there."""
     kernel = max(Path("/boot").glob("vmlinuz-*-cloud-amd64"), default=None)
     if kernel is None:
-        raise Invalid("The lab's image needs Debian's linux-image-cloud-amd64. See docs/guests.md.")
+        raise Invalid(
+            "The lab's image needs Debian's linux-image-cloud-amd64. See docs/reference/guests.md."
+        )
     with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
         disk, linux, initrd, menu = (
             Path(scratch, name) for name in ("disk", "linux", "initrd", "syslinux.cfg")
@@ -60,6 +62,8 @@ def _run(*command: str | Path) -> str:
     try:
         return subprocess.run(command, capture_output=True, text=True, check=True).stdout
     except FileNotFoundError:
-        raise Invalid(f"The lab's image needs {command[0]}. See docs/guests.md.") from None
+        raise Invalid(
+            f"The lab's image needs {command[0]}. See docs/reference/guests.md."
+        ) from None
     except subprocess.CalledProcessError as error:
         raise Invalid(f"Cannot build the lab's image: {error.stderr.strip()}") from None

@@ -45,7 +45,9 @@ def why_no_real_guests() -> str | None:
     lacking = [name for name in ("libvirt", "pycdlib") if find_spec(name) is None]
     programs = (LIBVIRTD, "qemu-system-x86_64", "qemu-img", "syslinux", "mformat", "busybox")
     lacking += [name for name in programs if shutil.which(name) is None]
-    return f"Real guests need {', '.join(lacking)}. See docs/guests.md." if lacking else None
+    return (
+        f"Real guests need {', '.join(lacking)}. See docs/reference/guests.md." if lacking else None
+    )
 
 
 def add_image(folder: Folder) -> None:

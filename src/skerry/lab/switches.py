@@ -37,7 +37,11 @@ def why_no_switches() -> str | None:
         lacking.append("the kernel's br_netfilter")
     if subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
         lacking.append("root")
-    return f"Guests' networks need {', '.join(lacking)}. See docs/guests.md." if lacking else None
+    return (
+        f"Guests' networks need {', '.join(lacking)}. See docs/reference/guests.md."
+        if lacking
+        else None
+    )
 
 
 def name_at(site: str) -> str:

@@ -40,8 +40,8 @@ ADVICE = {
     "If what it lacks is gone for good: `skerry host accept-disk`.",
     "second_agent": "Switch off the one that is the copy, and erase it only once the host is up "
     "with its guests. Enrol each machine as a host of its own.",
-    "fake_host": "Give it the libvirt driver, as docs/guests.md says, or disable it.",
-    "unfiltered": "Give it a guard and a system libvirt daemon, as docs/guests.md says.",
+    "fake_host": "Give it the libvirt driver, as docs/reference/guests.md says, or disable it.",
+    "unfiltered": "Give it a guard and a system libvirt daemon, as docs/reference/guests.md says.",
     "fake_guest": "It has never run. Stop its host's agent, fence and evacuate it, or delete it.",
     "fenced": "See `skerry host evacuate`.",
     "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",

@@ -104,11 +104,13 @@ def _open_agent(config_path: Path) -> tuple[AgentConfig, TlsNetwork]:
     config = load_config(config_path, AgentConfig)
     if config.driver == "libvirt" and config.libvirt is None:
         raise Invalid(
-            f"{config_path} has no `libvirt` table. Add one, as docs/guests.md says. For a trial "
-            'in which no guest really runs, set `driver = "fake"`.'
+            f"{config_path} has no `libvirt` table. Add one, as docs/reference/guests.md says. "
+            'For a trial in which no guest really runs, set `driver = "fake"`.'
         )
     if config.libvirt and not (find_spec("libvirt") and find_spec("pycdlib")):
-        raise Invalid("The libvirt driver needs Skerry's `libvirt` extra. See docs/guests.md.")
+        raise Invalid(
+            "The libvirt driver needs Skerry's `libvirt` extra. See docs/reference/guests.md."
+        )
     if config.driver == "fake" and any(config.data_dir.glob("guests/*/*")):
         raise Invalid(f"{config.data_dir} holds real guests, which the fake driver would abandon.")
     network = open_network(config.tls)

@@ -1,4 +1,4 @@
-"""The limits that docs/api.md states: the last value that fits works, and the next is refused."""
+"""The limits of docs/reference/api.md: the last value that fits works, and the next is refused."""
 
 from simulation.fleet.client import COMPUTE
 

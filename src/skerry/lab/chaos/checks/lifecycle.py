@@ -1,4 +1,4 @@
-"""A VM as one sequential object, after docs/lifecycle.md.
+"""A VM as one sequential object, after docs/reference/lifecycle.md.
 
 A client's change starts a task, and the host finishes it at a moment that no client sees.
 """
