@@ -11,6 +11,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
 - [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
+- [A copy of the directory counted as settled past a change that it had skipped](settled-past-a-skipped-change.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](old-copy-misses-an-agent.md)
 - [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)
 - [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
