@@ -3,7 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.agent.agent import Agent
+from skerry.agent.agent import MAX_ATTACHES_AT_ONCE, Agent
 from skerry.agent.fake import FakeHypervisor
 from skerry.agent.identity import FILE_NAME
 from skerry.agent.witness import SAVE_GAP_S
@@ -249,6 +249,28 @@ def test_a_copy_from_before_a_step_is_not_believed_though_it_has_every_guest(
     old.agent.start()
     site.world.run_for(5)
     assert (status(site, server_id), kinds(site)) == ("ACTIVE", [])
+
+
+NEVER_TRIED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Its tries count as heartbeats of all its hosts"
+)
+
+
+@pytest.mark.parametrize(
+    "hosts", [MAX_ATTACHES_AT_ONCE, pytest.param(MAX_ATTACHES_AT_ONCE + 1, marks=NEVER_TRIED)]
+)
+def test_every_host_of_an_agent_that_was_rolled_back_is_down(make_site, hosts):
+    site = make_site(hosts=hosts)
+    agent, server_id = site.fleet.agent(site.name), site.admin.boot(1, site.name)
+    site.world.run_for(2 * SAVE_GAP_S)
+    old = agent.drive.image()
+    stop(site, server_id)
+    agent.kill()
+    agent.drive.restore(old)
+    agent.start()
+    site.world.run_for(60)
+    assert [spec.name for spec in site.hypervisor.hosts if site.host(spec.name).up] == []
+    site.admin.launch(1, site.name).expect(409)
 
 
 def outlived_by_its_copy(site, machine):
