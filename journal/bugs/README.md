@@ -63,6 +63,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A mistaken vouch was noticed, and then undid the lost changes everywhere](vouch-buried-lost-changes.md)
 - [A move at a cut site waited for a deleted image](move-waited-for-a-deleted-image.md)
 - [A move erased the only disk, as the other copy still had its record](record-taken-for-a-disk.md)
+- [A moved guest was not announced to its site's switches](moved-guest-not-announced.md)
 - [A named site's servers were missing from a listing](named-sites-rows-missing.md)
 - [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
 - [A node that could hear but not send swallowed quota notes](mute-node-swallowed-notes.md)
@@ -74,6 +75,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A rebuild accepted a host that a launch would refuse](rebuild-chose-by-other-rules.md)
 - [A refusal blamed sites that were only late](late-sites-were-blamed.md)
 - [A refusal said that its own site did not answer](refusal-blamed-its-own-site.md)
+- [A refused agent kept some of its hosts up](refused-agent-keeps-hosts-up.md)
 - [A refused launch left its key's route or its group's pin behind](refused-launch-binds.md)
 - [A region of an older release looked leaderless to its own sites](old-region-looks-leaderless.md)
 - [A region split its vote five times in a row](region-split-its-vote.md)
