@@ -1,0 +1,105 @@
+# The check of 0.7.0
+
+**Decision.** Clients of real processes are recorded while nodes fail under load. A checker that shares no code with Skerry then judges the
+record against the promises, including five that are new in this release. The check runs again after the fixes.
+
+**Result.** Twelve runs had 479,225 calls and 191 faults. None lost an acknowledged change that it promised to keep, or exceeded a host or a quota.
+One run gave wrong answers, in a restored site's listing, and tracing them showed a second fault in the same lines. Both are mended. **The last run was not clean:** it had 12 refusals that came late, and those are open. `skerry lab chaos` found
+no violation in 165,891 more calls and 14 faults. The runs were short and had little idle CPU, and they restored only 13 groups, so rarer faults may remain.
+
+## The problem
+
+Restores, keys with no site, the confirmation of directory changes and lists at a cut site were all rebuilt, and their tests were written with them.
+`skerry lab chaos` restores nothing. The outside checker did, but it skipped every server that a restore had touched, and it always sent
+`freshness=true`, so it never saw what a stock client sees.
+
+## The method
+
+Each run is a lab of six sites and two regions on four cores, with fake hosts and no packet loss. About 200 clients in nine projects launch, change,
+list, poll and delete, and up to two faults are in force at once. The checker searches for an order that explains each server's history, and
+compares quota answers with what was certainly or possibly in use. Every refusal needs a fault that explains it. The checker is not part of this repository.
+
+| New promise | What the clients do | What must hold | Checked |
+|---|---|---|---|
+| A restore adopts running servers and their keys. | They go on reading and editing, and repeat the keys of living servers. | A server that ran before the restore never gets 404, keeps each edit that is 3 s older than the restore, and its key gives the same id. | 75 servers, of which the backup lacked at least 10; 131 repeats |
+| No partial list passes for whole. | They list with no `freshness`, mostly at a cut site. | A 200 has every server that is 5 s older than its site's silence. | 8,153 lists, 795 with a silent site; 484 more were refused |
+| A key with no site makes one server. | They race and repeat it through any site. | There is one id. | 1,548 keys |
+| A confirmed directory change survives a restore. | They make, edit and delete users and projects. | A connected site shows each confirmed change after 5 s, whatever was restored. The same now goes for reserves. | 6,878 reads; 21 changes between a region's backup and its restore |
+| A dead host's servers show what is not known. | They read while an agent is dead or frozen for 32 s. | From 22 s on, the power state is 0 and `host_status` is `UNKNOWN`. A live host's never is. | 153 reads of dead hosts' servers |
+
+To show that these checks can fail, we spoiled real records in nine ways, at least one for each promise. The checker found all nine.
+It also found all 20 older ways, after all but the last of the changes to it that are listed below.
+
+## The runs
+
+Each had a new seed, and ran on the latest commit. "Idle" is the median share of the four cores. Other work on the machine took most of the rest.
+
+| Faults | Seed | Commit | Seconds | Calls | Faults | Idle | Found |
+|---|---|---|---|---|---|---|---|
+| Nodes, disks and cuts, without the new checks | 170246 | 9da3431 | 90 | 36,489 | 19 | 7% | Nothing |
+| Restores of sites | 959591 | 440bfcd | 100 | 43,040 | 16 | 10% | **Nine wrong rows** |
+| Restores of regions | 83731 | 1efaaa8 | 100 | 44,151 | 13 | 0% | Nothing |
+| Cuts and dead hosts | 837557 | 01fa821 | 100 | 35,247 | 10 | 1% | Nothing |
+| Fences, drains and restores | 576020 | 2db6e1d | 100 | 43,675 | 7 | 2% | Nothing |
+| Fences, drains and dead hosts | 12056 | a8c7aaa | 100 | 45,781 | 10 | 4% | Nothing |
+| Index nodes and cuts | 156381 | 10b73a3 | 100 | 40,921 | 18 | 30% | Nothing |
+| Rotations, backups and hand-overs | 984547 | 7b91c39 | 100 | 46,454 | 41 | 33% | Nothing |
+| Crowds and their workers | 787401 | 4012a82 | 100 | 47,377 | 27 | 33% | Nothing |
+| Fences, drains and restores | 541058 | 53c3c53 | 90 | 41,668 | 10 | 5% | Nothing |
+| Restores of both kinds, after the fixes | 527500 | ca5001b | 50 | 30,217 | 5 | 35% | Nothing |
+| Nodes, disks and cuts, after the fixes | 880210 | 1471782 | 50 | 24,205 | 15 | 57% | **Twelve late refusals** |
+
+The run of `skerry lab chaos` had seed 702781, commit 4012a82, six sites with 1% loss, 150 s of faults, and 2% of its CPU idle. All 18 of its checks held.
+
+Although CPU was short, no call of the runs in the table got 429, and every 503 or 504 but those 12 had a fault that explains it. A restored region's 503 often named healthy
+sites too, as those that it had yet to hear.
+
+## What was wrong
+
+**A restored site's own rows passed for current.** Until its hosts were heard, a list with `freshness=true` named the site, but showed its backup's rows
+as ACTIVE with an age of 0. The record had nine such rows. A host could still bring back later edits, so that age was too small. The rows now read `UNKNOWN`, and are ten years
+old, like saved rows that may lack their last minutes.
+
+**A page could lack an adopted server and name no site.** The node asked whether hosts were unheard only after it had made the page. If the last host was heard in between,
+the backup's rows went out as a whole list, even to a stock client. No run showed this. We found it by reading, and a test with a slow search got an empty 200.
+The node now asks before it reads, too. `tests/listing/test_restored_sites.py` fails for both faults without the fix.
+
+We also guessed that an index which restarts would pull the backup's rows from such a site. A trial in the simulator did not show that.
+
+**Open: a region refuses for too long after its machines reboot together.** In the last run, all three rebooted, and one was killed 5 s after they were back. Keyed launches with no site, and
+launches into affinity groups, got 503 until at least 13 s after the reboot, though every site had a majority and 57% of the CPU was idle. The check excuses 10 s. The message also says that the region
+"was restored", and names every site. No answer was wrong. The region waits before it asks the sites, and a new leader may begin that wait again, but we did not confirm that cause. It has no test yet.
+
+## What looked wrong, and is allowed
+
+The checker first reported each of these. We traced it, changed the checker for that case alone, and judged the same record again.
+
+| Report | Cause |
+|---|---|
+| A key with no site made two servers. | The second call had another body and entered at another site. A region's claim covers one body, and a key belongs to a site, as in 0.6.0. |
+| A true repeat got 409, three times. | That other body had used the key at the site where the repeat entered. The manual did not say so, and now does. To refuse the other body everywhere would be safer, but would change a documented rule. |
+| An affinity group was at two sites. | Its only member at the first site had failed to boot, as its host was fenced. Such a server is on no host and can only be deleted, so the group was free to move. This may be what an earlier run of 0.6.0 saw. |
+| A project's use was one core too high. | A fence had failed a resize. It holds the larger size until its host says which size it has. |
+| A limit of 10 read as 11, once, just after a site's restore. | The restored site had been charged for its servers. That counts as a lowered limit, and the reply had the 10 in `Skerry-Pending-Limits`. A stock client does not show that header. |
+| Polls got 503. | A restore of one region and a failed node of the other took out most of the witnesses. |
+
+A guest also ran twice after its host was fenced and evacuated while its agent was only frozen, which the guarantees allow.
+
+## Promises held, broken and not checked
+
+We listed 204 promises from the brief and the manual. The runs checked 72 of them, in whole or in part. Three were broken and are mended: that a result says how old it is, that a named site's rows read
+`UNKNOWN`, and that no partial list passes for whole. One, that all mends within 10 s of a fault's end, was missed by those 12 refusals. The other 68 held. The remaining 132 were not checked here. They cover real guests and their filters, stolen keys,
+wrong clocks, upgrades, stored formats, vouches, replaced machines, a host's identity, stock clients, monitoring, most limits of the API, and the scale of 300 sites.
+Server histories that a restore or a fence touched are judged only for presence, key and description. A quota that is passed after a site's restore is only noted, and none was.
+
+Several promises are weaker than in 0.6.0, and [the changelog](../../changelog/0.7.0/README.md) has each. Two cost more than was planned. A cut site whose agents are all down only reads, even if
+it has not restarted. A region also stops making quota rights after most of its machines reboot together, and not only after a vouch.
+
+## The checks that changed with the code
+
+We read every change since 0.6.0 to the chaos check, the bench, the simulator, `verification/` and the table of waits. Two excuses in the simulator were wider than adoption needs:
+
+- A server that any restore had once changed could come back after a later delete. It may now come back only if its site has had no record of it since going back.
+- Such a server took no room during any later delete. Now that holds only if the backup itself was deleting it.
+
+Fleet seeds 0 to 199 pass with both narrowed. Six planted bugs that had moved with the code are all still caught. The other changes are as strict as before, or follow a cost in the changelog.
