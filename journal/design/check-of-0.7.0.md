@@ -69,7 +69,7 @@ We also guessed that an index which restarts would pull the backup's rows from s
 **Open: a region refuses for too long after its machines reboot together.** In the last run, all three rebooted, and one was killed 5 s after they were back. Keyed launches with no site, and
 launches into affinity groups, got 503 until at least 13 s after the reboot, though every site had a majority and 57% of the CPU was idle. The check excuses 10 s. The message also says that the region
 "was restored", and names every site. No answer was wrong. Each leader of the region waits 9 s before it asks the sites, to outwait older requests. The last refusal came 8.7 s after the kill, which fits a new leader
-beginning that wait again, but we did not confirm that the killed node was the leader. It has no test yet.
+beginning that wait again, but we did not confirm that the killed node was the leader. `tests/compute/test_rebooted_regions.py` shows in the simulator that a new leader does so.
 
 ## What looked wrong, and is allowed
 
