@@ -5,6 +5,8 @@ from itertools import count
 
 import pytest
 
+from skerry.compute.protocol import HOLD_S
+from skerry.compute.sessions import ROUND_S
 from skerry.models.directory import LogEntry
 from skerry.models.hosts import Host
 from skerry.models.quota import Ledger
@@ -45,7 +47,8 @@ def test_a_change_that_is_shed_part_way_is_refused_only_if_nothing_was_done(
         things = Things(fleet, owner, f"after-{turns}")
         request = case.method, *things.fill([case.path, case.body, case.headers])
         caller = {"anyone": fleet.anonymous, "admin": fleet.admin}.get(case.role, owner)
-        fleet.world.run_for(3)
+        # The set-up is over once its hosts' records have noted its last steps.
+        fleet.world.run_for(3 + HOLD_S + ROUND_S)
         before, turns_left = state(fleet), turns
         pending = caller.using(case.microversion).at("site-004").begin(*request)
         fleet.world.run_for(11)
