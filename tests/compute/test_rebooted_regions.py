@@ -23,3 +23,19 @@ def test_a_new_leader_does_not_begin_a_rebooted_regions_wait_again(fleet, loses_
         fleet.leader(REGION).kill()
     fleet.world.run_for(3)
     tenant.launch(1, key="after").expect(202)
+
+
+@pytest.mark.parametrize(
+    "is_cut",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_a_rebooted_region_waits_for_no_site_that_a_project_never_used(make_fleet, is_cut):
+    fleet = make_fleet(sites=5)
+    if is_cut:
+        fleet.cut("site-005")
+    for node in fleet.nodes(REGION):
+        node.power_off()
+    for node in fleet.nodes(REGION):
+        node.start()
+    fleet.world.run_for(60)
+    fleet.tenant.launch(1, key="after").expect(202)
