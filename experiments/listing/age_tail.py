@@ -8,8 +8,8 @@ from collections import Counter, defaultdict
 from experiments.listing.compare import LAUNCHES_PER_S, Trial
 from experiments.listing.stand_ins import ADMIN
 from skerry.listing import ListQuery
-from skerry.listing.publisher import Publisher
 from skerry.listing.rounds import ROUND_S
+from skerry.listing.streams.publisher import Publisher
 
 SAMPLE_EVERY_S = 0.037
 LATE_S = 0.1

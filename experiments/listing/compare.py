@@ -15,9 +15,10 @@ from simulation.world import World
 from simulation.world.loop import Loop
 from skerry.api.compute.server_rows import INDEX_STYLES, STYLES, style_name
 from skerry.lab.geography import round_trip_ms
-from skerry.listing import ListQuery, RegionListing, Showing, SiteListing, collection
+from skerry.listing import ListQuery, RegionListing, Showing, SiteListing
+from skerry.listing.indexing import collection
+from skerry.listing.polling.witness import Witness
 from skerry.listing.routes import index_line
-from skerry.listing.witness import Witness
 from skerry.mapper import Homes, replace
 from skerry.net.mesh import Mesh
 from skerry.net.rpc import Rpc

@@ -4,8 +4,8 @@ import asyncio
 
 from skerry.directory import Caller
 from skerry.listing import ListQuery
+from skerry.listing.copies.search import NO_SITE
 from skerry.listing.protocol import SITE_PAGE, Codec, PageRequest
-from skerry.listing.search import NO_SITE
 from skerry.mapper.ages import AgedPage, Freshness
 from skerry.net.rpc import Rpc
 

@@ -4,7 +4,7 @@ import argparse
 import gc
 
 from experiments.listing.compare import LAUNCHES_PER_S, Trial
-from skerry.listing.keeper import SAVED_S, Keeper
+from skerry.listing.endpoint.keeper import SAVED_S, Keeper
 from skerry.mapper import Reader, encode_record
 from skerry.models.kept import KeptProject, KeptRows
 

@@ -12,10 +12,10 @@ import msgspec
 
 from skerry.listing import RegionListing, rows
 from skerry.listing.clocks import PeerClock
-from skerry.listing.collection import Collection
+from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.copies.site_copy import SiteCopy
+from skerry.listing.indexing.collection import Collection
 from skerry.listing.protocol import PAGE
-from skerry.listing.shelf import EVERY_PROJECT
-from skerry.listing.site_copy import SiteCopy
 from skerry.net.rpc import Method, any_node
 
 Changes = list[tuple[int, float, tuple[bytes, ...], list[bytes]]]
@@ -41,7 +41,7 @@ class OwnRegion(Collection):
 
 class DemandListing(RegionListing):
     def __init__(self, homes, tokens, styles):
-        with patch("skerry.listing.region.Collection", OwnRegion):
+        with patch("skerry.listing.indexing.region.Collection", OwnRegion):
             super().__init__(homes, tokens, styles=styles)
         rpc = homes.rpc
         node = rpc.name.partition("/")[2]

@@ -11,10 +11,10 @@ import psutil
 from experiments.listing.load import Load
 from skerry.listing import ListQuery, rows
 from skerry.listing.access import check_query
-from skerry.listing.index import Index
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.search import Searcher, Sought
+from skerry.listing.copies.site_copy import SiteCopy, Update
 from skerry.listing.protocol import Codec
-from skerry.listing.search import Searcher, Sought
-from skerry.listing.site_copy import SiteCopy, Update
 from skerry.mapper import replace
 from skerry.runtime import real_runtime
 

@@ -99,19 +99,19 @@ async def answer_404_when_the_home_is_silent(show, *arguments):
         raise NotFound(error.message) from None
 
 
-@plant("listing.region._date", "ages are true")
+@plant("listing.indexing.region._date", "ages are true")
 def understate_an_age(date, *arguments):
     ages = date(*arguments)
     halved = {site: age_ms // 2 for site, age_ms in ages.by_site.items()}
     return replace(ages, by_site=halved, others=ages.others // 2)
 
 
-@plant("listing.sources.merge", "ages are true", "a listing names its unavailable sites")
+@plant("listing.endpoint.sources.merge", "ages are true", "a listing names its unavailable sites")
 def leave_an_unavailable_site_unnamed(merge, *arguments):
     page = merge(*arguments)
     return replace(page, freshness=replace(page.freshness, unavailable_sites=()))
 
 
-@plant("listing.site.SiteListing.note_write", "a client sees what it just did")
+@plant("listing.endpoint.site.SiteListing.note_write", "a client sees what it just did")
 def forget_the_writes_that_an_endpoint_forwarded(_note, _listing, _server):
     pass

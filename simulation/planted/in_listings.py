@@ -8,12 +8,12 @@ BUGS = Bugs("fleet")
 plant = BUGS.plant
 
 
-@plant("listing.sources.merge", "absence is never a guess")
+@plant("listing.endpoint.sources.merge", "absence is never a guess")
 def report_nothing_found_at_a_site_that_kept_no_rows(merge, *arguments):
     return replace(merge(*arguments), is_blind=False)
 
 
-@plant("listing.polls.News.__missing__", "a poller misses nothing")
+@plant("listing.polling.polls.News.__missing__", "a poller misses nothing")
 def go_by_stamps_alone(_floor_at, _news, _site):
     return b"\xff" * 8
 

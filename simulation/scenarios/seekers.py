@@ -99,7 +99,7 @@ class Seekers:
         """Only a restore, a retirement or too many deletions leave a poll with no answer."""
         is_whole = self._load.fleet.sites == self._first_sites
         has_gone_back = any(site in self._records.went_back_at for site in self._first_sites)
-        return has_gone_back or not is_whole or is_shrunk("listing.index.MAX_GRAVE_BYTES")
+        return has_gone_back or not is_whole or is_shrunk("listing.copies.index.MAX_GRAVE_BYTES")
 
     def _check_poll(self, chain: _Chain, unavailable_sites: list[str]) -> None:
         for server_id, versions in self._records.servers.items():

@@ -2,7 +2,8 @@
 
 import pytest
 
-from skerry.listing import archive, keeper, provisions
+from skerry.listing.endpoint import keeper
+from skerry.listing.indexing import archive, provisions
 from skerry.net.topology import Group, Member
 from tests.listing.test_faults import reboot_every_index_node
 from tests.quota.test_reserves import reserve

@@ -10,7 +10,8 @@ import pytest
 from experiments.listing.stand_ins import Wan
 from simulation.fleet import COMPUTE
 from simulation.world.network import End
-from skerry.listing import BOUND_MS, upstream
+from skerry.listing import BOUND_MS
+from skerry.listing.streams import upstream
 
 SITE, READERS = "site-003", ("site-002", "site-005", "site-006")
 SERVERS = 300

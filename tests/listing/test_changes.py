@@ -6,7 +6,9 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from skerry.listing import deletions, index, reuse, rows, search
+from skerry.listing import deletions, rows
+from skerry.listing.copies import index, search
+from skerry.listing.endpoint import reuse
 from skerry.mapper import replace
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_faults import reboot_every_index_node

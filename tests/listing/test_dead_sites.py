@@ -2,7 +2,8 @@
 
 import pytest
 
-from skerry.listing import files, tenant_file
+from skerry.listing import files
+from skerry.listing.indexing import tenant_file
 from tests.listing.test_absence import CUT, NODES, cut, found, open_shop
 from tests.listing.test_faults import reboot_every_index_node
 from tests.listing.test_last_known import FAR

@@ -8,8 +8,10 @@ import random
 import pytest
 
 from simulation.world.network import Weather
-from skerry.listing import BOUND_MS, archive, rows, transfers
-from skerry.listing.site_copy import SiteCopy
+from skerry.listing import BOUND_MS, rows
+from skerry.listing.copies.site_copy import SiteCopy
+from skerry.listing.indexing import archive
+from skerry.listing.streams import transfers
 from skerry.mapper import replace
 
 

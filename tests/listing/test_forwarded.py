@@ -5,12 +5,12 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.listing import BOUND_MS
-from skerry.listing.filters import Filters
-from skerry.listing.forwarded import Note
-from skerry.listing.merge import LONGEST_CALL_S, Copy, merge
+from skerry.listing.copies.filters import Filters
+from skerry.listing.copies.search import Sought
+from skerry.listing.endpoint.forwarded import Note
+from skerry.listing.endpoint.merge import LONGEST_CALL_S, Copy, merge
 from skerry.listing.protocol import Ages
 from skerry.listing.query import ListQuery
-from skerry.listing.search import Sought
 from skerry.mapper import replace
 from tests.compute.test_restore import back_up, restore
 

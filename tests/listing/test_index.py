@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.listing import deletions, rows
-from skerry.listing import index as index_module
+from skerry.listing.copies import index as index_module
+from skerry.listing.copies.index import Fit, Index
+from skerry.listing.copies.site_copy import SiteCopy, Update
 from skerry.listing.deletions import Grave
-from skerry.listing.index import Fit, Index
-from skerry.listing.site_copy import SiteCopy, Update
 from skerry.mapper import replace
 
 

@@ -7,9 +7,9 @@ import asyncio
 
 import pytest
 
-from skerry.listing import publisher
-from skerry.listing.lateness import State
+from skerry.listing.indexing.lateness import State
 from skerry.listing.protocol import PULL, PUSH
+from skerry.listing.streams import publisher
 
 FAR_NODES = ("region-02/node-1", "region-02/node-2")
 COLLECTOR = "region-01/node-2"

@@ -7,8 +7,9 @@ import pytest
 
 from experiments.listing.stand_ins import Wan
 from simulation.world.network import End
-from skerry.listing import region, reuse
-from skerry.listing.publisher import Publisher
+from skerry.listing.endpoint import reuse
+from skerry.listing.indexing import region
+from skerry.listing.streams.publisher import Publisher
 
 HERE, THERE = "site-004", "site-003"
 

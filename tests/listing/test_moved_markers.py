@@ -4,7 +4,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from skerry.listing import search
+from skerry.listing.copies import search
 from tests.listing.test_absence import found
 
 HERE, THERE = "site-001", "site-002"

@@ -4,9 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.listing import feed, own_changes
-from skerry.listing.index import Fit
-from skerry.listing.sources import SPARE_ROWS
+from skerry.listing.copies.index import Fit
+from skerry.listing.endpoint import own_changes
+from skerry.listing.endpoint.sources import SPARE_ROWS
+from skerry.listing.streams import feed
 
 NODE = "site-001/node-2"
 

@@ -8,8 +8,9 @@ import pytest
 from simulation.fleet import COMPUTE
 from skerry.compute import launch, service
 from skerry.compute.orders import Launched
-from skerry.listing import deletions, forwarded
-from skerry.listing.publisher import Publisher
+from skerry.listing import deletions
+from skerry.listing.endpoint import forwarded
+from skerry.listing.streams.publisher import Publisher
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_changes import Poller, come_and_go, restart
 

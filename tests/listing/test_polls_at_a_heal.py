@@ -5,8 +5,8 @@ from datetime import UTC, datetime
 
 import pytest
 
-from skerry.listing.region import RegionListing
-from skerry.listing.upstream import Upstream
+from skerry.listing.indexing.region import RegionListing
+from skerry.listing.streams.upstream import Upstream
 from tests.listing.test_changes import Poller, come_and_go
 
 GAP_S = 0.025

@@ -2,8 +2,9 @@
 
 import pytest
 
-from skerry.listing import ListQuery, renderings, rows
-from skerry.listing.renderings import Renderings
+from skerry.listing import ListQuery, rows
+from skerry.listing.copies import renderings
+from skerry.listing.copies.renderings import Renderings
 from skerry.mapper import replace
 from skerry.net.channel import encode
 

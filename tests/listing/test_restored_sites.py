@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from simulation.fleet import COMPUTE
-from skerry.listing.mirror import Mirror
+from skerry.listing.endpoint.mirror import Mirror
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_absence import CUT, found, open_till
 

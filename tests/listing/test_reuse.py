@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from skerry.listing import reuse
-from skerry.listing.asking import Indexes
+from skerry.listing.endpoint import reuse
+from skerry.listing.endpoint.asking import Indexes
 from skerry.listing.protocol import PAGE
 from skerry.models.servers import Server
 from skerry.net.rpc import Rpc

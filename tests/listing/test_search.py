@@ -5,11 +5,12 @@ import re
 
 import pytest
 
-from skerry.listing import ListQuery, rows, search, shelf, views
+from skerry.listing import ListQuery, rows
 from skerry.listing.access import check_query
-from skerry.listing.index import Index
-from skerry.listing.search import MAX_LONG_SEARCHES_PER_PROJECT, Searcher, Sought
-from skerry.listing.site_copy import SiteCopy
+from skerry.listing.copies import search, shelf, views
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.search import MAX_LONG_SEARCHES_PER_PROJECT, Searcher, Sought
+from skerry.listing.copies.site_copy import SiteCopy
 from skerry.mapper import replace
 from skerry.net.topology import Identity
 from skerry.runtime import long_work

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from skerry.listing import transfers, upstream
+from skerry.listing.streams import transfers, upstream
 from skerry.runtime.errors import Unavailable
 from tests.listing.test_bursts import READERS, SERVERS, SITE, burst, count, fleet
 

@@ -9,10 +9,10 @@ import math
 import pytest
 
 from simulation.world.network import Weather
-from skerry.listing import feed
 from skerry.listing.protocol import PUSH
 from skerry.listing.rounds import ROUND_S
 from skerry.listing.routes import index_line
+from skerry.listing.streams import feed
 from skerry.node.install import index_places
 
 SITE = "site-003"

@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.listing import rows
-from skerry.listing.index import Index
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.protocol import SUBSCRIBE, Codec, Push, Subscribed
-from skerry.listing.site_copy import SiteCopy
-from skerry.listing.transfers import Transfers
-from skerry.listing.upstream import MAX_PULLS_PER_PUBLISHER, PARTS_A_LINK, Intake, Upstream
+from skerry.listing.streams.transfers import Transfers
+from skerry.listing.streams.upstream import MAX_PULLS_PER_PUBLISHER, PARTS_A_LINK, Intake, Upstream
 from skerry.mapper import replace
 
 RUN = 7

@@ -4,7 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.listing import deletions, index
+from skerry.listing import deletions
+from skerry.listing.copies import index
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_changes import Poller, come_and_go, restart
 from tests.listing.test_faults import reboot_every_index_node

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from msgspec import Raw
 from msgspec.json import encode
 
-from skerry.listing.search import MAX_PAGE_BYTES
+from skerry.listing.copies.search import MAX_PAGE_BYTES
 from skerry.runtime.batches import until_full
 
 

@@ -1,9 +1,9 @@
 """The index of every site's servers, behind the mapper's queries across the fleet."""
 
+from skerry.listing.endpoint.site import SiteListing
+from skerry.listing.indexing.region import RegionListing
+from skerry.listing.indexing.tenant_file import TenantFile
 from skerry.listing.query import BOUND_MS, ListQuery, Showing, SiteSummary
-from skerry.listing.region import RegionListing
-from skerry.listing.site import SiteListing
-from skerry.listing.tenant_file import TenantFile
 
 __all__ = [
     "BOUND_MS",

@@ -5,7 +5,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from skerry.directory import Caller
-from skerry.listing.filters import Filters
+from skerry.listing.copies.filters import Filters
 from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
 from skerry.net.channel import encode
 from skerry.runtime.errors import Invalid

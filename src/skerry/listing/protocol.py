@@ -12,9 +12,9 @@ import zstandard
 from msgspec.structs import replace
 
 from skerry.listing import rows
+from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.copies.site_copy import Update
 from skerry.listing.query import TO_HASH, ListQuery, Rendered, SiteSummary
-from skerry.listing.shelf import EVERY_PROJECT
-from skerry.listing.site_copy import Update
 from skerry.models.servers import Server
 from skerry.net.channel import MALFORMED, encode
 from skerry.net.rpc import Method

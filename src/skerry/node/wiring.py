@@ -23,7 +23,7 @@ from skerry.compute.settings import SERVERS, awaited_host, unheard_host
 from skerry.directory import Directory, Tokens
 from skerry.directory.taking_back import serve_taking_back
 from skerry.listing import RegionListing, SiteListing, TenantFile
-from skerry.listing.witness import Witness
+from skerry.listing.polling.witness import Witness
 from skerry.mapper import Homes, Transaction
 from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network

@@ -7,7 +7,7 @@ import pytest
 
 from skerry.api.compute import server_groups
 from skerry.listing import rows
-from skerry.listing.site import SiteListing
+from skerry.listing.endpoint.site import SiteListing
 from skerry.mapper import fleet as fleet_queries
 from skerry.models.directory import ServerGroup
 from tests.api.network.test_networks import NETWORK, network_of

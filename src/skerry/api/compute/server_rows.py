@@ -7,9 +7,9 @@ import msgspec
 
 from skerry.api.compute.calls import NEWEST, OLDEST
 from skerry.api.compute.server_view import ANY_ENDPOINT, ServerView, in_json
+from skerry.listing.copies.renderings import Render, Styles
+from skerry.listing.copies.search import MAX_PAGE_BYTES
 from skerry.listing.query import Rendered
-from skerry.listing.renderings import Render, Styles
-from skerry.listing.search import MAX_PAGE_BYTES
 from skerry.mapper.ages import AgedPage
 from skerry.models.servers import Server
 from skerry.runtime.batches import until_full

@@ -6,7 +6,7 @@ Nothing here is stored or leaves the machine, and a worker of another version is
 from msgspec import Raw, Struct
 
 from skerry.api.messages import Response
-from skerry.listing.forwarded import Note
+from skerry.listing.endpoint.forwarded import Note
 from skerry.monitoring.audit.shelves import Series
 from skerry.monitoring.metrics import Counted
 from skerry.net.channel import Payer

@@ -11,7 +11,7 @@ from typing import Protocol
 
 from skerry.api.messages import Request, Respond
 from skerry.api.server import DRAIN_TIMEOUT_S
-from skerry.listing.forwarded import Note
+from skerry.listing.endpoint.forwarded import Note
 from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
 from skerry.node.workers.seat import Child, Seat

@@ -8,7 +8,7 @@ from typing import Protocol
 import msgspec
 
 from skerry.api.messages import Request
-from skerry.listing.forwarded import Note
+from skerry.listing.endpoint.forwarded import Note
 from skerry.monitoring.audit.entries import Entry
 from skerry.net.rpc import Method
 from skerry.node.wiring import SiteNode

@@ -17,7 +17,7 @@ import msgspec
 from skerry.api.errors import error_response
 from skerry.api.gateway import GRACE_S, out_of_time
 from skerry.api.messages import Request, Respond, Response
-from skerry.listing.forwarded import Note
+from skerry.listing.endpoint.forwarded import Note
 from skerry.mapper import Homes
 from skerry.monitoring.audit.entries import Entry
 from skerry.monitoring.audit.shelves import Series

@@ -21,7 +21,7 @@ from skerry.lab.chaos.history import (
     Run,
     workers_name,
 )
-from skerry.listing.witness import Bench
+from skerry.listing.polling.witness import Bench
 
 ANSWER_WITHIN_S = 10.0
 RESUME_WITHIN_S = 1.0

@@ -1,0 +1,111 @@
+"""Shelves that exist only while somebody reads them: other sort orders, and every project at once.
+
+The first page builds one. After that a change is only noted, and the next page files it, so the
+work falls on whoever reads, and a page costs the same however many rows the shelf has.
+"""
+
+import asyncio
+from collections.abc import Generator, Iterable, Iterator
+
+from skerry.listing.copies.shelf import EVERY_PROJECT, MAX_BLOCK_ROWS, Shelf, Shelves
+from skerry.listing.query import ListQuery
+from skerry.listing.rows import ID_BYTES, Row, unpack
+from skerry.mapper.selection import BY_ID, position_of
+from skerry.runtime import Runtime
+
+MAX_VIEWS = 64
+# Also of every project at once.
+MAX_VIEWS_OF_A_PROJECT = 3
+KEEP_UNREAD_S = 300.0
+
+_NO_ROWS = Shelf()
+
+
+def position_of_row(row: Row, sort: str) -> bytes:
+    return row[:ID_BYTES] if sort in BY_ID else position_of(unpack(row), sort)
+
+
+def arranged(found: Iterable[Row], query: ListQuery) -> list[Row]:
+    return sorted(found, key=lambda row: position_of_row(row, query.sort), reverse=query.descending)
+
+
+class View:
+    def __init__(self, shelves: Shelves, project: bytes, sort: str) -> None:
+        self.shelf, self.read_at, self._sort = Shelf(), 0.0, sort
+        names = list(shelves) if project == EVERY_PROJECT else [project]
+        self._unfiled = (row for name in names if name in shelves for row in shelves[name].rows())
+        self._is_built = False
+        # By id: the row as it is on this shelf, and as it is now.
+        self._changed: dict[bytes, tuple[Row | None, Row | None]] = {}
+
+    def note(self, server_id: bytes, old: Row | None, new: Row | None) -> None:
+        filed = self._changed.pop(server_id, (old, None))[0]
+        if filed or new or not self._is_built:
+            self._changed[server_id] = filed, new
+
+    def catch_up(self) -> Iterator[None]:
+        """Long work, which several readers may share."""
+        for row in self._unfiled:
+            if row[:ID_BYTES] not in self._changed:
+                self.shelf.put(position_of_row(row, self._sort), row)
+            yield None
+        self._is_built = True
+        while self._changed:
+            old, new = self._changed.popitem()[1]
+            if old:
+                self.shelf.discard(position_of_row(old, self._sort))
+            if new:
+                self.shelf.put(position_of_row(new, self._sort), new)
+            yield None
+
+
+class Views:
+    def __init__(self, runtime: Runtime, shelves: Shelves) -> None:
+        self._runtime, self.shelves = runtime, shelves
+        # Least recently read first.
+        self._views: dict[tuple[bytes, str], View] = {}
+        self._is_sweeping = False
+
+    def shelf_for(self, query: ListQuery) -> Generator[None, None, Shelf]:
+        """Long work. The shelf is current when it ends."""
+        project, sort = key = query.project, "id" if query.is_by_id else query.sort
+        by_id = self.shelves.get(project, _NO_ROWS)
+        if project != EVERY_PROJECT and sort == "id":
+            return by_id
+        while True:
+            view = self._views.pop(key) if key in self._views else self._open(project, sort)
+            self._views[key] = view
+            view.read_at = self._runtime.clock.monotonic()
+            yield from view.catch_up()
+            if self._views.get(key) is view:
+                return view.shelf
+
+    def _open(self, project: bytes, sort: str) -> View:
+        own = [key for key in self._views if key[0] == project]
+        if len(own) >= MAX_VIEWS_OF_A_PROJECT:
+            self._close(own[0])
+        elif len(self._views) >= MAX_VIEWS:
+            self._close(min(self._views, key=self._worth))
+        view = View(self.shelves, project, sort)
+        self.shelves.watch(project, view.note)
+        self._runtime.counts["listing_views_built"] += 1
+        if not self._is_sweeping:
+            self._is_sweeping = True
+            self._runtime.spawn(self._sweep(), "close unread listing views")
+        return view
+
+    def _worth(self, key: tuple[bytes, str]) -> bool:
+        """A small project's view goes first, as it is soon made again."""
+        return key[0] == EVERY_PROJECT or len(self.shelves.get(key[0], _NO_ROWS)) > MAX_BLOCK_ROWS
+
+    def _close(self, key: tuple[bytes, str]) -> None:
+        self.shelves.unwatch(key[0], self._views.pop(key).note)
+
+    async def _sweep(self) -> None:
+        while self._views:
+            key, view = next(iter(self._views.items()))
+            if (left_s := view.read_at + KEEP_UNREAD_S - self._runtime.clock.monotonic()) > 0:
+                await asyncio.sleep(max(left_s, 1))
+            else:
+                self._close(key)
+        self._is_sweeping = False

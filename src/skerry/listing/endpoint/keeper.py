@@ -1,0 +1,180 @@
+"""How a site's leader keeps, in the site's store, the rows elsewhere of the projects that use it.
+
+An index is always being asked, and reports a change at once, although new rows are sent only as
+the allowance permits. So rows that are not marked as outdated were current when contact ended. If
+the site is in touch with an index that its leader cannot follow, all of them are doubted.
+
+Each answer costs one write, and a site whose projects do not change gets one in `HOLD_S`.
+"""
+
+import asyncio
+import math
+from collections.abc import Container
+from contextlib import suppress
+from functools import partial
+
+from skerry.listing.endpoint.asking import Indexes, Patience
+from skerry.listing.endpoint.moments import Moments
+from skerry.listing.indexing.provisions import HOLD_S, MAX_PROJECTS
+from skerry.listing.neighbours import ask_each
+from skerry.listing.protocol import PROVIDE, Codec, Provide, Provided
+from skerry.listing.rounds import BOUND_S, SILENT_S
+from skerry.listing.rows import key_of
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.kept import Dating, IndexContact, KeptProject, KeptRows
+from skerry.models.quota import ReserveHolder
+from skerry.net.channel import LONG_WAIT_S, PATIENCE_S, encode
+from skerry.net.rpc import Method
+from skerry.net.topology import Identity
+from skerry.runtime.errors import SkerryError
+
+# What a site's requests and their answers may take of the WAN, and how long that adds up unused.
+BYTES_PER_S = 1000
+SAVED_S = 120.0
+# Rows that are outdated at once are worth little, so the allowance shrinks with the share of
+# projects that are current, down to this.
+LEAST_SHARE = 0.04
+# A link on which a request waits is probed, so a sound one speaks this often.
+QUIET_S = LONG_WAIT_S / 2 + PATIENCE_S
+
+# From a node that has shown a server which the project's kept rows lack.
+OUTDATE: Procedure[str, None] = Procedure("listing.outdate", str, None)
+REACHES_INDEX: Method[None, bool] = Method("listing.reaches_index", None, bool)
+
+
+def is_current(reader: Reader, project: KeptProject) -> bool:
+    """A restore brings back old rows, and a new reserve may follow a launch that they lack."""
+    holder = reader.get(ReserveHolder, project.project_id)
+    since = max(reader.restored_at, holder.revision if holder else 0)
+    return project.outdated is None and project.revision > since
+
+
+class Keeper:
+    def __init__(self, homes: Homes, indexes: Indexes, moments: Moments, codec: Codec) -> None:
+        self._homes, self._now = homes, homes.runtime.clock.monotonic
+        self._indexes, self._moments, self._codec = indexes, moments, codec
+        self._must_ask_anew, self._paid_at = asyncio.Event(), -math.inf
+        # Since when no request of this leader's has been standing at an index, if none is.
+        self._lapsed_at = math.inf
+        homes.watch(ReserveHolder, lambda _: self._must_ask_anew.set())
+        homes.watch(KeptProject, lambda _: self._must_ask_anew.set())
+        homes.serve_write(OUTDATE, self._outdate, homes.rpc.own_group)
+        homes.rpc.serve(REACHES_INDEX, self._serve_reaches_index, homes.rpc.own_group)
+        homes.while_leading(self._lead)
+
+    async def _lead(self) -> None:
+        contact = self._homes.local.get(IndexContact, self._homes.site)
+        self._lapsed_at = -math.inf if contact and contact.lost_at else self._now()
+        await asyncio.gather(self._follow(), self._watch_contact())
+
+    async def _follow(self) -> None:
+        local = self._homes.local
+        while True:
+            self._must_ask_anew.clear()
+            asked_at, revision = self._now(), local.revision
+            kept = sorted(local.query(KeptProject), key=lambda project: project.revision)
+            held = {_key(p): p.digest if is_current(local, p) else None for p in kept}
+            reserved = tuple(h.project_id for h in local.query(ReserveHolder).limit(MAX_PROJECTS))
+            rows_in_s, is_renewal = max(self._paid_at - asked_at, 0.0), self._lapsed_at < math.inf
+            news = await self._ask(request := Provide(held, rows_in_s, reserved, is_renewal))
+            if news is not None or self._must_ask_anew.is_set():
+                self._pay(request, news)
+            if news is not None:
+                dating = Dating(encode(news.ages), self._moments.of(asked_at))
+                with suppress(SkerryError):
+                    self._lapsed_at = math.inf
+                    await self._homes.write_now(partial(self._take, news, dating, revision))
+                    continue
+            if not self._must_ask_anew.is_set():
+                self._lapsed_at = min(self._lapsed_at, self._now())
+                await asyncio.sleep(SILENT_S)
+
+    async def _ask(self, request: Provide) -> Provided | None:
+        """It gives up once the request is out of date, or contact lapses."""
+
+        async def ask() -> Provided | None:
+            with suppress(SkerryError):
+                return await self._indexes.ask_any(
+                    PROVIDE, request, Patience(HOLD_S + BOUND_S, None)
+                )
+            return None
+
+        async with asyncio.TaskGroup() as tasks:
+            asking, changed = map(tasks.create_task, (ask(), self._must_ask_anew.wait()))
+            asking.add_done_callback(lambda _: changed.cancel())
+            changed.add_done_callback(lambda _: asking.cancel())
+        news = None if asking.cancelled() else asking.result()
+        return news if isinstance(news, Provided) else None
+
+    def _pay(self, request: Provide, news: Provided | None) -> None:
+        size = len(encode(request)) + len(encode(news))
+        self._homes.runtime.counts["listing_kept_bytes"] += size
+        current = sum(digest is not None for digest in request.held.values())
+        per_s = BYTES_PER_S * max((current + 1) / (len(request.held) + 1), LEAST_SHARE)
+        self._paid_at = max(self._paid_at, self._now() - SAVED_S) + size / per_s
+
+    def _take(self, news: Provided, dating: Dating, asked_at: int, tx: Transaction) -> None:
+        """`asked_at` is the store's revision when the request was made."""
+        # Its rows, if they were sent, may be from before whatever has happened here since.
+        overtaken = {
+            record.project_id
+            for record in (*tx.query(KeptProject), *tx.query(ReserveHolder).limit(MAX_PROJECTS))
+            if record.revision > asked_at
+        }
+        self._outdate_kept(tx, set(news.outdated), set(news.dropped))
+        for provision in news.provisions:
+            project_id, packed = provision.project_id, provision.servers
+            names = {server.id: server.name for server in self._codec.unpack_servers(packed)}
+            outdated = dating if project_id in overtaken else None
+            tx.put(KeptProject(project_id=project_id, digest=provision.digest, outdated=outdated))
+            tx.put(KeptRows(project_id=project_id, names=names, packed=packed))
+        tx.put(IndexContact(site=self._homes.site, dating=dating))
+
+    def _outdate_kept(self, tx: Transaction, keys: Container[int], dropped: Container[int]) -> None:
+        for project in tx.query(KeptProject).all():
+            if (key := _key(project)) in dropped:
+                tx.delete(project)
+                tx.delete(KeptRows(project_id=project.project_id, names={}, packed=b""))
+            elif project.outdated is None and (key in keys or not is_current(tx, project)):
+                self._outdate(tx, project.project_id)
+
+    def _outdate(self, tx: Transaction, project_id: str) -> None:
+        project, contact = tx.get(KeptProject, project_id), tx.get(IndexContact, self._homes.site)
+        if project and contact and project.outdated is None:
+            tx.put(replace(project, outdated=contact.dating))
+
+    async def _watch_contact(self) -> None:
+        rpc, noted_at = self._homes.rpc, -math.inf
+        # From any index, and from one at another site.
+        heard_at = heard_far_at = self._now() if self._lapsed_at > -math.inf else -math.inf
+        while True:
+            began_at, reached = self._now(), list[bool]()
+            if self._lapsed_at < math.inf:
+                names = rpc.topology.names_in(rpc.group)
+                reached = await ask_each(rpc, names, REACHES_INDEX, None, 2 * SILENT_S)
+            await asyncio.sleep(began_at + SILENT_S - self._now())
+            now = self._now()
+            heard = self._indexes.sites_heard_within(now - began_at)
+            heard_far_at = began_at if any(reached) or heard - {rpc.site} else heard_far_at
+            heard_at = now if heard or self._lapsed_at < math.inf else heard_at
+            if now > heard_at + QUIET_S:
+                self._lapsed_at = heard_at
+                self._must_ask_anew.set()
+            contact = self._homes.local.get(IndexContact, rpc.site)
+            is_news = contact and (contact.lost_at is None or heard_far_at > noted_at + BOUND_S)
+            if is_news and self._lapsed_at < math.inf:
+                with suppress(SkerryError):
+                    await self._homes.write_now(partial(self._note_loss, heard_far_at))
+                    noted_at = heard_far_at
+
+    def _note_loss(self, heard_at: float, tx: Transaction) -> None:
+        if contact := tx.get(IndexContact, self._homes.site):
+            is_doubted = contact.is_doubted or heard_at > self._lapsed_at + BOUND_S
+            tx.put(replace(contact, lost_at=self._moments.of(heard_at), is_doubted=is_doubted))
+
+    async def _serve_reaches_index(self, _leader: Identity, _request: None) -> bool:
+        return await self._indexes.reaches_one_elsewhere()
+
+
+def _key(project: KeptProject) -> int:
+    return key_of(project.project_id.encode())

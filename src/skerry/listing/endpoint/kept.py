@@ -1,0 +1,118 @@
+"""The last known rows elsewhere of the projects that use this site, for when no index answers.
+
+They are in the site's store (`keeper.py`), so every node gives the same answer. Outdated rows are
+still listed, but do not show that any other server is absent.
+"""
+
+import asyncio
+import math
+from collections.abc import Iterable
+from contextlib import suppress
+
+import msgspec
+
+from skerry.listing.copies.search import Sought
+from skerry.listing.endpoint.asking import LAST_S, Indexes
+from skerry.listing.endpoint.keeper import OUTDATE, Keeper, is_current
+from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, Copy
+from skerry.listing.endpoint.mirror import Mirror
+from skerry.listing.endpoint.moments import Moments
+from skerry.listing.protocol import Ages, Codec
+from skerry.listing.query import Rendered
+from skerry.listing.rounds import ROUND_S, SILENT_S
+from skerry.mapper import Homes
+from skerry.models.kept import IndexContact, KeptProject, KeptRows
+from skerry.models.servers import Server
+from skerry.runtime.errands import time_left
+from skerry.runtime.errors import SkerryError
+
+RENEWAL_ROUNDS = 5
+
+
+class Kept:
+    def __init__(self, homes: Homes, mirror: Mirror, indexes: Indexes, codec: Codec) -> None:
+        self._homes, self._mirror, self._codec = homes, mirror, codec
+        self._moments, self._outdating = Moments(homes), set[str]()
+        if not homes.is_worker:
+            self.keeper = Keeper(homes, indexes, self._moments, codec)
+            homes.watch(IndexContact, lambda _: self._learn_leaders_clock())
+
+    async def copies(self, sought: Sought) -> list[Copy]:
+        """One with every match past the position, or none."""
+        (query, filters, after, *_), local = sought, self._homes.local
+        if (project_id := query.project_id) is None:
+            return []
+        await self._await_renewal()
+        has_quorum = await self._mirror.sync(math.inf) is not None
+        project, rows = local.get(KeptProject, project_id), local.get(KeptRows, project_id)
+        if not (project and rows and (contact := self._contact())):
+            return []
+        is_outdated = not has_quorum or contact.is_doubted or not is_current(local, project)
+        dating, found = project.outdated or contact.dating, []
+        for server in self._codec.unpack_servers(rows.packed):
+            if query.is_past(query.position(server), after) and filters.admit(server):
+                found.append(server)
+            if not filters.is_empty:
+                await asyncio.sleep(0)  # A pattern can take a millisecond over one name.
+        if (asked_at := await self._moments.place(dating.asked_at)) is None:
+            asked_at = self._homes.runtime.clock.monotonic() - LAST_KNOWN_AGE_S
+        ages = msgspec.msgpack.decode(dating.ages, type=Ages)
+        sites = int.from_bytes(ages.held) & ~(1 << self._mirror.copy.number)
+        return [Copy(found, True, sites, ages, asked_at, is_outdated=is_outdated, slack_s=0)]
+
+    async def _await_renewal(self) -> None:
+        """At a heal the site is in touch for a moment before its leader follows an index again.
+
+        A request that has already waited for an index keeps half of what was left for it.
+        """
+        spare_s = time_left(self._homes.runtime.clock) - LAST_S / 2
+        for _ in range(min(RENEWAL_ROUNDS, int(spare_s / ROUND_S))):
+            if not ((contact := self._contact()) and contact.is_doubted):
+                return
+            await asyncio.sleep(ROUND_S)
+
+    async def was_in_touch_after(self, at: float) -> bool:
+        """Whether the site heard from an index elsewhere after that, or may have."""
+        contact = self._contact() if await self._mirror.sync(math.inf) is not None else None
+        if not (contact and contact.lost_at) or contact.revision <= self._homes.local.restored_at:
+            return True
+        lost_at = await self._moments.place(contact.lost_at)
+        return lost_at is None or lost_at > at
+
+    def note_shown(self, project_id: str | None, shown: Iterable[Server | Rendered]) -> bool:
+        """Of other sites' rows that a client is given. True if the kept rows have all of them.
+
+        If not, they are marked as outdated, as a cut may come before an index has said so.
+        """
+        local = self._homes.local
+        project = local.get(KeptProject, project_id) if project_id else None
+        rows = project and is_current(local, project) and local.get(KeptRows, project.project_id)
+        if not rows:
+            return next(iter(shown), None) is None
+        if all(_is_among(row, rows.names) for row in shown):
+            return True
+        if rows.project_id not in self._outdating:
+            self._outdating.add(rows.project_id)
+            self._homes.runtime.spawn(self._outdate(rows.project_id), "outdate kept rows")
+        return False
+
+    async def _outdate(self, project_id: str) -> None:
+        while True:
+            with suppress(SkerryError):
+                await self._homes.write(self._homes.site, OUTDATE, project_id)
+                return self._outdating.remove(project_id)
+            await asyncio.sleep(SILENT_S)
+
+    def _contact(self) -> IndexContact | None:
+        return self._homes.local.get(IndexContact, self._homes.site)
+
+    def _learn_leaders_clock(self) -> None:
+        if contact := self._contact():
+            moment = contact.lost_at or contact.dating.asked_at
+            self._homes.runtime.spawn(self._moments.place(moment), "learn the leader's clock")
+
+
+def _is_among(row: Server | Rendered, names: dict[str, str]) -> bool:
+    if (name := names.get(row.id)) is None:
+        return False
+    return name == row.name if isinstance(row, Server) else msgspec.json.encode(name) in row.text

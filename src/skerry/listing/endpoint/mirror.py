@@ -1,0 +1,202 @@
+"""A site's own servers, shelved as an index shelves them, so that one search serves both.
+
+It catches up with the store only when it is read, and then shelves only the changes of the project
+that is read. So a replica that nobody lists from does no work, a server that changed five times
+meanwhile is framed once, and one that came and went is not framed at all.
+"""
+
+import asyncio
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from operator import attrgetter
+
+from skerry.listing import deletions, rows
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.search import Found, Searcher, Sought
+from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.copies.site_copy import SiteCopy, Update
+from skerry.listing.deletions import Grave
+from skerry.listing.polling import polls
+from skerry.listing.polling.arrivals import FROM_THE_START, Floors
+from skerry.listing.query import ListQuery
+from skerry.mapper import Homes
+from skerry.mapper.homes import StoredChange
+from skerry.models.hosts import Host
+from skerry.models.servers import Server
+from skerry.runtime.errors import Invalid, Unavailable
+
+LOAD_ROWS_PER_TURN = 200
+# Long enough for an election on machines that are short of CPU. A replica that has been without a
+# leader for longer refuses at once.
+SYNC_TIMEOUT_S = 4.0
+# A reader shares no read that is older, however long ago its own request came.
+SHARE_READ_FOR_S = 0.06
+
+_revision_of = attrgetter("revision")
+
+
+class Mirror:
+    def __init__(self, homes: Homes, site_number: int) -> None:
+        self.index = Index(homes.runtime.clock, keeps_recent_graves=False)
+        self.copy = SiteCopy(site_number)
+        self._homes, self._clock = homes, homes.runtime.clock
+        self._searcher = Searcher(homes.runtime, self.index)
+        self._is_loaded = False
+        # By project and key, the latest changes that are not on the shelves yet.
+        self._waiting: defaultdict[str, dict[bytes, StoredChange]] = defaultdict(dict)
+        # How far the feed has been read. An index may pull the copy at any moment, so the copy's
+        # own revision moves only when every project's changes are shelved, with their graves.
+        self._followed = 0
+        self._loading = asyncio.Lock()
+        # The store keeps a table's feed once it has been asked.
+        homes.changes(Server, homes.local.revision)
+
+    async def sync(self, since: float) -> float | None:
+        """A time before which all that was acknowledged is now applied here. None without a quorum.
+
+        A recent read that somebody else began after `since` serves as well as a new one.
+        """
+        now, shared = self._clock.monotonic(), self._homes.replica.synced_from
+        if shared > max(since, now - SHARE_READ_FOR_S):
+            return shared
+        try:
+            await self._homes.sync(SYNC_TIMEOUT_S)
+        except Unavailable:
+            return None
+        return now
+
+    async def refresh(self, since: float = math.inf, query: ListQuery | None = None) -> bool:
+        """Make it hold all that was acknowledged before `since` or now. False without a quorum.
+
+        With a query, only what that may list.
+        """
+        began_at = await self.sync(since)
+        project_id = query.project_id if query and not query.with_deleted else None
+        if began_at is None or not await self.catch_up(project_id):
+            return False
+        if project_id is None:
+            self.index.hold(self.copy, max(self.copy.as_of, began_at))
+        return True
+
+    async def search(self, sought: Sought, floors: Floors | None = None) -> Found:
+        """Of the rows as they were last caught up. A poll needs its floors."""
+        query, news = sought.query, None
+        if floors and query.updated_at__gte is not None:
+            news = polls.News(query.updated_at__gte, lambda _: floors, floors)
+        found = await self._searcher.find(sought, news)
+        site, copy = self._homes.site, self.copy
+        why = (
+            floors
+            and query.with_deleted
+            and polls.why_incomplete(copy, query.project, floors, site)
+        )
+        if why:
+            raise Invalid(why)
+        return found
+
+    def read_hosts(self) -> dict[str, str]:
+        hosts = self._homes.local.query(Host)
+        return {host.name: host.status for host in hosts if host.status != "UP"}
+
+    async def catch_up(self, project_id: str | None = None) -> bool:
+        """Make it hold what this replica has applied, which may be stale. False if it could not."""
+        if not self._follow_feed():
+            async with self._loading:
+                if not (self._follow_feed() or await self._load()):
+                    return False
+        if project_id is not None:
+            self._shelve(self._waiting.pop(project_id, {}).values(), ())
+            return True
+        async with self._loading:
+            graves = await self._read_graves(self.copy.revision)
+            if is_following := self._follow_feed():
+                self._shelve_all(graves)
+            return is_following
+
+    def _follow_feed(self) -> bool:
+        copy, waiting, head_of = self.copy, self._waiting, rows.head_of
+        changes = self._homes.stored_changes(Server, self._followed) if self._is_loaded else None
+        if changes is None:
+            self._is_loaded = False
+            return False
+        for change in changes:
+            if change.after:
+                waiting[head_of(change.after).project_id][change.key] = change
+            elif rows.id_bytes((head := head_of(change.before)).id) in copy.rows:
+                waiting[head.project_id][change.key] = change
+            elif waiting[head.project_id].pop(change.key, None) and not waiting[head.project_id]:
+                del waiting[head.project_id]
+        self._followed = self._homes.local.revision
+        return True
+
+    def _shelve_all(self, graves: list[Grave]) -> None:
+        copy, since = self.copy, self.copy.revision
+        if since == self._followed:
+            return
+        changes = [change for waiting in self._waiting.values() for change in waiting.values()]
+        if len(graves) >= deletions.MAX_KEPT:
+            copy.lose(EVERY_PROJECT, deletions.forgotten_revision(self._homes.local))
+        was_touched = next(reversed(copy.rows.values()), b"")[rows.REVISION] > since.to_bytes(8)
+        self._shelve(sorted(changes, key=_revision_of), graves)
+        if was_touched:
+            copy.sort_from(since + 1)
+        self._waiting.clear()
+        copy.revision = self._followed
+
+    def _shelve(self, changes: Iterable[StoredChange], graves: Sequence[Grave]) -> None:
+        copy, packed, gone = self.copy, [], []
+        for change in changes:
+            if change.after:
+                packed.append(rows.framed(change.after))
+            else:
+                gone.append(rows.id_bytes(rows.head_of(change.before).id))
+        if packed or gone or graves:
+            # A worker publishes nothing, so it needs no digest.
+            put = tuple(packed)
+            digest = 0 if self._homes.is_worker else copy.digest_after(put, gone)
+            self.index.change(copy, put, gone, copy.revision, digest, graves)
+
+    async def _read_graves(self, revision: int) -> list[Grave]:
+        """Oldest first, up to the moment at which it returns."""
+        local, graves = self._homes.local, list[Grave]()
+        while revision != local.revision:
+            after, revision, newer = revision, local.revision, list[Grave]()
+            for deletion in deletions.recorded_after(local, after):
+                newer.append(deletions.grave_of(deletion))
+                if len(newer) % LOAD_ROWS_PER_TURN == 0:
+                    await asyncio.sleep(0)
+            graves += reversed(newer)
+        return graves
+
+    async def _load(self) -> bool:
+        """Read the tables in turns, and then the changes that were made meanwhile."""
+        homes, local = self._homes, self._homes.local
+        homes.runtime.counts["listing_mirror_loads"] += 1
+        revision, cursor = local.revision, None
+        table: dict[bytes, rows.Row] = {}
+        while True:
+            servers, cursor = local.query(Server).page(LOAD_ROWS_PER_TURN, cursor)
+            for server in servers:
+                # As it is stored, since the feed's rows are, and replicas must agree.
+                table[Server.schema.key_of(server)] = rows.framed(
+                    local.row(Server, server.id) or b""
+                )
+            if cursor is None:
+                break
+            await asyncio.sleep(0)
+        graves = await self._read_graves(FROM_THE_START)
+        if (changes := homes.stored_changes(Server, revision)) is None:
+            return False
+        for change in changes:
+            table[change.key] = rows.framed(change.after) if change.after else b""
+        packed = sorted(filter(None, table.values()), key=lambda row: row[rows.REVISION])
+        whole = Update(self.copy.number, local.revision, rows.digest_of(packed), 0, tuple(packed))
+        whole.graves = tuple(graves)
+        whole.is_whole, whole.forgotten = True, deletions.forgotten_revision(local)
+        self.copy.digest = rows.digest_of(self.copy.rows.values())
+        self.index.install(self.copy, whole)
+        self.copy.sort_from(0)
+        self._waiting.clear()
+        self._is_loaded, self._followed = True, local.revision
+        return True

@@ -1,0 +1,149 @@
+"""What a busy endpoint keeps from one page to the next. A quiet one keeps nothing.
+
+An answer is reused with the time at which it was asked for, so a page states its true age. The
+site's own rows and the endpoint's forwarded writes are never part of it: each page adds them anew.
+When it is asked for again, the index sends the rows only if they have changed.
+"""
+
+import asyncio
+import math
+from dataclasses import dataclass
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from skerry.listing.copies.renderings import Renderings
+from skerry.listing.endpoint.asking import LAST_S, Answered, Indexes, Patience
+from skerry.listing.protocol import PAGE, PageRequest
+from skerry.listing.query import BOUND_MS, ListQuery, Rendered, Showing
+from skerry.listing.rows import Row
+from skerry.net.channel import encode
+from skerry.runtime import Runtime
+from skerry.runtime.errands import time_left
+
+BUSY_PAGES_PER_S = 50
+# An answer serves until its oldest available site is this old,
+REUSE_UNTIL_MS = 1200
+# and at least this long, so that one slow site does not send every page across the WAN.
+REUSE_AT_LEAST_S = 0.1
+KEEP_UNUSED_S = 10.0
+MAX_ANSWER_BYTES = 32 << 20
+# So that an answer outlasts the next few forwarded writes, each of which can take a row out of it.
+SPARE_ROWS = 16
+
+# It has the token, as an index may refuse one that this site accepts.
+_key_of = attrgetter("token", "query", "without_site", "style", "wants_row_ages")
+
+
+@dataclass(slots=True)
+class _Shared:
+    request: PageRequest
+    outcome: asyncio.Future[Answered | Exception | None]
+    good_until: float
+    # This answer, or until it comes the one before.
+    held: Answered | None
+    size_bytes: int = 0
+
+    def covers(self, request: PageRequest) -> bool:
+        asked = self.request
+        return request.count <= asked.count and set(request.about_sites) <= set(asked.about_sites)
+
+
+class Reuse:
+    def __init__(self, runtime: Runtime, indexes: Indexes) -> None:
+        self._runtime, self._clock = runtime, runtime.clock
+        self._indexes = indexes
+        self.is_busy = False
+        self._renderings: Renderings | None = None
+        self._pages, self._counting_since = 0, -math.inf
+        # Oldest first.
+        self._answers: dict[object, _Shared] = {}
+        self._size_bytes = 0
+
+    def count_page(self) -> None:
+        if not self.is_busy and (now := self._clock.monotonic()) > self._counting_since + 1:
+            self._pages, self._counting_since = 0, now
+        self._pages += 1
+        if not self.is_busy and self._has_served(BUSY_PAGES_PER_S):
+            self.is_busy = True
+            self._runtime.spawn(self._forget_when_quiet(), "keep listings while busy")
+
+    def _has_served(self, pages: float) -> bool:
+        """A process with no room is busy at any rate, which pacing may keep below that count."""
+        return self._pages >= (1 if self._runtime.charges.paced else pages)
+
+    def render(self, rows: list[Row], showing: Showing, query: ListQuery) -> list[Rendered]:
+        self._renderings = self._renderings or Renderings(showing.styles)
+        return self._renderings.of(rows, showing.style, query)
+
+    async def ask(self, request: PageRequest, patience: Patience) -> Answered | None:
+        if not self.is_busy or request.query.marker is not None:
+            return await self._indexes.ask(PAGE, request, patience)
+        key = _key_of(request)
+        shared, now = self._answers.get(key), self._clock.monotonic()
+        if shared and now < shared.good_until and shared.covers(request):
+            self._runtime.counts["listing_answers_reused"] += 1
+        else:
+            held = shared.held if shared else None
+            digest = (held and held.answer.digest) or b""
+            wider = replace(request, count=request.count + SPARE_ROWS, held_digest=digest)
+            outcome = asyncio.get_running_loop().create_future()
+            # Other pages wait for this one, so that a slow WAN is not sent more.
+            shared = _Shared(wider, outcome, now + patience.timeout_s, held)
+            self._keep(key, shared)
+            # In a task of its own, so that one client's leaving does not fail the others.
+            self._runtime.spawn(self._fetch(key, shared, patience), "ask a listing index")
+        if not shared.outcome.done():
+            # The shared request has a deadline of its own, which may be later than this page's.
+            left_s = time_left(self._clock)
+            await asyncio.wait([shared.outcome], timeout=left_s - min(left_s, LAST_S) / 2)
+        if not shared.outcome.done():
+            return await self._indexes.ask(PAGE, request, patience)
+        if isinstance(answered := shared.outcome.result(), Exception):
+            raise answered
+        return answered
+
+    async def _fetch(self, key: object, shared: _Shared, patience: Patience) -> None:
+        try:
+            answered = await self._indexes.ask(PAGE, shared.request, patience, shared.held)
+        except Exception as error:  # Each page that waits raises it.
+            self._forget(key)
+            return shared.outcome.set_result(error)
+        shared.outcome.set_result(answered)
+        if answered and self._answers.get(key) is shared:
+            shared.good_until = max(self._clock.monotonic() + REUSE_AT_LEAST_S, _young(answered))
+            shared.held = answered
+            self._keep(key, shared)
+
+    def _keep(self, key: object, shared: _Shared) -> None:
+        self._forget(key)
+        shared.size_bytes = len(encode(shared.request)) + (
+            shared.held.size_bytes if shared.held else 0
+        )
+        self._answers[key] = shared
+        self._size_bytes += shared.size_bytes
+        while self._size_bytes > MAX_ANSWER_BYTES:
+            self._forget(next(iter(self._answers)))
+
+    def _forget(self, key: object) -> None:
+        if shared := self._answers.pop(key, None):
+            self._size_bytes -= shared.size_bytes
+
+    async def _forget_when_quiet(self) -> None:
+        while self._has_served(BUSY_PAGES_PER_S / 2):
+            self._pages = 0
+            await asyncio.sleep(1)
+            stale = self._clock.monotonic() - KEEP_UNUSED_S
+            for key in [key for key, shared in self._answers.items() if shared.good_until < stale]:
+                self._forget(key)
+        self.is_busy, self._answers, self._size_bytes = False, {}, 0
+        self._renderings = None
+
+
+def _young(answered: Answered) -> float:
+    """Until when. A site that is named as unavailable has no say, and a better index may answer."""
+    if answered.answer.is_behind:
+        return -math.inf
+    ages = answered.answer.ages
+    oldest_ms = max(age for age in (0, ages.others, *ages.by_site.values()) if age <= BOUND_MS)
+    return answered.copy.asked_at + (REUSE_UNTIL_MS - oldest_ms) / 1000

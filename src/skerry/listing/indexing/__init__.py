@@ -1,0 +1,1 @@
+"""An index node: what it collects, what it keeps on its disk, and how it answers."""

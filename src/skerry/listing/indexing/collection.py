@@ -1,0 +1,245 @@
+"""How every site's changes reach one index node.
+
+Each site is followed by one index node, its collector, which publishes to all the others. The site
+needs no failure detector. The index nodes stand in a fixed line for it, and each follows it while
+no earlier one is heard publishing it, having left two rounds to every earlier one that is alive.
+"""
+
+import asyncio
+import math
+from contextlib import suppress
+
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.indexing.archive import Archive
+from skerry.listing.indexing.lateness import PATIENCE_S
+from skerry.listing.indexing.tenancies import Tenancies
+from skerry.listing.polling.reach import settle_doubts, tell_witnesses
+from skerry.listing.protocol import (
+    CONFIRM,
+    PUSH,
+    SUBSCRIBE,
+    Codec,
+    Omissions,
+    Push,
+    Subscribe,
+    Subscribed,
+)
+from skerry.listing.rounds import BOUND_S, MARGIN_S, RESEND_S, ROUND_S, SILENT_S, until_next
+from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
+from skerry.listing.streams.followed_site import FollowedSite
+from skerry.listing.streams.publisher import Publisher, index_nodes
+from skerry.listing.streams.upstream import Intake, Upstream
+from skerry.net.rpc import Rpc, any_node
+from skerry.net.topology import Group, Identity
+from skerry.runtime.budget import Budget
+from skerry.runtime.disk import Disk
+
+# Of turning to a second replica of a late site, which then has to load its rows.
+HEDGES_PER_S = 0.1
+MAX_HEDGES_AT_ONCE = 2
+# A node that runs late sees everything late, by several times its own lateness.
+SLACK_TIMES = 4
+
+
+class Collection:
+    def __init__(self, rpc: Rpc, index: Index, codec: Codec, disk: Disk | None = None) -> None:
+        self._rpc, self._clock, self._index = rpc, rpc.runtime.clock, index
+        self._publisher = Publisher(rpc, index, codec)
+        self._intake = Intake(rpc, index, codec, self._publisher.run)
+        self.lateness, self.polls = self._intake.lateness, self._intake.polls
+        self.tenancies = Tenancies(self._intake, disk)
+        self.is_ready = False
+        self._peers: dict[str, Upstream] = {}
+        self._followed_sites: dict[str, FollowedSite] = {}
+        self._hedges = Budget(self._clock, HEDGES_PER_S, MAX_HEDGES_AT_ONCE)
+        # Since when this node has run without a stall.
+        self._awake_since = self._clock.monotonic()
+        self._read_fleet_map()
+        rpc.topology.watch(self._note_map_change)
+        rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
+        rpc.serve(CONFIRM, self._serve_confirm, any_node)
+        rpc.receive(PUSH, self._receive, any_node)
+        rpc.runtime.spawn(self._run(), "collect and publish listing updates")
+        rpc.runtime.spawn(self._rebuild(disk), "rebuild and archive the listing index")
+
+    def _note_map_change(self, _group: Group) -> None:
+        self._map_changed = True
+
+    def _read_fleet_map(self) -> None:
+        topology, name, lateness = self._rpc.topology, self._rpc.name, self.lateness
+        self._map_changed = False
+        lateness.live_sites = {site.number: site.name for site in topology.sites()}
+        lateness.served_sites = {site.number for site in topology.served_sites()}
+        for group in topology.groups():
+            if group.kind == "site" and group.retired:
+                self.polls.note_retired(group.number)
+                self._index.drop(group.number)
+        self._peers = {
+            peer: self._peers.get(peer) or Upstream(self._intake, peer)
+            for region in topology.regions()
+            for peer in index_members(region)
+            if peer != name
+        }
+        lateness.compared_at = {n: lateness.compared_at.get(n, -math.inf) for n in self._peers}
+        followed_sites = {}
+        for site in topology.sites():
+            regions = [members for _, members in index_line(topology, site)]
+            line = [member for members in regions for member in members]
+            if (
+                name in line
+                and site.members
+                and (site.is_enrolled or site.number in lateness.served_sites)
+            ):
+                followed = followed_sites[site.name] = self._followed_sites.get(
+                    site.name
+                ) or FollowedSite(self._intake, site)
+                followed.site, followed.earlier = (
+                    site,
+                    [self._peers[n] for n in line[: line.index(name)]],
+                )
+                followed.is_far = not any(name in members for members in regions[:NEAR_REGIONS])
+        self._followed_sites = followed_sites
+
+    async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
+        if upstream := self._peers.get(peer.name):
+            upstream.notice_run(request.run)
+        reply = self._publisher.subscribe(peer, request)
+        reply.omissions = Omissions(retired_s=self.polls.retired_s())
+        return reply
+
+    async def _serve_confirm(self, _peer: Identity, _request: None) -> None:
+        """Calls and pushes share a connection, so there is nothing left to wait for."""
+
+    def _receive(self, peer: Identity, push: Push) -> None:
+        if peer.site != self._rpc.site:
+            self.lateness.hear_another_site(self.is_ready)
+        if upstream := self._peers.get(peer.name):
+            upstream.receive(push)
+        elif followed := self._followed_sites.get(peer.site):
+            followed.receive(peer.name, push)
+
+    async def _run(self) -> None:
+        now = self._clock.monotonic()
+        while True:
+            if self._map_changed:
+                self._read_fleet_map()
+            last_round_at, now = now, self._clock.monotonic()
+            if now - last_round_at > SILENT_S:
+                self._awake_since = now
+            next_round_at = now + until_next(self._intake.beat_at, now)
+            late = [
+                followed
+                for followed in self._followed_sites.values()
+                if now - followed.pushed_at < SILENT_S
+                and followed.site.number not in self._intake.collected
+            ]
+            self._publish()
+            self._index.trim_graves()
+            self._tend_peers(now)
+            self._tend_sites(now)
+            if late := await self._publish_late(late, RESEND_S):
+                self._ask_other_replicas(late)
+                await self._publish_late(late, ROUND_S - RESEND_S - MARGIN_S)
+            await asyncio.sleep(next_round_at - self._clock.monotonic())
+
+    async def _rebuild(self, disk: Disk | None) -> None:
+        """Answering sooner would drop from listings the servers of a cut site that a peer holds."""
+        lateness, patient_until = self.lateness, self._clock.monotonic() + PATIENCE_S
+        archive = Archive(self._intake, disk) if disk else None
+        while (unheard := lateness.served_sites - self._index.copies.keys()) and (
+            self._clock.monotonic() < patient_until
+            or any(key[0] in unheard for key in (*self._intake.pulling, *lateness.owed(None)))
+        ):
+            await asyncio.sleep(ROUND_S)
+        if archive:
+            await archive.recall()
+        await self.tenancies.start()
+        self.is_ready = True
+        self._rpc.runtime.spawn(tell_witnesses(self._intake), "tell how far the index has got")
+        self._rpc.runtime.spawn(settle_doubts(self._intake), "ask how far other indexes have got")
+        if archive:
+            await archive.keep()
+
+    async def _publish_late(self, late: list[FollowedSite], wait_s: float) -> list[FollowedSite]:
+        """As soon as all have pushed, or else after the wait. Returns those that have not."""
+        if late:
+            self._intake.awaited = {followed.site.number for followed in late}
+            self._intake.all_collected.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(wait_s):
+                    await self._intake.all_collected.wait()
+            self._publish()
+        return [followed for followed in late if followed.site.number in self._intake.awaited]
+
+    def _ask_other_replicas(self, late: list[FollowedSite]) -> None:
+        """A packet that was lost twice holds up its connection for 0.7 s, and thrice for 1.6."""
+        for followed in late:
+            if (name := followed.spare_replica()) and self._hedges.take():
+                self._rpc.runtime.counts["listing_feeds_hedged"] += 1
+                followed.follow(name).tend(self._clock.monotonic())
+
+    def _publish(self) -> None:
+        copies, collected = self._index.copies, self._intake.collected
+        self._publisher.publish([copies[number] for number in collected if number in copies])
+        collected.clear()
+
+    def _tend_peers(self, now: float) -> None:
+        self.lateness.forget_met_offers()
+        compare_since = min(self.lateness.must_compare_since(), now - SILENT_S)
+        for upstream in self._peers.values():
+            if upstream.asked_at < compare_since:
+                upstream.renew_now()
+            # A node that has just woken is about to be sent what it missed, if its lease held.
+            if now - self._awake_since > SILENT_S or now - upstream.asked_at > PATIENCE_S:
+                upstream.tend(now)
+
+    def _tend_sites(self, now: float) -> None:
+        runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S
+        slack_s = SLACK_TIMES * runtime.strain.late_s
+        for followed in self._followed_sites.values():
+            if followed.site.number not in held and self._may_come_from_a_peer(followed, now):
+                continue
+            if (
+                followed.earlier
+                and not followed.upstreams
+                and held.get(followed.site.number, old) > old
+            ):
+                continue
+            if followed.earlier and not self._must_stand_in(followed, now, slack_s):
+                followed.give_up()
+                continue
+            if followed.earlier and not followed.upstreams:
+                runtime.counts[
+                    "listing_far_attempts" if followed.is_far else "listing_takeovers"
+                ] += 1
+                self._publisher.restart(followed.site.number)
+            followed.tend(now, slack_s)
+
+    def _may_come_from_a_peer(self, followed: FollowedSite, now: float) -> bool:
+        """A first copy is better from there, as a site cannot say when its changes arrived."""
+        unheard = (name for name, at in self.lateness.compared_at.items() if at == -math.inf)
+        if now - self._awake_since < 2 * SILENT_S and not all(map(self._rpc.is_down, unheard)):
+            return True
+        return (followed.site.number, EVERY_PROJECT) in self.lateness.owed(EVERY_PROJECT)
+
+    def _must_stand_in(self, followed: FollowedSite, now: float, slack_s: float) -> bool:
+        number = followed.site.number
+        if any(
+            now - peer.pushed_at.get(number, -math.inf) <= SILENT_S for peer in followed.earlier
+        ):
+            return False
+        if followed.upstreams and (not followed.is_far or now - followed.pushed_at < SILENT_S):
+            return True
+        # A slow link can hold pushes back for seconds, and a far collector would only load it more.
+        silent_since = now - slack_s - (BOUND_S if followed.is_far else SILENT_S)
+        alive = sum(
+            max(peer.heard_at, self._awake_since) > silent_since
+            and not self._rpc.is_down(peer.publisher)
+            for peer in followed.earlier
+        )
+        if followed.is_far:
+            # To a node that is cut off every peer is dead, and it must not dial the whole fleet.
+            return not alive and now - self.lateness.cut_off_at(SILENT_S) > SILENT_S
+        age_s = now - max(self._index.watermarks.get(number, -math.inf), self._awake_since)
+        return age_s >= SILENT_S + 2 * ROUND_S * alive

@@ -1,0 +1,185 @@
+"""Whether another index node may know better than this one, which then should be asked instead.
+
+A site that nobody hears from is no fault of the index: its last known rows are the best that there
+are. But if a peer has newer ones, a client may have seen servers there that are missing here, and
+clients read absence as deletion. So a node compares each old copy with its peers', and doubts it
+until most of them have answered and none has offered a newer one.
+"""
+
+import math
+from dataclasses import dataclass
+from enum import IntEnum, auto
+
+from skerry.listing.copies.index import Index, Key
+from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.copies.site_copy import Mark
+from skerry.listing.endpoint.merge import UNKNOWN_AGE_S
+from skerry.listing.rounds import BOUND_S, DOUBTED_S, LEASE_S, ROUND_S, SILENT_S
+from skerry.runtime import Clock
+
+# A copy is compared from this age.
+LAGGING_S = 2.0
+NEARLY_DOUBTED_S = DOUBTED_S - 2 * ROUND_S
+# For peers that are silent, and for rows that are known to be missing.
+PATIENCE_S = 2 * BOUND_S
+# For silent peers after a cut. Listings must be fresh in 10 s, and noticing a heal takes time.
+AFTER_A_CUT_S = 7.0
+
+
+class State(IntEnum):
+    """Each has the effects of those before it."""
+
+    LEVEL = auto()
+    # Too few peers or witnesses have answered about an old copy. Endpoints prefer another node.
+    UNCOMPARED = auto()
+    # A peer has offered newer rows of an old copy. It answers no poll.
+    BEHIND = auto()
+    # It was cut off, and has not caught up. It gives every site as past the bound.
+    AWAY = auto()
+    # It has long known of far newer rows. It lists nothing.
+    OUTDATED = auto()
+
+
+@dataclass(slots=True)
+class _Offer:
+    first_at: float
+    last_at: float
+    as_of: float
+
+
+class Lateness:
+    def __init__(self, index: Index, clock: Clock) -> None:
+        self._index, self._now = index, clock.monotonic
+        self.live_sites: dict[int, str] = {}
+        # The others hold no server yet, and nobody waits for them.
+        self.served_sites: set[int] = set()
+        # For each peer, when the last comparison that it answered was sent.
+        self.compared_at: dict[str, float] = {}
+        # For each site, when the witnesses were last asked and knew of no later copy.
+        self.confirmed_at: dict[int, float] = {}
+        self._started_at = self._now()
+        self._heard_at = -math.inf
+        # When the last silence of each length ended.
+        self._back_at = dict.fromkeys((SILENT_S, BOUND_S), -math.inf)
+        self._offers: dict[Key, _Offer] = {}
+
+    def lacking(self, age_s: float = BOUND_S) -> list[int]:
+        """The sites that this node has no copy of, or only an older one."""
+        held, oldest = self._index.watermarks, self._now() - age_s
+        if held.keys() >= self.served_sites and min(held.values(), default=oldest) >= oldest:
+            return []
+        return [n for n in self.served_sites if held.get(n, -math.inf) < oldest]
+
+    def is_in_minority(self) -> bool:
+        """Whether most sites are about to be doubted."""
+        return 2 * len(self.lacking(NEARLY_DOUBTED_S)) > len(self.served_sites)
+
+    def is_cut_off(self) -> bool:
+        """If its peers have answered since, it is those sites that are out."""
+        return self.is_in_minority() and not self._is_compared(NEARLY_DOUBTED_S)
+
+    def _is_compared(self, age_s: float) -> bool:
+        """Whether enough peers have answered about every copy of that age."""
+        if (since := self.must_compare_since(age_s)) == -math.inf:
+            return True
+        peers, since = self.compared_at.values(), max(since, self._now() - LEASE_S)
+        return sum(at >= since for at in peers) >= min(len(peers), max(len(peers) // 2, 1))
+
+    def hear_another_site(self, is_listing: bool) -> None:
+        if is_listing:
+            self._back_at = {for_s: self.cut_off_at(for_s) for for_s in self._back_at}
+        self._heard_at = self._now()
+
+    def cut_off_at(self, for_s: float = BOUND_S) -> float:
+        """When this node had last been cut off or frozen for that long, which may be now."""
+        return self._now() if self._now() - self._heard_at > for_s else self._back_at[for_s]
+
+    def doubted(self) -> list[int]:
+        """The sites that have been silent since before this node was last away. See `reach.py`."""
+        held, back_at = self._index.watermarks, max(self._started_at, self._back_at[BOUND_S])
+        # Rows from a disk that are not known to be the last say so by their age.
+        oldest = self._now() - UNKNOWN_AGE_S
+        return [
+            site
+            for site in self.lacking(DOUBTED_S)
+            if oldest < held.get(site, oldest) < back_at > self.confirmed_at.get(site, -math.inf)
+        ]
+
+    def unsure_for_s(self, asking_site: str) -> float:
+        """For how long other index nodes may have been getting later rows than its old ones."""
+        return math.inf if self._doubts_others(asking_site) else self.out_of_touch_s()
+
+    def out_of_touch_s(self) -> float:
+        in_touch_at = max([self._heard_at, *self.confirmed_at.values()])
+        return max(self._now() - in_touch_at - BOUND_S, 0)
+
+    def _doubts_others(self, asking_site: str) -> bool:
+        return any(self.live_sites[site] != asking_site for site in self.doubted())
+
+    def note_offer(self, key: Key, offer: Mark) -> None:
+        """A peer has a state that this node could not apply."""
+        held, now = self._index.version(*key), self._now()
+        # A restored site has gone back, so the rows that are held here leave out nothing listed.
+        if held is None or offer.revision >= held.revision:
+            first_at = self._offers[key].first_at if self._owed_s(key) else now
+            as_of = max(offer.as_of, self._offers[key].as_of) if first_at < now else offer.as_of
+            self._offers[key] = _Offer(first_at, now, as_of)
+
+    def must_compare_since(self, age_s: float = LAGGING_S) -> float:
+        """A comparison that was sent after this time covered every copy of that age."""
+        held = self._index.watermarks
+        lagged = [held[n] + LAGGING_S if n in held else -math.inf for n in self.lacking(age_s)]
+        return max(*lagged, self._started_at, self._back_at[BOUND_S]) if lagged else -math.inf
+
+    def state(self, project: bytes | None, asking_site: str) -> State:
+        """Of the rows of one project, or with None of those of any."""
+        now, owed = self._now(), self.owed(project)
+        if any(
+            min(self._owed_s(key), now - self._offers[key].first_at) > PATIENCE_S for key in owed
+        ):
+            return State.OUTDATED
+        if self._is_away(asking_site):
+            return State.AWAY
+        if any(self._age_s(key) > DOUBTED_S for key in owed):
+            return State.BEHIND
+        is_sure = self._is_compared(DOUBTED_S) and not self._doubts_others(asking_site)
+        return State.LEVEL if is_sure else State.UNCOMPARED
+
+    def _is_away(self, asking_site: str) -> bool:
+        """From when it hears no other site, until it has caught up with its peers.
+
+        Just after a cut it has some sites afresh and lacks what was launched at the others, and
+        its answer would pass for that of a node which had heard all along. An asker has its own
+        site's rows, so lacking those misleads nobody.
+        """
+        cut_off_at = self.cut_off_at()
+        is_uncompared = any(at < cut_off_at for at in self.compared_at.values())
+        awaits_peers = is_uncompared and self._now() < cut_off_at + AFTER_A_CUT_S
+        owed = {
+            site
+            for site, project in self.owed(EVERY_PROJECT)
+            if self._offers[site, project].first_at < cut_off_at + PATIENCE_S
+        }
+        return bool(awaits_peers or owed) and any(
+            self.live_sites[site] != asking_site and (awaits_peers or site in owed)
+            for site in self.lacking(PATIENCE_S)
+        )
+
+    def owed(self, project: bytes | None) -> list[Key]:
+        wanted = (k for k in self._offers if project is None or k[1] in (EVERY_PROJECT, project))
+        return list(filter(self._owed_s, wanted))
+
+    def forget_met_offers(self) -> None:
+        self._offers = {key: self._offers[key] for key in self.owed(None)}
+
+    def _age_s(self, key: Key) -> float:
+        held = self._index.version(*key)
+        return self._now() - held.as_of if held else 0 if key[1] else math.inf
+
+    def _owed_s(self, key: Key) -> float:
+        """How much older the copy is than a peer's, or 0 if that is little or the peer is gone."""
+        offer, now = self._offers.get(key), self._now()
+        if offer is None or now - offer.last_at > LEASE_S or key[0] not in self.live_sites:
+            return 0
+        owed_s = self._age_s(key) - (now - offer.as_of)
+        return owed_s if owed_s > ROUND_S else 0

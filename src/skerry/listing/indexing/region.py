@@ -1,0 +1,305 @@
+"""An index node: a copy of every site's rows, from which it answers one page at a time."""
+
+import asyncio
+import math
+from hashlib import blake2b
+from typing import NamedTuple
+
+from skerry.directory import Tokens
+from skerry.listing import rows
+from skerry.listing.access import check_query, require_reader
+from skerry.listing.copies import use
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.renderings import Renderings, Styles
+from skerry.listing.copies.search import Searcher, Sought
+from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, site_in
+from skerry.listing.indexing.collection import Collection
+from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S, State
+from skerry.listing.indexing.provisions import Provisions
+from skerry.listing.polling.fleet_time import FleetTime
+from skerry.listing.polling.hearings import GAP_S, Debt, Hearings
+from skerry.listing.polling.polls import News, Poll
+from skerry.listing.polling.reach import backdate
+from skerry.listing.polling.witness import Revisions
+from skerry.listing.protocol import (
+    LOOK_UP,
+    NO_AGES,
+    PAGE,
+    POLL,
+    PROVIDE,
+    SUMMARIES,
+    USE,
+    Ages,
+    Answer,
+    Codec,
+    LookUp,
+    PageRequest,
+    Provide,
+    Provided,
+    first_that_fit,
+)
+from skerry.listing.query import BOUND_MS, ListQuery, SiteSummary
+from skerry.listing.rounds import BOUND_S, DOUBTED_S
+from skerry.mapper import Homes
+from skerry.mapper.ages import MAX_DRIFT, at_most_ms
+from skerry.models.servers import site_number_of
+from skerry.net.rpc import any_node, nodes_and_operators
+from skerry.net.topology import Identity
+from skerry.runtime.disk import Disk
+from skerry.runtime.errors import Invalid, Unavailable
+
+# A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
+MAX_BYTES_TO_RENDER = 768 << 10
+
+
+class _Standing(NamedTuple):
+    held: bytes
+    watermarks: dict[int, float]
+    revisions: dict[int, int]
+    state: State
+    unsure_for_s: float
+
+    @property
+    def is_behind(self) -> bool:
+        return self.state > State.LEVEL
+
+
+class RegionListing:
+    def __init__(
+        self, homes: Homes, tokens: Tokens, disk: Disk | None = None, styles: Styles | None = None
+    ) -> None:
+        self._rpc, self._runtime, self._tokens = homes.rpc, homes.runtime, tokens
+        self._clock = homes.runtime.clock
+        self._codec = Codec()
+        self.index = Index(self._clock)
+        self.collection = Collection(homes.rpc, self.index, self._codec, disk)
+        self._lateness, self._polls = self.collection.lateness, self.collection.polls
+        self._tenancies = self.collection.tenancies
+        self._hearings = Hearings(homes.rpc)
+        self.fleet_time = FleetTime.of_index(homes.rpc)
+        self._searcher = Searcher(homes.runtime, self.index)
+        self._renderings = Renderings(styles or {})
+        self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
+        homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
+        homes.rpc.serve(PAGE, self._serve_page, any_node)
+        homes.rpc.serve(POLL, self._serve_poll, any_node)
+        homes.rpc.serve(LOOK_UP, self._serve_look_up, any_node)
+        homes.rpc.serve(USE, self._serve_use, any_node)
+        homes.rpc.serve(SUMMARIES, self._serve_summaries, nodes_and_operators)
+        gauges = homes.runtime.gauges
+        gauges["listing_index_servers"] = lambda: len(self.index)
+        gauges["listing_index_ready"] = lambda: self.collection.is_ready
+        gauges["listing_unavailable_sites"] = lambda: len(self._lateness.lacking())
+        gauges["listing_age_ms"] = self._age_of_available_ms
+
+    async def _serve_page(self, peer: Identity, request: PageRequest) -> Answer:
+        arrived_at = self._clock.monotonic()
+        await self._admit(request)
+        return (await self._page(peer, request, arrived_at))[0]
+
+    async def _serve_poll(self, peer: Identity, request: PageRequest) -> Answer:
+        arrived_at, query = self._clock.monotonic(), request.query
+        await self._admit(request)
+        if request.since_s is None or request.stamp is None or query.updated_at__gte is None:
+            return (await self._page(peer, request, arrived_at))[0]
+        await self._get_in_touch(peer, query, arrived_at)
+        sites, time = self._lateness.live_sites, query.updated_at__gte / 1000
+        if query.site is not None:
+            sites = {number: name for number, name in sites.items() if name == query.site}
+        left_out = self._polls.older_than(DOUBTED_S, sites, query.project)
+        since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
+        debt = await self._hearings.exchange(request.stamp, math.floor(time), left_out)
+        debt = debt._replace(since=min(since, debt.since))
+        answer, poll = await self._page_of_changes(peer, request, arrived_at, debt, left_out)
+        # After the search, as graves may have been dropped during it.
+        if query.with_deleted and (losses := poll.losses(query.project, sites)):
+            await backdate(self._rpc, self.index, losses)
+        why = None if query.site else self._polls.why_retired(debt)
+        if query.with_deleted and (why := why or poll.why_incomplete(query.project, sites)):
+            return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)
+        answer.floors, answer.left_out = poll.floors(request.without_site), tuple(left_out)
+        answer.retired_sites = tuple(self._polls.retired_s())
+        answer.held_s, answer.span_s = self._clock.monotonic() - arrived_at, arrived_at - debt.since
+        return answer
+
+    async def _page_of_changes(
+        self, peer: Identity, request: PageRequest, arrived_at: float, debt: Debt, out: Revisions
+    ) -> tuple[Answer, Poll]:
+        """It begins again if a site comes back during the search. The asker never names its own."""
+        query, named = request.query, out.keys() - {self._rpc.topology.group(peer.site).number}
+        while True:
+            named = set(self._polls.older_than(BOUND_S, named, query.project))
+            poll = Poll(self.index, self._clock.monotonic(), debt, named)
+            news = poll.news(query.updated_at__gte or 0)
+            answer, standing = await self._page(peer, request, arrived_at, news)
+            if standing.state >= State.BEHIND:
+                await self._get_in_touch(peer, query, arrived_at)
+            elif len(self._polls.older_than(BOUND_S, named, query.project)) == len(named):
+                return answer, poll
+
+    async def _get_in_touch(self, peer: Identity, query: ListQuery, arrived_at: float) -> None:
+        """What this node leaves out of a poll, every other has to list again for all of them.
+
+        It waits for rows that a peer has offered, as at a heal every node may be pulling some.
+        """
+        lateness, project = self._lateness, query.project or None
+        while lateness.state(project, peer.site) >= State.BEHIND or lateness.is_cut_off():
+            if not lateness.owed(project) or self._clock.monotonic() > arrived_at + DOUBTED_S:
+                raise self._behind()
+            await asyncio.sleep(GAP_S)
+
+    async def _admit(self, request: PageRequest) -> None:
+        self._require_ready()
+        require_reader(await self._tokens.authenticate(request.token), request.query.project_id)
+
+    def _behind(self) -> Unavailable:
+        return Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
+
+    async def _page(
+        self, peer: Identity, request: PageRequest, arrived_at: float, news: News | None = None
+    ) -> tuple[Answer, _Standing]:
+        query, standings = request.query, list[_Standing]()
+        found = await self._searcher.find(
+            Sought(query, check_query(query), request.after, request.count, request.without_site),
+            news,
+            lambda: standings.append(
+                self._standing(peer, query.project or None, request.about_sites)
+            ),
+        )
+        (standing,) = standings
+        if standing.state is State.OUTDATED:
+            self._runtime.counts["listing_pages_withheld"] += 1
+            nothing = self._codec.pack_servers([])
+            return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True), standing
+        await self._tenancies.file.save(query.project)
+        standing.watermarks.pop(request.without_site, None)
+        self._runtime.counts["listing_pages_served"] += 1
+        dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
+        ages = _date(dated, arrived_at, standing)
+        answer = Answer(self._rpc.name, standing.is_behind, ages, b"", found.is_all)
+        answer.unsure_for_s = standing.unsure_for_s
+        answer.wall = self._clock.wall() - (self._clock.monotonic() - arrived_at)
+        if request.held_digest is not None:
+            answer.digest = _digest(found.rows)
+        if answer.digest is None or answer.digest != request.held_digest:
+            self._fill(answer, found.rows, request)
+        return answer, standing
+
+    def _fill(self, answer: Answer, found: list[rows.Row], request: PageRequest) -> None:
+        def pack(some: list[rows.Row]) -> bytes:
+            answer.is_rendered = (
+                request.style in self._renderings.styles
+                and sum(map(len, some)) <= MAX_BYTES_TO_RENDER
+            )
+            if not answer.is_rendered:
+                return self._codec.pack_servers(some)
+            return self._codec.pack_rendered(
+                self._renderings.of(some, request.style, request.query)
+            )
+
+        sent, answer.servers = first_that_fit(found, pack)
+        if len(sent) < len(found):
+            answer.is_all, answer.digest = False, answer.digest and _digest(sent)
+            if answer.digest and answer.digest == request.held_digest:
+                answer.servers = b""
+
+    async def _serve_look_up(self, peer: Identity, request: LookUp) -> Answer:
+        arrived_at = self._clock.monotonic()
+        self._require_ready()
+        caller = await self._tokens.authenticate(request.token)
+        site = site_number_of(request.server_id)
+        if site is None:
+            raise Invalid(f"{request.server_id[:100]!r} is not a server's id.")
+        row = self.index.get(rows.id_bytes(request.server_id), request.with_deleted)
+        found = [row] if row and caller.has("reader", rows.project_of(row).decode()) else []
+        standing = self._standing(peer, rows.project_of(found[0]) if found else None, [site])
+        is_behind, ages = standing.is_behind, _date(set(), arrived_at, standing)
+        # A peer's copy of the site may be newer, and have the row.
+        is_behind |= not found and ages.by_site.get(site, math.inf) > LAGGING_S * 1000
+        return Answer(self._rpc.name, is_behind, ages, self._codec.pack_servers(found), True)
+
+    async def _serve_use(self, peer: Identity, request: tuple[str, str]) -> Answer:
+        arrived_at, (token, project_id) = self._clock.monotonic(), request
+        self._require_ready()
+        require_reader(await self._tokens.authenticate(token), project_id)
+        standing = self._standing(peer, project := project_id.encode(), [])
+        if standing.state is State.OUTDATED:
+            raise self._behind()
+        shelf = self.index.shelves.get(project)
+        totals = await self._searcher.in_slices(project_id, use.by_site(shelf)) if shelf else []
+        ages = _date({site_in(total.id) for total in totals}, arrived_at, standing)
+        packed = self._codec.pack_rendered(totals)
+        answer = Answer(self._rpc.name, standing.is_behind, ages, packed, True, is_rendered=True)
+        answer.unsure_for_s = standing.unsure_for_s
+        return answer
+
+    async def _serve_provide(self, peer: Identity, request: Provide) -> Provided:
+        arrived_at, site = self._clock.monotonic(), self._rpc.topology.group(peer.site).number
+
+        def check() -> None:
+            self._require_ready()
+            if self._lateness.state(EVERY_PROJECT, peer.site) > State.LEVEL:
+                raise self._behind()
+
+        news = await self._provisions.provide(site, request, check)
+        news.ages = _date(set(), arrived_at, self._standing(peer, EVERY_PROJECT, []))
+        return news
+
+    async def _serve_summaries(self, peer: Identity, token: str) -> list[SiteSummary]:
+        self._require_ready()
+        if peer.role != "operator":
+            (await self._tokens.authenticate(token)).require("admin")
+        now, summaries = self._clock.monotonic(), []
+        for number, name in self._lateness.live_sites.items():
+            copy = self.index.copies.get(number)
+            age_ms = at_most_ms(now - copy.oldest().as_of) if copy else None
+            summaries.append(
+                SiteSummary(
+                    name, age_ms, len(copy.rows) if copy else 0, copy.hosts if copy else None
+                )
+            )
+        return summaries
+
+    def _require_ready(self) -> None:
+        if not self.collection.is_ready:
+            raise Unavailable(f"{self._rpc.name} is rebuilding its listing index.")
+
+    def _standing(self, asker: Identity, project: bytes | None, about: list[int]) -> _Standing:
+        """Of one project's rows, or with None of every project's."""
+        copies, held, watermarks = self.index.copies, self.index.held, self.index.watermarks.copy()
+        revisions = {number: copies[number].revision for number in about if number in copies}
+        for number, copy in self.index.partial.items():
+            late = copy.oldest() if project is None else copy.late.get(project, copy)
+            watermarks[number] = late.as_of
+            if number in revisions:
+                revisions[number] = late.revision
+        for number in self._tenancies.never_used(project) if project is not None else ():
+            held |= 1 << number
+            watermarks[number] = self._clock.monotonic() - LAST_KNOWN_AGE_S
+        if (state := self._lateness.state(project, asker.site)) >= State.AWAY:
+            # An age may be overstated. The asker then names every site, or asks another node.
+            past_bound = self._clock.monotonic() - PATIENCE_S
+            watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
+        sites, unsure_for_s = held.to_bytes(held.bit_length() // 8 + 1), self._lateness.unsure_for_s
+        return _Standing(sites, watermarks, revisions, state, unsure_for_s(asker.site))
+
+    def _age_of_available_ms(self) -> float:
+        now = self._clock.monotonic()
+        ages = (at_most_ms(now - copy.as_of) for copy in self.index.copies.values())
+        return max((age for age in ages if age <= BOUND_MS), default=0)
+
+
+def _digest(found: list[rows.Row]) -> bytes:
+    return blake2b(b"".join([row[rows.TAG] for row in found]), digest_size=16).digest()
+
+
+def _date(sites: set[int], arrived_at: float, standing: _Standing) -> Ages:
+    """With the ages of `sites` one by one, and of any that the asker may find past the bound."""
+    watermarks, named = standing.watermarks, {*sites, *standing.revisions}
+    oldest = min(watermarks.values(), default=arrived_at)
+    if oldest < arrived_at - LAGGING_S:
+        named.update(n for n, at in watermarks.items() if at < arrived_at - LAGGING_S)
+        oldest = min((at for n, at in watermarks.items() if n not in named), default=arrived_at)
+    by_site = {n: at_most_ms(arrived_at - watermarks[n]) for n in sorted(named) if n in watermarks}
+    return Ages(standing.held, by_site, at_most_ms(arrived_at - oldest), standing.revisions)

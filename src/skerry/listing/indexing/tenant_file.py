@@ -1,0 +1,96 @@
+"""A region node's file of which projects have had servers at which sites. See `tenancies.py`."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from skerry.listing import files
+from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.rounds import ROUND_S
+from skerry.listing.streams.publisher import index_nodes
+from skerry.net.rpc import Method, Rpc
+from skerry.net.topology import Identity
+from skerry.runtime.disk import Disk
+
+FILE = "listing-projects"
+
+# By project, with bit n for site n. EVERY_PROJECT has the sites of which none is left out.
+Pairs = dict[bytes, int]
+
+# A site's projects, and whether those are every node's. None if some may be left out.
+Tenants = tuple[list[bytes], bool] | None
+TENANTS = Method[int, Tenants]("listing.tenants", int, Tenants)
+# From an index node, of the site where it stands. The reply says whether none is left out.
+ADD_TENANTS = Method[list[bytes], bool]("listing.add_tenants", list[bytes], bool)
+
+
+class TenantFile:
+    def __init__(self, rpc: Rpc, disk: Disk | None) -> None:
+        self._rpc, self._log = rpc, files.Log(disk, FILE)
+        self.pairs: defaultdict[bytes, int] = defaultdict(int)
+        # Those that are yet to be written, and those that are being written.
+        self._new: Pairs = {}
+        self._writing: Pairs = {}
+        self.is_loaded, self._is_wanted = asyncio.Event(), asyncio.Event()
+        self._written = asyncio.Condition()
+        # An index node says which sites' projects it has gathered, and prunes a full file.
+        self.gathered: Callable[[], list[int]] = list
+        self.prune: Callable[[], Awaitable[None]] | None = None
+        rpc.serve(TENANTS, self._serve_tenants, index_nodes(rpc.topology))
+        rpc.serve(ADD_TENANTS, self._serve_add, index_nodes(rpc.topology))
+        rpc.runtime.spawn(self._keep(), "save which projects use each site")
+
+    def has(self, project: bytes, site: int) -> bool:
+        return bool(self.pairs.get(project, 0) >> site & 1)
+
+    def projects_at(self, site: int) -> list[bytes]:
+        return [project for project, sites in self.pairs.items() if sites >> site & 1]
+
+    def add(self, project: bytes, site: int) -> None:
+        if not self.has(project, site):
+            self._new[project] = self.pairs[project] = self.pairs[project] | 1 << site
+
+    async def save(self, project: bytes) -> bool:
+        """False if that takes too long, as a slow disk must not stop listings."""
+
+        def is_saved() -> bool:
+            return not any(project in p if project else p for p in (self._new, self._writing))
+
+        if not is_saved():
+            self._is_wanted.set()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(ROUND_S), self._written:
+                    await self._written.wait_for(is_saved)
+        return is_saved()
+
+    async def _serve_tenants(self, _index: Identity, site: int) -> Tenants:
+        await self.is_loaded.wait()
+        is_whole = self.has(EVERY_PROJECT, site)
+        return (self.projects_at(site), site in self.gathered()) if is_whole else None
+
+    async def _serve_add(self, index: Identity, projects: list[bytes]) -> bool:
+        site = self._rpc.topology.group(index.site).number
+        for project in projects:
+            self.add(project, site)
+        return await self.save(EVERY_PROJECT) and self.has(EVERY_PROJECT, site)
+
+    async def _keep(self) -> None:
+        for saved in await self._log.load(dict[bytes, bytes]):
+            for project, sites in saved.items():
+                self.pairs[project] |= int.from_bytes(sites)
+        self.is_loaded.set()
+        while True:
+            await self._is_wanted.wait()
+            if self._log.is_full and self.prune:
+                await self.prune()
+            self._is_wanted.clear()
+            self._writing, self._new = self._new, {}
+            await self._log.add(_packed(self._writing), lambda: _packed(self.pairs))
+            self._writing = {}
+            async with self._written:
+                self._written.notify_all()
+
+
+def _packed(pairs: Pairs) -> dict[bytes, bytes]:
+    return {p: sites.to_bytes(sites.bit_length() // 8 + 1) for p, sites in pairs.items() if sites}

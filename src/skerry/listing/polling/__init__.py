@@ -1,0 +1,1 @@
+"""Listings by time of change, which must lose no change."""

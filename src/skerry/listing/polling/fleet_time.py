@@ -1,0 +1,138 @@
+"""The time of day on which most witnesses agree, which is the time that polls go by.
+
+An index node learns it from them, a site's node from an index, and a worker from its node. Each
+counts on by its monotonic clock, so a cut site knows the time whatever its wall clocks show. A
+node that restarts has it from its neighbours. If all have restarted in a cut, their disks say how
+late it is at least, and the latest time that any poller can have been given before.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from skerry.listing import files
+from skerry.listing.endpoint.asking import Indexes
+from skerry.listing.neighbours import ask_each, ask_site
+from skerry.listing.polling.witness import MAX_AHEAD_S, WAIT_S, WITNESS, Bench, Statement
+from skerry.listing.rounds import BOUND_S
+from skerry.mapper import Homes
+from skerry.mapper.ages import MAX_DRIFT
+from skerry.net.rpc import Method, Rpc, any_node
+from skerry.net.topology import Identity
+from skerry.runtime.disk import Disk
+from skerry.runtime.errors import Elsewhere, SkerryError
+
+RENEW_S = 60.0
+# After a restart in a cut, times that are within twice this cannot be told from earlier ones.
+SAVE_S = 5.0
+FILE = "listing-time"
+
+
+class Span(NamedTuple):
+    """In an answer: the earliest as it was made, and the latest as it was asked for."""
+
+    earliest: float
+    latest: float
+
+    @property
+    def is_bounded(self) -> bool:
+        return self.latest < math.inf
+
+
+FLEET_TIME: Method[None, Span] = Method("listing.fleet_time", None, Span)
+Ask = Callable[[], Awaitable[Span | None]]
+
+
+class FleetTime:
+    def __init__(self, rpc: Rpc, ask: Ask, disk: Disk | None = None) -> None:
+        self._rpc, self._now = rpc, rpc.runtime.clock.monotonic
+        self._span: Span | None = None
+        self._asked_at = self._heard_at = 0.0
+        # No poll or listing of an earlier process was dated later.
+        self.given_before = math.inf if disk else -math.inf
+        rpc.serve(FLEET_TIME, self._serve, any_node)
+        rpc.runtime.spawn(self._keep(ask, disk), "learn the fleet's time")
+
+    @classmethod
+    def of_index(cls, rpc: Rpc) -> "FleetTime":
+        return cls(rpc, partial(_ask_witnesses, rpc))
+
+    @classmethod
+    def of_site(cls, homes: Homes, indexes: Indexes, disk: Disk | None) -> "FleetTime":
+        async def ask() -> Span | None:
+            if homes.is_worker:
+                return await _ask_site(homes.rpc)
+            await fleet_time.recall()
+            return await indexes.ask_any(FLEET_TIME, None)
+
+        fleet_time = cls(homes.rpc, ask, None if homes.is_worker else disk)
+        return fleet_time
+
+    def now(self) -> Span | None:
+        if self._span is None:
+            return None
+        now, (earliest, latest) = self._now(), self._span
+        return Span(
+            earliest + (now - self._heard_at) * (1 - MAX_DRIFT),
+            latest + (now - self._asked_at) * (1 + MAX_DRIFT),
+        )
+
+    async def recall(self) -> Span | None:
+        """At a site: from its other nodes, if this process has yet to learn it."""
+        if not self._is_known:
+            await self._learn(partial(_ask_site, self._rpc))
+        return self.now()
+
+    @property
+    def _is_known(self) -> bool:
+        return self._span is not None and self._span.is_bounded
+
+    async def _learn(self, ask: Ask) -> None:
+        asked_at = self._now()
+        with suppress(SkerryError):
+            self._take(await ask(), asked_at)
+
+    def _take(self, span: Span | None, asked_at: float) -> None:
+        if span and (span.is_bounded or not self._is_known):
+            self._span, self._asked_at, self._heard_at = span, asked_at, self._now()
+
+    async def _keep(self, ask: Ask, disk: Disk | None) -> None:
+        if disk:
+            saved = await files.load(self._rpc.runtime, disk, FILE, Span)
+            self.given_before = saved.latest if saved else -math.inf
+            self._take(saved and Span(saved.earliest, math.inf), self._now())
+        renew_at = -math.inf
+        while True:
+            if not self._is_known or self._now() >= renew_at:
+                await self._learn(ask)
+                renew_at = self._now() + RENEW_S
+            if disk and (span := self.now()):
+                given = (span.latest if span.is_bounded else span.earliest) + 2 * SAVE_S
+                given = given if span.is_bounded else max(given, self.given_before)
+                await files.save(disk, FILE, Span(span.earliest, given))
+            await asyncio.sleep(SAVE_S if self._is_known else BOUND_S / 2)
+
+    async def _serve(self, _peer: Identity, _request: None) -> Span:
+        if span := self.now():
+            return span
+        raise Elsewhere(f"{self._rpc.name} does not know the fleet's time.")
+
+
+async def _ask_site(rpc: Rpc) -> Span | None:
+    spans = await ask_site(rpc, FLEET_TIME, None)
+    return min(spans, key=lambda span: (span.latest - span.earliest, -span.earliest), default=None)
+
+
+async def _ask_witnesses(rpc: Rpc) -> Span | None:
+    """Most of them are no earlier than the span, and most are no later."""
+    bench = Bench.of(rpc.topology)
+    heard = await ask_each(
+        rpc, bench.names, WITNESS, Statement(bench.digest, [], 0, {}, []), WAIT_S
+    )
+    if len(walls := sorted(testimony.wall for testimony in heard)) < bench.majority:
+        return None
+    span = Span(walls[-bench.majority], walls[bench.majority - 1])
+    return span if span.latest - span.earliest <= MAX_AHEAD_S else None

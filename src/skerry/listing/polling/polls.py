@@ -1,0 +1,193 @@
+"""Listings by time of change. What one poll leaves out its client never asks for again.
+
+A poll asks for the time at which the last one was sent, less the bound. If that one did not name a
+site, it had all that the site had committed by that time, so whatever it lacked reached every index
+later. A row is therefore listed if it *arrived* since then, as well as if it was stamped since.
+
+If that one named the site, other nodes may have had the missing changes for long. The witnesses
+say which sites any poll has left out since then, and from which revision (see `witness.py`).
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from functools import cached_property
+from itertools import compress
+
+from skerry.listing import rows
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.shelf import EVERY_PROJECT, Block
+from skerry.listing.copies.site_copy import SiteCopy
+from skerry.listing.polling.arrivals import FROM_THE_START, Floors
+from skerry.listing.polling.hearings import Debt
+from skerry.listing.polling.witness import Revisions
+from skerry.listing.protocol import Omissions
+from skerry.runtime import Clock
+
+# A block forgets what polls listed only now and then, as its next may be from a little earlier.
+SETTLE_MS = 10_000
+# For a time that is still to come.
+NOTHING_NEW = Floors(2**63, 2**63)
+
+_START_OVER = "Not every change can be listed, so list all the servers, and poll on from there."
+SITE_RETIRED = f"Since that time a site was retired, with any servers there. {_START_OVER}"
+FORGOTTEN = f"What polls have left out since that time is no longer known. {_START_OVER}"
+
+
+class News(dict[bytes, bytes]):
+    """Which rows a poll lists. By a row's site, the revision that it must be after."""
+
+    def __init__(
+        self,
+        stamp_ms: int,
+        floors_of: Callable[[int], tuple[int, int]],
+        rank: tuple[float, float] | None,
+        is_of_deleted: bool = False,
+    ) -> None:
+        """A poll of a higher `rank` has no lower floors, for the living and for the deleted."""
+        self._stamp_ms, self._floors_of, self._rank = stamp_ms, floors_of, rank
+        self._side = int(is_of_deleted)
+
+    def __bool__(self) -> bool:
+        return True
+
+    def __missing__(self, site: bytes) -> bytes:
+        floor = self._floors_of(int.from_bytes(site) & 0x7FFF)[self._side]
+        self[site] = b"" if floor == FROM_THE_START else floor.to_bytes(8)
+        return self[site]
+
+    @cached_property
+    def of_deleted(self) -> "News":
+        return News(self._stamp_ms, self._floors_of, self._rank, is_of_deleted=True)
+
+    def has(self, row: rows.Row) -> bool:
+        is_late = row[rows.REVISION] > self[row[rows.SITE]]
+        return is_late or rows.stamps_of([row])[0] >= self._stamp_ms
+
+    def among(self, block: Block) -> set[rows.Row]:
+        """It reads only the rows that an earlier poll listed, and those written since."""
+        rank, (calm_rank, calm_ms) = self._rank and self._rank[self._side], block.calm_since
+        held, stirred = block.rows, block.stirred
+        if stirred is None or rank is None or rank < calm_rank or self._stamp_ms < calm_ms:
+            stirred = None
+        elif not stirred:
+            return set()
+        positions = held.keys() if stirred is None else stirred
+        found = {p for p in positions if (row := held[p])[rows.REVISION] > self[row[rows.SITE]]}
+        if others := list(positions - found):
+            stamps = rows.stamps_of(list(map(held.__getitem__, others)))
+            found.update(compress(others, map(self._stamp_ms.__le__, stamps)))
+        if rank is not None and (stirred is None or self._stamp_ms > calm_ms + SETTLE_MS):
+            block.calm_since, block.stirred = (rank, self._stamp_ms), found
+        return set(map(held.__getitem__, found))
+
+
+def _last_loss(copy: SiteCopy, project: bytes) -> int:
+    losses = copy.losses
+    return max(losses.get(project, 0), losses.get(EVERY_PROJECT, 0)) if project else copy.forgotten
+
+
+def why_incomplete(copy: SiteCopy, project: bytes, floors: Floors, site_name: str) -> str | None:
+    if _last_loss(copy, project) > max(floors.deleted, 0):
+        when = "Since" if floors.deleted > 0 else "Perhaps since"
+        return (
+            f"{when} that time {site_name} was restored, or deleted more than is kept. "
+            f"{_START_OVER}"
+        )
+    return None
+
+
+class Poll:
+    """Where one poll begins in each of an index's copies."""
+
+    def __init__(self, index: Index, now: float, debt: Debt, named: Iterable[int]) -> None:
+        """Those `named` are sure to be named again, so their rows would only be UNKNOWN again."""
+        self._index, self._is_future, self.debt = index, debt.since > now, debt
+        self._named = set(named)
+
+    def floors(self, site: int) -> Floors:
+        """A site that was left out is listed whole once it is back, so no row stays UNKNOWN."""
+        if self._is_future:
+            return NOTHING_NEW
+        left_out = self.debt.left_out
+        if left_out is None or site not in self._index.copies:
+            return Floors(FROM_THE_START, FROM_THE_START)
+        floor = self._arrived(site)
+        if site not in left_out:
+            return Floors(floor, floor)
+        floor = min(floor, left_out[site])
+        return Floors(floor if site in self._named else FROM_THE_START, floor)
+
+    def news(self, stamp_ms: int) -> News:
+        since, left_out = self.debt
+        is_calm = (
+            left_out is not None
+            and self._index.stirred_at < since
+            and not self._is_future
+            and all(
+                self.floors(site).living == self._arrived(site)
+                for site in left_out.keys() & self._index.copies.keys()
+            )
+        )
+        return News(stamp_ms, self.floors, (since, since) if is_calm else None)
+
+    def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
+        """The sites of which some deletion may be missing, each with the latest such."""
+        (since, left_out), copies = self.debt, self._index.copies
+        doubted = copies if left_out is None or since <= self._index.stirred_at else left_out
+        return {
+            site: _last_loss(copies[site], project)
+            for site in sorted(sites.keys() & copies.keys() & doubted.keys())
+            if why_incomplete(copies[site], project, self.floors(site), sites[site])
+        }
+
+    def why_incomplete(self, project: bytes, sites: dict[int, str]) -> str | None:
+        for site in self.losses(project, sites):
+            return why_incomplete(self._index.copies[site], project, self.floors(site), sites[site])
+        return None
+
+    def _arrived(self, site: int) -> int:
+        copy = self._index.copies[site]
+        return copy.arrivals.floor(self.debt.since, copy.revision)
+
+
+class Polls:
+    """An index node's part."""
+
+    def __init__(self, index: Index, clock: Clock) -> None:
+        self._index, self._now = index, clock.monotonic
+        # No earlier than each site's retirement.
+        self._retired_at: dict[int, float] = {}
+        self._seen_retiring: set[int] = set()
+
+    def older_than(self, age_s: float, sites: Iterable[int], project: bytes) -> Revisions:
+        """Those of the sites of which the project's rows are older, each with its revision."""
+        oldest, found = self._now() - age_s, {}
+        for site in sites:
+            if (copy := self._index.copies.get(site)) is None:
+                found[site] = FROM_THE_START
+            elif (mark := copy.of_project(project)).as_of < oldest:
+                found[site] = mark.revision
+        return found
+
+    def why_retired(self, debt: Debt) -> str | None:
+        """A poll that left a site out may have come from a node that had not heard of that."""
+        since, left_out = debt
+        if since <= max(self._retired_at.values(), default=-math.inf):
+            return SITE_RETIRED
+        if left_out is None:
+            return FORGOTTEN if self._retired_at else None
+        return SITE_RETIRED if left_out.keys() & self._retired_at.keys() else None
+
+    def note_retired(self, site: int) -> None:
+        self._retired_at.setdefault(site, self._now())
+        if site in self._index.copies:
+            self._seen_retiring.add(site)
+
+    def retired_s(self) -> dict[int, float]:
+        return {site: self._now() - at for site, at in self._retired_at.items()}
+
+    def take_omissions(self, omissions: Omissions) -> None:
+        now = self._now()
+        for site, age_s in omissions.retired_s.items():
+            if site in self._retired_at and site not in self._seen_retiring:
+                self._retired_at[site] = min(self._retired_at[site], now - age_s)

@@ -1,0 +1,1 @@
+"""How a copy follows its site, or another index node's copy."""

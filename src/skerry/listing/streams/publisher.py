@@ -1,0 +1,143 @@
+"""The sending end of a stream of updates, at a site or at an index node.
+
+No message keeps a link busy for long, so one project's burst cannot age the others' rows. A push
+that would be too large sets its bulky projects apart, or else leaves out its busiest sites' rows.
+Subscribers pull those over other links, as they pull whatever else they lack.
+
+Every subscriber that keeps up is pushed the same bytes, and nothing is resent. One whose link or
+processor is too slow is skipped until it has caught up, and then gets what it missed in one push.
+"""
+
+import asyncio
+import math
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.site_copy import SiteCopy, Update
+from skerry.listing.protocol import (
+    CONFIRM,
+    PULL,
+    PUSH,
+    Codec,
+    Push,
+    Subscribe,
+    Subscribed,
+)
+from skerry.listing.rounds import LEASE_S, SILENT_S
+from skerry.listing.streams.transfers import MAX_PLAIN_BYTES, Transfers, without_bulk
+from skerry.net.rpc import Allow, Rpc
+from skerry.net.topology import Identity, Topology
+from skerry.runtime.errors import SkerryError
+
+# After compression, this takes half a second on the worst link.
+MAX_PUSH_BYTES = 32 << 10
+CONFIRM_EVERY_BYTES = 64 << 10
+
+
+def index_nodes(topology: Topology) -> Allow:
+    def allow(peer: Identity) -> bool:
+        member = topology.member(peer.name)
+        return peer.role == "region" and member is not None and member.keeps_index
+
+    return allow
+
+
+@dataclass(slots=True)
+class _Lease:
+    ends_at: float = 0.0
+    # Pushed since the subscriber was last asked to confirm.
+    pushed_bytes: int = 0
+    unconfirmed_since: float = math.inf
+    # While it is skipped: the revision that it was last pushed of each copy that it has missed.
+    missed: dict[SiteCopy, int] = field(default_factory=dict)
+
+    def is_backed_up(self, now: float) -> bool:
+        return self.unconfirmed_since <= now and (
+            self.pushed_bytes > CONFIRM_EVERY_BYTES or now - self.unconfirmed_since > SILENT_S
+        )
+
+
+class Publisher:
+    def __init__(self, rpc: Rpc, index: Index, codec: Codec) -> None:
+        self.has_subscribers = asyncio.Event()
+        self._rpc, self._clock, self._index, self._codec = rpc, rpc.runtime.clock, index, codec
+        self._counts = rpc.runtime.counts
+        self.run = int.from_bytes(rpc.runtime.secret_bytes(6))
+        self._leases: dict[str, _Lease] = {}
+        self._published: dict[int, int] = {}
+        self._transfers = Transfers(rpc, index, codec, self.run)
+        rpc.serve(PULL, self._transfers.serve, index_nodes(rpc.topology))
+
+    def subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
+        now = self._clock.monotonic()
+        lease = self._leases.setdefault(peer.name, _Lease())
+        lease.ends_at = now + LEASE_S
+        self.has_subscribers.set()
+        copies = (self._index.copies.get(site) for site in request.lacking)
+        return Subscribed(self.run, now, [c.watermark() for c in copies if c])
+
+    def unsubscribe(self, peer: Identity, _message: None) -> None:
+        self._leases.pop(peer.name, None)
+
+    def publish(self, copies: Iterable[SiteCopy]) -> None:
+        """Push what has changed in these copies since they were last published."""
+        now = self._clock.monotonic()
+        self._expire(now)
+        news = {copy: self._published.get(copy.number, copy.revision) for copy in copies}
+        self._published.update((copy.number, copy.revision) for copy in news)
+        shared = self._pack(news) if news and self._leases else None
+        for subscriber, lease in self._leases.items():
+            if lease.is_backed_up(now):
+                lease.missed = news | lease.missed
+                self._counts["listing_pushes_deferred"] += 1
+            elif lease.missed:
+                missed, lease.missed = lease.missed, {}
+                self._push(subscriber, lease, self._pack(news | missed), now)
+            elif shared:
+                self._push(subscriber, lease, shared, now)
+
+    def restart(self, site: int) -> None:
+        """Subscribers hold what this node does, so the next push can spare each of them a pull."""
+        if copy := self._index.copies.get(site):
+            self._published[site] = copy.revision
+
+    def _pack(self, revisions: dict[SiteCopy, int]) -> Push:
+        """All the changes if they fit, else all but the bulky ones, else fewer sites' too."""
+        updates = [copy.since(revision) for copy, revision in revisions.items()]
+        if not (packed := self._pack_within(updates, MAX_PUSH_BYTES)):
+            self._counts["listing_pushes_thinned"] += 1
+            updates = sorted(
+                (without_bulk(*each) for each in revisions.items()), key=Update.size_bytes
+            )
+            kept = len(updates)
+            while not (packed := self._pack_within(updates, MAX_PUSH_BYTES if kept else math.inf)):
+                kept //= 2
+                updates[kept:] = map(Update.as_watermark, updates[kept:])
+        return Push(self.run, packed)
+
+    def _pack_within(self, updates: list[Update], most_bytes: float) -> bytes | None:
+        if sum(map(Update.size_bytes, updates)) > MAX_PLAIN_BYTES:
+            return None
+        packed = self._codec.pack_updates(updates)
+        return packed if len(packed) <= most_bytes else None
+
+    def _push(self, subscriber: str, lease: _Lease, push: Push, now: float) -> None:
+        self._rpc.send(subscriber, PUSH, push)
+        self._counts["listing_pushed_bytes"] += len(push.updates)
+        lease.pushed_bytes += len(push.updates)
+        if lease.pushed_bytes > CONFIRM_EVERY_BYTES and lease.unconfirmed_since > now:
+            lease.pushed_bytes, lease.unconfirmed_since = 0, now
+            self._rpc.runtime.spawn(self._confirm(subscriber, lease), "confirm listing pushes")
+
+    async def _confirm(self, subscriber: str, lease: _Lease) -> None:
+        with suppress(SkerryError):
+            await self._rpc.call(subscriber, CONFIRM, None, LEASE_S)
+        lease.unconfirmed_since = math.inf
+
+    def _expire(self, now: float) -> None:
+        self._leases = {name: lease for name, lease in self._leases.items() if lease.ends_at > now}
+        if not self._leases:
+            self.has_subscribers.clear()
+        self._transfers.expire()
