@@ -1,10 +1,12 @@
 import asyncio
 import os
+import threading
 
 import pytest
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt import patience
 from skerry.agent.libvirt.images import PARTIAL, ImageCache
 from skerry.runtime import real_runtime
 
@@ -65,9 +67,26 @@ def test_a_failure_names_its_cause_and_leaves_no_image(fetch, image_server, cach
         (offer(b"d" * 26), "does not fit"),
         (offer(b"e" * 26, headers={}), "does not fit"),
     ):
-        with pytest.raises(GuestFailure, match=cause):
+        with pytest.raises(GuestFailure, match=cause) as failure:
             fetch(image)
-        assert held(cache) == []
+        assert held(cache) == [] and failure.value.is_guests_fault
+
+
+@pytest.mark.parametrize(
+    ("status", "headers", "most_requests"), [(503, {"Retry-After": 1}, 2), (429, {}, 5)]
+)
+def test_a_busy_server_is_waited_for(fetch, image_server, status, headers, most_requests):
+    image = image_server.offer(b"a", status=status, headers=headers)
+    threading.Timer(0.8, image_server.offer, [b"a"]).start()
+    assert fetch(image).read_bytes() == b"a"
+    assert 2 <= len(image_server.asked) <= most_requests
+
+
+@pytest.mark.parametrize("headers", [{}, {"Retry-After": 3600}, {"Retry-After": "soon"}])
+def test_a_server_that_stays_busy_is_given_up(fetch, image_server, monkeypatch, headers):
+    monkeypatch.setattr(patience, "BUSY_S", 0.5)
+    with pytest.raises(GuestFailure, match="503"):
+        fetch(image_server.offer(b"a", status=503, headers=headers))
 
 
 def test_a_full_disk_is_named_and_the_next_launch_tries_again(image_server, cache):

@@ -13,6 +13,11 @@ from skerry.models.servers import Shape
 class GuestFailure(Exception):
     """The hypervisor could not do it, and left the guest as it was, or absent if it was."""
 
+    def __init__(self, message: str, is_guests_fault: bool = False) -> None:
+        """It is the guest's fault if its image, flavor or disk would fail on a sound host too."""
+        super().__init__(message)
+        self.is_guests_fault = is_guests_fault
+
 
 def fits(wanted: Shape, held: Shape, free: Shape) -> bool:
     """A guest may keep what it holds, even on a host that is over its capacity."""

@@ -118,14 +118,10 @@ class GuestFiles:
     def draft_disks(self, image: Path, image_format: str, size_gb: int, drive: bytes) -> None:
         """Make new disks beside any that are in use. A size of 0 takes the image's own."""
         base = self._hold(image)
-        if image_format == "raw":
-            _check_is_raw(base)
-        found = _checked_info(base, image_format, None)
-        if 0 < size_gb << 30 < found["virtual-size"]:
-            raise GuestFailure(f"The image is larger than the flavor's disk of {size_gb} GB.")
-        size = size_gb << 30 or found["virtual-size"]
-        backing = "-b", base.name, "-F", image_format
-        _qemu_img("create", "-f", "qcow2", *backing, _draft_of(self.disk), str(size))
+        try:
+            _create_overlay(_draft_of(self.disk), base, image_format, size_gb)
+        except GuestFailure as failure:
+            raise GuestFailure(str(failure), is_guests_fault=True) from None
         _draft_of(self.config_drive).write_bytes(drive)
 
     def draft_arrival(self, incoming: "GuestFiles", image: Path, size_gb: int) -> None:
@@ -257,6 +253,16 @@ def _overwrite(path: Path, data: bytes) -> None:
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
         file.write(data)
         file.truncate()
+
+
+def _create_overlay(disk: Path, base: Path, image_format: str, size_gb: int) -> None:
+    if image_format == "raw":
+        _check_is_raw(base)
+    found = _checked_info(base, image_format, None)
+    if 0 < size_gb << 30 < found["virtual-size"]:
+        raise GuestFailure(f"The image is larger than the flavor's disk of {size_gb} GB.")
+    size = size_gb << 30 or found["virtual-size"]
+    _qemu_img("create", "-f", "qcow2", "-b", base.name, "-F", image_format, disk, str(size))
 
 
 def _check_is_raw(image: Path) -> None:

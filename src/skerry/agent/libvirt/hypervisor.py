@@ -74,7 +74,7 @@ class LibvirtHypervisor:
         size = shutil.disk_usage(directory).total
         self._room = Room(hosts, size, self._cache, settings.cache_mb, self._records, self._needs)
         # The room that each guest's job may come to need, and the job. Its result is its error.
-        self._jobs: dict[Key, tuple[Shape, asyncio.Task[str | None]]] = {}
+        self._jobs: dict[Key, tuple[Shape, asyncio.Task[GuestFailure | None]]] = {}
         self._abandoned: set[Key] = set()
         # Those to be removed or set aside, which must not start again after the machine's restart.
         self._unwanted: set[Key] = set()
@@ -236,7 +236,7 @@ class LibvirtHypervisor:
         told = _DIRECTORIES.sub("", str(failure).replace(str(self._directory), ""))
         if told != str(failure):
             log.warning("%s on %s: %s", key[1], key[0], failure)
-        return GuestFailure(told)
+        return GuestFailure(told, failure.is_guests_fault)
 
     def _has_arrived(self, key: Key, wanted: Guest) -> bool:
         found = self._guests.get(key)
@@ -328,12 +328,12 @@ class LibvirtHypervisor:
     async def _run(self, key: Key, room: Shape, work: Coroutine[Any, Any, None]) -> None:
         """Run a job to its end, even if the caller is cancelled."""
 
-        async def job() -> str | None:
+        async def job() -> GuestFailure | None:
             before = self._guests.get(key)
             try:
                 await work
             except GuestFailure as failure:
-                return str(failure)
+                return GuestFailure(str(failure), failure.is_guests_fault)
             finally:
                 self._has_news |= key in self._abandoned and self._guests.get(key) != before
                 self._abandoned.discard(key)
@@ -351,14 +351,15 @@ class LibvirtHypervisor:
                 self._abandoned.add(key)
             raise
         if error is not None:
-            raise GuestFailure(error)
+            raise error
 
     async def _fetch_image(
         self, held: AsyncExitStack, key: Key, wanted: Guest, plan: Blueprint, setup: Setup | None
     ) -> Draft:
         source, files = plan.image, self._files(key)
         if source is None:
-            raise GuestFailure(f"Image {wanted.image_id} is deleted, or has no location.")
+            cause = f"Image {wanted.image_id} is deleted, or has no location."
+            raise GuestFailure(cause, is_guests_fault=True)
         self._awaiting_image[key[1]] = wanted.generation
         try:
             image = await held.enter_async_context(self._cache.holding(source))
@@ -577,4 +578,5 @@ def _check_supported(wanted: Guest, blueprint: Blueprint) -> None:
     options = wanted.options or GuestOptions()
     specs = dict(options.extra_specs)
     if lacking := beyond_libvirt(specs, options.rxtx_factor, blueprint.has_more_disks):
-        raise GuestFailure(f"The libvirt driver cannot honour the flavor's {', '.join(lacking)}.")
+        cause = f"The libvirt driver cannot honour the flavor's {', '.join(lacking)}."
+        raise GuestFailure(cause, is_guests_fault=True)

@@ -19,11 +19,13 @@ from pathlib import Path
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.downloads import FAILURES, Chunk, Source, checksum, download, from_web
+from skerry.agent.libvirt.patience import patiently
 from skerry.compute.protocol import ImageSource, Neighbour
 from skerry.runtime import Runtime
 
 NEIGHBOURS_TRIED = 4
 PARTIAL = ".part"
+_BAD_DISK = (errno.EIO, errno.EROFS, errno.EACCES)
 
 log = logging.getLogger(__name__)
 
@@ -118,20 +120,26 @@ class ImageCache:
                     )
                 demand.room = needed
 
-        failure = GuestFailure("Cannot fetch the image: no other host has it.")
+        failure = GuestFailure(
+            "Cannot fetch the image: no other host has it.", is_guests_fault=True
+        )
         self.has_changed.set()
         try:
-            for source in self._sources(image):
+            for source, is_web in self._sources(image):
+                attempt = partial(download, draft, image.sha256, source, admit)
                 try:
-                    await download(draft, image.sha256, source, admit)
+                    await (patiently(self._runtime, attempt) if is_web else attempt())
                     draft.replace(self.path_of(image.sha256))
                     return
                 except FAILURES as error:
                     if isinstance(error, OSError) and error.errno == errno.ENOSPC:
                         draft.unlink(missing_ok=True)
-                        failure = NoRoom(f"Cannot fetch the image: {error.strerror}.")
+                        cause = f"Cannot fetch the image: {error.strerror}."
+                        failure = NoRoom(cause, is_guests_fault=True)
                         break
-                    failure = GuestFailure(f"Cannot fetch the image: {str(error).rstrip('.')}.")
+                    cause = f"Cannot fetch the image: {str(error).rstrip('.')}."
+                    is_own_disk = isinstance(error, OSError) and error.errno in _BAD_DISK
+                    failure = GuestFailure(cause, is_guests_fault=not is_own_disk)
             demand.failures[image.location] += 1
             demand.last_failure[image.location] = failure
             raise failure
@@ -139,14 +147,15 @@ class ImageCache:
             demand.room = 0
             self.has_changed.set()
 
-    def _sources(self, image: ImageSource) -> list[Source]:
+    def _sources(self, image: ImageSource) -> list[tuple[Source, bool]]:
+        """Each with whether it is the image's own server."""
         sources = []
         if self.from_neighbour is not None:
             count = min(NEIGHBOURS_TRIED, len(image.neighbours))
             neighbours = self._runtime.random.sample(image.neighbours, count)
-            sources = [self.from_neighbour(neighbour, image.sha256) for neighbour in neighbours]
+            sources = [(self.from_neighbour(each, image.sha256), False) for each in neighbours]
         if image.location:
-            sources.append(partial(from_web, image.location, self._source_host))
+            sources.append((partial(from_web, image.location, self._source_host), True))
         return sources
 
     def _bound(self) -> int:

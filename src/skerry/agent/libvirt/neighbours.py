@@ -115,14 +115,17 @@ class Neighbours:
                 image = await self._copy(key, incoming)
                 return await held.enter_async_context(self._cache.holding(image))
             except Conflict as refusal:
-                raise GuestFailure(f"Cannot copy the disk: {refusal}") from None
+                raise GuestFailure(
+                    f"Cannot copy the disk: {refusal}", is_guests_fault=True
+                ) from None
             except (*FAILURES, GuestFailure) as error:
                 size = incoming.disk.stat().st_size if incoming.disk.exists() else 0
                 if size > copied:
                     copied, deadline = size, clock.monotonic() + GIVE_UP_AFTER_S
                 # These come from this host's own disk, or from a wrong checksum.
                 if isinstance(error, OSError | NoRoom | ValueError) or clock.monotonic() > deadline:
-                    raise GuestFailure(f"Cannot copy the disk: {error}") from None
+                    is_senders = not isinstance(error, OSError)
+                    raise GuestFailure(f"Cannot copy the disk: {error}", is_senders) from None
                 log.info("cannot copy the disk of %s yet: %s", key[1], error)
             await asyncio.sleep(RETRY_S)
 
