@@ -1,0 +1,85 @@
+"""The ports and floating addresses that a site stores.
+
+A plain launch stores no port: its address is in its server, and its port is worked out from that.
+"""
+
+from msgspec import Struct
+
+from skerry.mapper import Record, model
+
+
+class Floating(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """An address of the site's own network, which a router translates to a port's."""
+
+    id: str
+    address: str
+    description: str = ""
+    tags: tuple[str, ...] = ()
+    updated_at: int = 0
+
+
+class Port(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Its server's record has a copy, through which listings show it and a restore recovers it."""
+
+    id: str
+    network_id: str
+    mac: str
+    # Both are empty if its network had no subnet.
+    subnet_id: str = ""
+    address: str = ""
+    name: str = ""
+    description: str = ""
+    tags: tuple[str, ...] = ()
+    # A project's own groups go by their ids, and those that all projects have by their names.
+    groups: tuple[str, ...] = ()
+    # The names of its network and groups by their ids, for those that are in its project's plan.
+    names: dict[str, str] = {}
+    # Further addresses and networks that it may send from.
+    pairs: tuple[str, ...] = ()
+    has_security: bool = True
+    is_up: bool = True
+    # It was made by itself, so it outlasts its server, and counts against the quota of ports.
+    is_lasting: bool = False
+    floating: Floating | None = None
+    updated_at: int = 0
+    # The revision of its last change, by which a restore knows which of two accounts is later.
+    changed_at: int = 0
+
+    @property
+    def is_on_site_network(self) -> bool:
+        return self.network_id not in self.names
+
+
+@model(
+    "port",
+    home="site",
+    key=("id",),
+    indexes=[("project_id",)],
+    unique=[("network_id", "number")],
+)
+class PortRow(Record, kw_only=True, frozen=True):
+    id: str
+    project_id: str
+    network_id: str
+    # Its address, which no other port of its network can then have.
+    number: int | None
+    port: Port
+    server_id: str = ""
+
+
+@model("floating_address", home="site", key=("id",), indexes=[("project_id",)])
+class FloatingRow(Record, kw_only=True, frozen=True):
+    id: str
+    project_id: str
+    floating: Floating
+    port_id: str = ""
+
+
+@model("outlet", home="site", key=("host", "router_id"), unique=[("id",)])
+class Outlet(Record, kw_only=True, frozen=True):
+    """The address from which a router on a real host sends for ports with no floating one."""
+
+    host: str
+    router_id: str
+    id: str
+    address: str
