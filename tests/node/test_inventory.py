@@ -127,11 +127,20 @@ def test_one_address_in_two_spellings_is_one_address(read, spellings):
         plan_additions([], [], read(text))
 
 
+def test_an_import_takes_a_hosts_new_size_and_leaves_it_enrolled(read, tmp_path):
+    with Register.create(tmp_path / "fleet", read(EXAMPLE)) as register:
+        register.db.execute("UPDATE machines SET enrolled_at = 1")
+        added = register.add(read(EXAMPLE.replace(",64,", ",96,") + NEW_SITE))
+        assert register.machines(unenrolled=True) == added and len(added) == 3
+        cores = {host.vcpus for machine in register.machines() for host in machine.hosts}
+        assert 96 in cores and 64 not in cores
+
+
 def test_an_import_adds_only_what_is_new_and_all_of_it_or_none(read, tmp_path):
     with Register.create(tmp_path / "fleet", read(EXAMPLE)) as register:
         before = register.groups()
         with pytest.raises(Conflict, match="other details"):
-            register.add(read(EXAMPLE.replace(",64,", ",32,") + NEW_SITE))
+            register.add(read(EXAMPLE.replace("192.0.2.11", "192.0.2.99") + NEW_SITE))
         with pytest.raises(Conflict, match="would join oslo"):
             register.add(read(EXAMPLE + "oslo,north,node,node-4,192.0.2.14,,,\n"))
         assert register.groups() == before

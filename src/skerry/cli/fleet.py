@@ -17,7 +17,7 @@ from skerry.node.config import parse_address
 from skerry.node.install import enrolment
 from skerry.node.install.inventory import Machine
 from skerry.node.install.machine import listen_address
-from skerry.node.install.new_groups import plan_additions
+from skerry.node.install.new_groups import plan_additions, resized_hosts
 from skerry.node.install.old_register import OldRegister
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
@@ -110,7 +110,8 @@ def create(fleet_dir: Path, inventory: Path, dry_run: bool) -> None:
 def import_(fleet_dir: Path, inventory: Path, dry_run: bool) -> None:
     """Add the new regions, sites and hosts in a CSV INVENTORY.
 
-    Rows that the fleet already has are skipped, so the file may be the whole inventory.
+    Rows that the fleet already has are skipped, so the file may be the whole inventory. A host's
+    new size is noted for its next enrolment. Its site goes by the size that its agent reports.
     """
     wanted = read_inventory(inventory)
     with Register(fleet_dir) as register:
@@ -118,10 +119,15 @@ def import_(fleet_dir: Path, inventory: Path, dry_run: bool) -> None:
             return _echo_machines(
                 plan_additions(register.groups(), register.machines(), wanted)[1], {}
             )
+        resized = resized_hosts(register.machines(), wanted)
         added = register.add(wanted)
+    for machine in resized:
+        click.echo(
+            f"Noted a new size for {machine.name}. If it has enrolled, its skerry.toml decides."
+        )
     if added:
         click.echo(f"Added {_count(added)}.\nNext: `skerry fleet token` for each of them.")
-    else:
+    elif not resized:
         click.echo("The fleet already has everything in that file.")
 
 

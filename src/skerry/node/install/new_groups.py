@@ -31,7 +31,7 @@ _KINDS = ("site", "region")
 def plan_additions(
     groups: list[Group], machines: list[Machine], inventory: Inventory, networks: Iterable[str] = ()
 ) -> tuple[list[Group], list[Machine]]:
-    """What the fleet already has must be unchanged, so a longer inventory can be imported whole."""
+    """A longer inventory can be imported whole. Of its old rows, only hosts' sizes may differ."""
     known = {group.name: group for group in groups}
     new_machines = _new_machines(machines, inventory)
     new_sites = [site for site in inventory.sites if site.name not in known]
@@ -94,8 +94,18 @@ def _site_numbers(last: int, networks: Iterable[str]) -> Iterator[int]:
             yield number
 
 
+def resized_hosts(machines: list[Machine], inventory: Inventory) -> list[Machine]:
+    """Those of the inventory that differ from the fleet's only in size."""
+
+    def unsized(machine: Machine) -> tuple[Machine, tuple[str, ...]]:
+        return replace(machine, hosts=()), tuple(host.name for host in machine.hosts)
+
+    known = {unsized(machine): machine for machine in machines}
+    return [each for each in inventory.machines if known.get(unsized(each), each) != each]
+
+
 def _new_machines(machines: list[Machine], inventory: Inventory) -> list[Machine]:
-    known = {machine.name: machine for machine in machines}
+    known = {machine.name: machine for machine in machines + resized_hosts(machines, inventory)}
     for machine in inventory.machines:
         if known.get(machine.name, machine) != machine:
             raise Conflict(

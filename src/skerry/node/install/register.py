@@ -20,7 +20,7 @@ from skerry.net.topology import Group, Identity
 from skerry.node.care import keyring
 from skerry.node.config import Tls
 from skerry.node.install.inventory import Inventory, Machine
-from skerry.node.install.new_groups import plan_additions
+from skerry.node.install.new_groups import plan_additions, resized_hosts
 from skerry.node.install.web_certificates import WebAuthority, new_web_key
 from skerry.node.private_files import make_private_directory, require_private, write_private
 from skerry.runtime.errors import Conflict, Invalid, NotFound
@@ -146,6 +146,8 @@ class Register:
                 self.put_group(group)
             for machine in machines:
                 self.put_machine(machine, founds=machine.role != "agent")
+            for machine in resized_hosts(self.machines(), inventory):
+                self.update_machine(machine)
         return machines
 
     def note_network(self, cidr: str) -> None:
