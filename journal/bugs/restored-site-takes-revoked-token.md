@@ -1,6 +1,6 @@
 # A site that was restored while cut took tokens that had been revoked
 
-**Superseded in part.** Such a site now refuses logins too, and stores its wait through [the recovery protocol](../design/recovery-protocol.md).
+**Superseded in part.** Such a site now [refuses logins too](../design/carried-directory.md), and stores its wait through [the recovery protocol](../design/recovery-protocol.md).
 
 Found by a model, testing the operator's tools on real processes.
 

@@ -1,7 +1,5 @@
 """A copy that changes sources in the middle of a log claims no change that it has skipped."""
 
-import pytest
-
 from skerry.directory import log
 from skerry.mapper import replace
 from skerry.models.directory import Project
@@ -10,7 +8,6 @@ PROJECTS = "/identity/v3/projects"
 SITE = "site-004"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It settles at the slower source.")
 def test_a_copy_that_goes_on_at_a_slower_source_is_not_settled_past_a_skipped_change(make_fleet):
     fleet = make_fleet(sites=4)
     project_id = fleet.new_tenant("edited").project_id

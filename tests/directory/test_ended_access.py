@@ -198,7 +198,6 @@ def test_a_site_restored_in_a_cut_logs_in_no_user_that_it_knew_to_be_deleted(mak
     fleet.anonymous.at(site).try_login("gone", PASSWORD, "gone").expect(401)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Or nobody could log in there")
 def test_a_site_restored_in_a_cut_refuses_the_first_admins_former_password(make_fleet):
     fleet, site = make_fleet(sites=4, hosts=1), "site-004"
     operator, admin = fleet.operator, fleet.admin
@@ -227,7 +226,7 @@ def test_a_restored_site_takes_no_token_that_was_revoked_since_its_backup(make_f
     assert [each.result().status for each in asked] == ([503, 503] if is_cut else [401, 200])
     exchange(revoked).expect(503 if is_cut else 401)
     good.try_login("demo", PASSWORD, "demo").expect(503 if is_cut else 201)
-    good.login("admin", PASSWORD, "admin").get(FLAVORS).expect(200)
+    good.try_login("admin", PASSWORD, "admin").expect(503 if is_cut else 201)
 
     fleet.heal()
     fleet.world.run_for(10)

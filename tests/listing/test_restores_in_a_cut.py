@@ -8,6 +8,7 @@ from unittest.mock import patch
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
+from skerry.directory.restored_site import carry_directory
 from skerry.store.founding import restored_revision
 from tests.compute import test_restore
 from tests.listing.test_changes import Poller
@@ -32,9 +33,15 @@ def wipe_store(drive, wipe):
 
 
 def log_in(fleet):
-    """A restored site that is cut takes no older token, and logs in only the first admin."""
     fleet.tenant = fleet.anonymous.at(SITE).login("admin", PASSWORD, "admin")
     fleet.world.run_for(1)
+
+
+def operators_way_in(internet):
+    def passes(one, other, usual=internet.passes):
+        return "operator" in (one.role, other.role) or usual(one, other)
+
+    return patch.object(internet, "passes", passes)
 
 
 def restore_site(fleet, has_new_disks=False):
@@ -45,7 +52,10 @@ def restore_site(fleet, has_new_disks=False):
         for drive in (node.drive for node in fleet.nodes(SITE) if not has_new_disks):
             stack.enter_context(patch.object(drive, "wipe", partial(wipe_store, drive, drive.wipe)))
         test_restore.restore(fleet.site, fleet.backup)
-    fleet.world.run_for(5)
+        stack.enter_context(operators_way_in(fleet.world.internet))
+        carrying = fleet.operator.begin(carry_directory(fleet.operator.program, SITE))
+        fleet.world.run_for(5)
+        assert carrying.result() == []
     log_in(fleet)
 
 

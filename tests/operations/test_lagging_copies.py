@@ -158,3 +158,25 @@ def test_a_deletion_is_taken_back_from_a_site_that_had_more_to_read(make_office)
     office.run(repair, word=WITHOUT_ENTRY)
     office.world.run_for(30)
     tenant.at("site-001").get(f"{KEY_PAIRS}/stolen").expect(404)
+
+
+def test_a_confirmed_change_is_taken_back_though_the_furthest_site_has_skipped_it(make_office):
+    office = make_office(sites=5)
+    fleet, barred = office.fleet, office.fleet.new_tenant("barred")
+    admin, tenant = fleet.admin.at(ENTRY), fleet.tenant.at(ENTRY)
+    office.world.run_for(3)
+    lose = by_restore(office, REGION)
+    office.stop("site-002")
+    image = barred.at(ENTRY).post("/image/v2/images", {"name": "kept"}).expect(201).json
+    office.stop("site-001", "site-003", "site-004")
+    write_much(tenant, 504)
+    admin.put(f"/image/v2/images/{image['id']}/tags/moved").expect(504)
+    office.stop(ENTRY)
+    start_until(office, "site-002", lambda store: store.row(KeyPair, tenant.user_id, NAMES[0]))
+    repair = lose()
+    assert position(fleet, "site-002").settled < position(fleet, "site-002").sequence
+    office.start("site-001", "site-003", "site-004")
+
+    office.run(repair, word=WITHOUT_ENTRY)
+    office.world.run_for(30)
+    barred.at("site-001").get(f"/image/v2/images/{image['id']}").expect(200)

@@ -8,10 +8,9 @@ import click
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import json_option
 from skerry.cli.repairs import confirm, finish, with_crew, yes_option
-from skerry.directory.bootstrap import bootstrap
+from skerry.directory.bootstrap import ADMIN, bootstrap
 from skerry.directory.copied import await_copy
 from skerry.directory.placement import home_of
-from skerry.directory.standing import ADMIN
 from skerry.node.private_files import write_private
 from skerry.node.repair.crew import Crew
 from skerry.runtime.errors import OutcomeUnknown, Unavailable

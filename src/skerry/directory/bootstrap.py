@@ -4,10 +4,11 @@ from skerry.directory.accounts import Account, add_role
 from skerry.directory.editor import Editor
 from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.placement import hex_id_beside
-from skerry.directory.standing import ADMIN
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Project, User
 from skerry.runtime.errors import Conflict
+
+ADMIN = "admin"
 
 
 async def bootstrap(

@@ -7,7 +7,7 @@ While the copy is not level with its group's, a look-up is made at a node where 
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Set
+from collections.abc import Set
 from typing import TypeVar
 
 from skerry.directory import log, passed_over
@@ -15,12 +15,11 @@ from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, CLAIMANT, COPY_NOW, READ_LOG, Address, may_read
-from skerry.directory.standing import DIRECTORY, Standing
-from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record
+from skerry.directory.standing import Standing
+from skerry.mapper import Homes, Transaction, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, DuePurge, LogEntry, Project, User
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
-from skerry.recovery import recover
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 R = TypeVar("R", bound=DirectoryRecord)
@@ -44,16 +43,6 @@ class Copy:
         self.standing = Standing(homes)
         self.standing.serve(_FIND, self._find_for)
         self.standing.serve(_FIND_NAMED, self._find_named_for)
-        if self._group.kind == "site":
-            recover(homes, DIRECTORY, self._homes_of_records, self._take_back)
-
-    def _homes_of_records(self, _: Reader) -> list[str]:
-        return [region.name for region in self._homes.topology.regions() if region.founding]
-
-    async def _take_back(self, region: str) -> AsyncIterator[list[None]]:
-        """Catching up stores what it reads."""
-        await self.catch_up(self._homes.topology.group(region))
-        yield []
 
     async def find(self, kind: type[R], *key: str) -> R | None:
         """The record; None only if its home says that there is none."""
@@ -161,14 +150,16 @@ class Copy:
         homes = self._homes
         homes.runtime.counts["directory_catch_ups"] += 1
         while home.name != self._group.name:
-            batches = await homes.read(home.name, READ_LOG, self.cursors([home]), STEP_TIMEOUT_S)
+            cursors = self.cursors([home])
+            batches = await homes.read(home.name, READ_LOG, cursors, STEP_TIMEOUT_S)
             if not batches:
                 return
             await self.store(batches)
             await homes.sync(STEP_TIMEOUT_S)
-            settled = batches[-1].settled
-            if settled is not None and log.position(homes.local, home.number).sequence >= settled:
+            if log.is_level_by(homes.local, batches):
                 return
+            if self.cursors([home]) == cursors:
+                raise Unavailable("it is behind a region that this copy has read from.")
         await homes.sync(STEP_TIMEOUT_S)
 
     def _apply(self, tx: Transaction, batches: list[LogBatch]) -> None:
@@ -176,18 +167,19 @@ class Copy:
         for batch in batches:
             if is_region:
                 self.cascades.before(tx, batch)
-            for entry in log.apply(tx, batch, keep_log=is_region):
+            is_own = is_region and batch.origin == self._group.number
+            for entry in log.apply(tx, batch, keep_log=is_region, is_own=is_own):
                 if entry.kind == log.PURGE:
                     floor = int(log.entry_key(entry)[0])
                     tx.put(DuePurge(origin=entry.origin, sequence=entry.sequence, floor=floor))
                 elif entry.kind == User.schema.name and entry.body is None:
                     self.cascades.after_deletion(tx, log.entry_key(entry)[0])
-            settled = log.position(tx, batch.origin).settled
-            if batch.survivors is not None and batch.floor <= settled:
+            held = log.position(tx, batch.origin)
+            if batch.survivors is not None and batch.floor <= held.sequence:
                 survivors = passed_over.tags(tx).union(batch.survivors)
                 self._keep_only(tx, batch.origin, batch.floor, survivors)
             due = tx.get(DuePurge, batch.origin)
-            if due and settled >= due.sequence:
+            if due and held.settled >= due.sequence:
                 self._purge(tx, due.origin, due.floor)
                 tx.delete(due)
 

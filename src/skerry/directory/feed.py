@@ -77,6 +77,9 @@ class FeedSource:
 
     def _read(self, cursors: list[Cursor]) -> list[LogBatch]:
         homes = self._homes
+        if log.is_restoring(homes.local):  # Its own log is not whole until it is logged again.
+            own = homes.topology.group(homes.group).number
+            cursors = [cursor for cursor in cursors if cursor.origin != own]
         batches = log.read(homes.local, cursors)
         if not (batches or homes.is_leader):
             raise Elsewhere(f"{homes.rpc.name} does not lead its region.", hint=homes.leader)

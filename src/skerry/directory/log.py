@@ -4,6 +4,10 @@ Only a record's home numbers its changes, and the numbers only rise. A log keeps
 change to each record, deletions included. So a group that holds a log through some sequence can
 take the rest from any region, in any number of overlapping batches, and never needs a snapshot.
 
+An edit moves its record's entry to the end, so a reader that is half-way has passed the old place
+without it. A slower source still has it there, behind the reader. So a copy settles only at a
+source that is settled as far as any of its earlier sources had got, which is its horizon.
+
 Old deletions are trimmed. A copy that may have missed some is not settled past them until it has
 been told which records survive, and has dropped every other that is as old.
 
@@ -108,6 +112,16 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def settled(self) -> int:
         return self.sequence - self.unsettled
 
+    def moved_to(self, sequence: int) -> "Cursor":
+        return replace(self, sequence=sequence, unsettled=sequence - self.settled)
+
+    def past(self, batch: "LogBatch") -> "Cursor":
+        """For a reader that keeps to one source."""
+        sequence = batch.entries[-1].sequence if batch.entries else self.sequence
+        settled = max(self.settled, batch.settled or 0)
+        sequence = max(sequence, settled)
+        return Cursor(self.origin, sequence, sequence - settled, max(self.floor, batch.floor))
+
     def is_behind(self, other: LogPosition | None) -> bool:
         return other is not None and (
             other.sequence > self.sequence or other.settled > self.settled
@@ -138,6 +152,8 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     early: list[EarlyEntry] = []
     previewed: int = 0
     """In a preview: `early` has every urgent entry that the reader lacked, up to this sequence."""
+    horizon: int = 0
+    """How far the source, or any of its own sources, had got. A source of 0.6.0 does not say."""
 
 
 def key_of(record: DirectoryRecord) -> Key:
@@ -224,7 +240,7 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
     previews = []
     for cursor in cursors:
         held = position(reader, cursor.origin)
-        through = max(held.sequence, held.previewed)
+        through = held.reach
         if cursor.lacks_preview(through) and not (is_whole and through == held.sequence):
             previews.append(_preview(reader, cursor, through))
     return previews if any(preview.early for preview in previews) else previews + batches
@@ -278,22 +294,25 @@ def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
         if not cursor.is_behind(held):
             continue
         floor = _floor_for(reader, cursor)
-        entries: list[LogEntry] = []
+        batch = begin_batch(held, cursor, floor)
         whole = reader.query(LogEntry).where(origin=held.origin)
         for entry in whole.where(sequence__gt=cursor.sequence):
             if room_entries <= 0 or room_bytes <= 0:
-                return [*batches, LogBatch(held.origin, cursor.sequence, entries, None, floor)]
-            entries.append(entry)
+                return [*batches, batch]
+            batch.entries.append(entry)
             room_entries -= 1
             room_bytes -= len(entry.key) + len(entry.body or b"")
         survivors = None
         if 0 < floor <= held.settled and cursor.sequence != END:
             survivors = [tag_of(e.kind, e.key) for e in whole if e.body or e.kind not in KINDS]
             room_bytes -= (1 + TAG_BYTES) * len(survivors)
-        batches.append(
-            LogBatch(held.origin, cursor.sequence, entries, held.settled, floor, survivors)
-        )
+        batches.append(replace(batch, settled=held.settled, survivors=survivors))
     return batches
+
+
+def begin_batch(source: LogPosition, cursor: Cursor, floor: int) -> LogBatch:
+    horizon = max(source.sequence, source.horizon)
+    return LogBatch(source.origin, cursor.sequence, [], None, floor, horizon=horizon)
 
 
 def _floor_for(reader: Reader, cursor: Cursor) -> int:
@@ -301,17 +320,28 @@ def _floor_for(reader: Reader, cursor: Cursor) -> int:
     return floor if floor > cursor.settled else 0
 
 
-def news(reader: Reader, batch: LogBatch) -> list[LogEntry | EarlyEntry]:
+def news(reader: Reader, batch: LogBatch, is_own: bool = False) -> list[LogEntry | EarlyEntry]:
     """The entries that would change a record here, in their turn or ahead of it."""
     held = position(reader, batch.origin)
     has_early = held.previewed > held.sequence
 
     def is_new(entry: LogEntry | EarlyEntry) -> bool:
         early = reader.get(EarlyEntry, entry.kind, entry.key) if has_early else None
-        return entry.sequence > max(held.sequence, early.sequence if early else 0)
+        return early is None or entry.sequence > early.sequence
 
-    entries: list[LogEntry | EarlyEntry] = [*batch.entries, *batch.early]
+    ahead = (entry for entry in batch.early if entry.sequence > held.sequence)
+    entries: list[LogEntry | EarlyEntry] = [*_lacked(reader, batch, is_own), *ahead]
     return list(filter(is_new, entries)) if batch.after <= held.sequence else []
+
+
+def _lacked(reader: Reader, batch: LogBatch, is_own: bool) -> list[LogEntry]:
+    held = position(reader, batch.origin)
+
+    def was_skipped(entry: LogEntry) -> bool:
+        logged = reader.get(LogEntry, entry.kind, entry.key)
+        return entry.sequence > max(held.settled, logged.sequence if logged else 0)
+
+    return [e for e in batch.entries if e.sequence > held.sequence or (is_own and was_skipped(e))]
 
 
 def holds(reader: Reader, end: LogBatch, or_previews: bool = False) -> bool:
@@ -321,8 +351,13 @@ def holds(reader: Reader, end: LogBatch, or_previews: bool = False) -> bool:
     """
     held = position(reader, end.origin)
     if or_previews and max(end.floor, trimmed_to(reader, end.origin)) <= held.settled:
-        return max(held.sequence, held.previewed) >= (end.settled or 0)
+        return held.reach >= max(end.settled or 0, held.horizon)
     return held.settled >= (end.settled or 0)
+
+
+def is_level_by(reader: Reader, answer: list[LogBatch]) -> bool:
+    """Whether this copy has all that a source had, which gave that answer about one log."""
+    return not answer or (answer[-1].settled is not None and holds(reader, answer[-1]))
 
 
 def was_deleted_early(reader: Reader, kind: type[DirectoryRecord], key: Key, after: int) -> bool:
@@ -330,13 +365,17 @@ def was_deleted_early(reader: Reader, kind: type[DirectoryRecord], key: Key, aft
     return early is not None and early.body is None and early.sequence > after
 
 
-def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
-    """Copy the part of a batch that is new here, and return that part."""
+def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False) -> list[LogEntry]:
+    """Copy the part of a batch that is new here, and return that part.
+
+    A region that takes its own log back may find no source as far as its horizon. So it reads each
+    source from where it is settled, and fills in what it had skipped.
+    """
     held = position(tx, batch.origin)
     if batch.after > held.sequence:
         return []
-    fresh = [entry for entry in batch.entries if entry.sequence > held.sequence]
-    for entry in news(tx, batch):
+    fresh = _lacked(tx, batch, is_own)
+    for entry in news(tx, batch, is_own):
         # A kind from a later version is passed on to others, but not stored as a record.
         if kind := KINDS.get(entry.kind):
             _store(tx, kind, entry_key(entry), entry.body)
@@ -349,11 +388,14 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool) -> list[LogEntry]:
     if batch.floor > held.settled:
         note_trim(tx, batch.origin, batch.floor)
     settled, floor = max(held.settled, batch.settled or 0), trimmed_to(tx, batch.origin)
+    if settled < held.horizon and not is_own:
+        settled = held.settled
     if floor > held.settled and (batch.survivors is None or batch.floor < floor):
         settled = min(settled, floor - 1)
-    previewed = max(held.previewed, batch.previewed)
-    if (sequence, settled, previewed) != (held.sequence, held.settled, held.previewed):
-        tx.put(replace(held, sequence=sequence, settled=settled, previewed=previewed))
+    previewed, horizon = max(held.previewed, batch.previewed), max(held.horizon, batch.horizon)
+    moved = replace(held, sequence=sequence, settled=settled, previewed=previewed, horizon=horizon)
+    if moved != held:
+        tx.put(moved)
         for early in tx.query(EarlyEntry).where(origin=held.origin, sequence__lte=sequence).all():
             tx.delete(early)
     return fresh

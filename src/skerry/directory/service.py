@@ -12,6 +12,7 @@ from skerry.directory.opening import Opener, serve_openings
 from skerry.directory.passed_over import fetch_passed_over
 from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.restore import Restorer
+from skerry.directory.restored_site import RestoredSite
 from skerry.directory.sign_in import SignIn
 from skerry.directory.ticks import Ticker
 from skerry.directory.tokens import Tokens
@@ -49,3 +50,4 @@ class Directory:
             serve_openings(homes)
         else:
             Opener(homes)
+            RestoredSite(homes, copy)

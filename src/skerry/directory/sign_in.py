@@ -193,7 +193,6 @@ class SignIn:
         else:
             claims, secret = await self._prove_credential(claims, login)
         claims = replace(await self._scope(claims), restored_at=self._homes.local.restored_at)
-        self._copy.standing.require_remembered(claims.user_id, claims.project_id)
         if claims.elevated:
             claims = _capped(claims, now_s + ELEVATED_TOKEN_LIFE_S)
         if secret is None:
@@ -305,6 +304,7 @@ class SignIn:
             return replace(claims, elevated=is_admin)
         project = await self._copy.find(Project, claims.project_id)
         grant = project and await self._copy.find(Grant, project.id, claims.user_id)
+        self._copy.standing.require_remembered(claims.project_id)
         if not project or not grant or not project.enabled:
             raise no_role()
         role: Role = claims.role or strongest(grant.roles)
@@ -321,6 +321,7 @@ class SignIn:
 
     async def _enabled_user(self, user_id: str) -> User:
         user = await self._copy.find(User, user_id)
+        self._copy.standing.require_remembered(user_id)
         if user is None or not user.enabled:
             raise wrong_credentials()
         return user

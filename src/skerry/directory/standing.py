@@ -26,7 +26,6 @@ from skerry.directory.nearby import (
 )
 from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Reader
-from skerry.models.directory import User
 from skerry.models.recovery import Recovery
 from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
 from skerry.net.topology import Identity
@@ -47,8 +46,6 @@ BACKLOG_AFTER_S = 3.0
 """How long a look waits for every entry, before previews will do."""
 POLL_S = 0.02
 
-# The name that the operator's directory gives to the admin that it makes.
-ADMIN = "admin"
 DIRECTORY = Resource("directory's changes")
 
 
@@ -99,22 +96,14 @@ class Standing:
                 )
             await asyncio.sleep(POLL_S)
 
-    def require_remembered(self, user_id: str, project_id: str | None) -> None:
-        """Before a login. A restored site may have forgotten that this access was ended.
-
-        The fleet's first admin is let in, or nobody could use a site that was restored in a cut.
-        """
-        homes, local = self._homes, self._homes.local
-        if not is_rolled_back(local) or ((user := local.get(User, user_id)) and user.name == ADMIN):
-            return
-        state = DIRECTORY.state(local)
-        for record_id in filter(None, (user_id, project_id)):
-            home = home_of(homes.topology, record_id).name
-            if state is None or home in state.awaited:
-                raise Unavailable(
-                    f"{homes.group} was restored from a backup and has not reached {home} since, "
-                    "so it cannot tell whether this access was ended. Log in at another site."
-                )
+    def require_remembered(self, account_id: str) -> None:
+        """Before a login. A restored site may have forgotten any change to a user or project."""
+        homes = self._homes
+        if awaits(homes.local, home := home_of(homes.topology, account_id).name):
+            raise Unavailable(
+                f"{homes.group} was restored from a backup and has not reached {home} since, "
+                "so it cannot tell whether this access was ended. Log in at another site."
+            )
 
     def serve(
         self,
@@ -193,6 +182,13 @@ class Standing:
 def is_rolled_back(reader: Reader) -> bool:
     """At a site: whether a restore may have taken from its copy what no region has given back."""
     return bool(reader.restored_at) and reader.peer.role == "site" and DIRECTORY.is_pending(reader)
+
+
+def awaits(reader: Reader, region: str) -> bool:
+    if not is_rolled_back(reader):
+        return False
+    state = DIRECTORY.state(reader)
+    return state is None or region in state.awaited
 
 
 def _has_forgotten(homes: Homes) -> bool:

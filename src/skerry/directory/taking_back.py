@@ -117,11 +117,11 @@ def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:
     origin, held = cursor.origin, log.position(reader, cursor.origin)
     floor = held.settled
     records = sorted(log.homed_in(topology, reader, origin), key=attrgetter("sequence"))
-    entries: list[LogEntry] = []
-    room_bytes = log.MAX_BATCH_BYTES
+    batch = log.begin_batch(held, cursor, floor)
+    entries, room_bytes = batch.entries, log.MAX_BATCH_BYTES
     for record in (each for each in records if cursor.sequence < each.sequence <= held.sequence):
         if room_bytes <= 0 or len(entries) >= log.MAX_BATCH_ENTRIES:
-            return LogBatch(origin, cursor.sequence, entries, None, floor)
+            return batch
         kind, key = record.schema.name, msgspec.msgpack.encode(log.key_of(record))
         body = reader.row(type(record), *log.key_of(record)) or b""
         entries.append(
@@ -129,7 +129,7 @@ def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:
         )
         room_bytes -= len(key) + len(body)
     survivors = list(map(log.tag_of_record, records)) if floor else None
-    return LogBatch(origin, cursor.sequence, entries, held.settled, floor, survivors)
+    return replace(batch, settled=held.settled, survivors=survivors)
 
 
 def _read_early(reader: Reader, cursor: Cursor) -> list[EarlyEntry]:
@@ -264,10 +264,15 @@ class Search:
         with suppress(SkerryError):
             # Read first, as a group drops a preview once its turn has come.
             previews = [preview async for preview in self._previews(group)]
+            own = Cursor.at(self._homes.local, self._region.number)
+            others = [origin for origin in origins if origin.number != own.origin]
+            # Not from its log's end, as this source may have an entry that another had moved.
+            own = own.moved_to(own.settled)
             while batches := await self._homes.read(
-                group, _TAKE_BACK, self._copy.cursors(origins), STEP_TIMEOUT_S
+                group, _TAKE_BACK, [own, *self._copy.cursors(others)], STEP_TIMEOUT_S
             ):
                 await self._copy.store(batches)
+                own = own.past(batches[0]) if batches[0].origin == own.origin else own
                 if batches[-1].settled is not None:
                     break
             for preview in previews:

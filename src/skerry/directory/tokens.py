@@ -275,7 +275,7 @@ class Tokens:
             raise InDoubt(
                 f"{site} was restored from a backup and has not reached every region since, so "
                 "it cannot tell whether this token was revoked. Nothing was done. Log in again "
-                "there."
+                "there, or use another site."
             )
 
     def _verify(self, token: str, shown_at: str) -> _Verified:

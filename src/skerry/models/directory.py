@@ -298,6 +298,12 @@ class LogPosition(Record, kw_only=True, frozen=True):
     """A record made at or before this sequence is either here or deleted."""
     previewed: int = 0
     """The urgent entries up to this sequence have come, ahead of the others."""
+    horizon: int = 0
+    """How far its sources had got. It may have skipped an entry that had moved as far as that."""
+
+    @property
+    def reach(self) -> int:
+        return max(self.sequence, self.previewed)
 
 
 @model("directory_early", home="any", key=("kind", "key"), indexes=[("origin", "sequence")])

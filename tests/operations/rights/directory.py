@@ -3,6 +3,7 @@ from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, REGION
 RIGHTS = {
     # Repairs and keys.
     "directory.give_word": OPERATOR,
+    "directory.carry": OPERATOR,
     # Inside one group.
     "directory.apply": PEER,
     "directory.read_for_leader": PEER,

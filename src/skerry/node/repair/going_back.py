@@ -11,7 +11,9 @@ from contextlib import suppress
 
 from skerry.directory.membership import Memberships
 from skerry.directory.placement import home_of
+from skerry.directory.restored_site import carry_directory
 from skerry.directory.taking_back import GIVE_WORD, Word
+from skerry.mapper.ages import some_of
 from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Brief, Learn
 from skerry.node.install.inventory import Machine
@@ -74,6 +76,11 @@ def require_all(failures: Failures) -> None:
 async def finish(crew: Crew, group: Group, word: Word) -> list[str]:
     """Once it has a leader. Returns the groups that a region did without."""
     if group.kind != "region":
+        if missed := await carry_directory(crew.operator.homes, group.name):
+            crew.tell(
+                f"{group.name} has yet to hear from {some_of(missed)}, and until it does, it "
+                "refuses the users and projects that are homed there"
+            )
         return []
     unheard: list[str] = []
 
