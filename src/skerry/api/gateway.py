@@ -11,6 +11,7 @@ from skerry.api.errors import error_response, fault_response, too_large
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
 from skerry.api.recorder import Recorder
 from skerry.api.routing import Access, Route, Routes
+from skerry.api.streams import Unhurried
 from skerry.api.unread_refusals import made_plain
 from skerry.directory import Tokens
 from skerry.directory.tokens import InDoubt
@@ -181,6 +182,13 @@ class Gateway:
             self._deadlines.pop(task, None)
         if visit.turn:
             self._admission.leave(visit.turn)
+        if type(response) is Unhurried:
+            errand.set(Errand(request_id=request.id))
+            ticket.set(None)
+            try:
+                response = await response.finish()
+            except Exception as error:
+                response = self._response_to(error, request)
         self._finish(visit, response)
 
     async def _confirm_caller(self, request: Request, route: Route) -> None:
