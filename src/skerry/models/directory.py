@@ -300,10 +300,26 @@ class LogPosition(Record, kw_only=True, frozen=True):
     """The urgent entries up to this sequence have come, ahead of the others."""
     horizon: int = 0
     """How far its sources had got. It may have skipped an entry that had moved as far as that."""
+    unconfirmed_after: int | None = None
+    """A restore of the home might undo what is later. None if it could undo nothing here."""
 
     @property
     def reach(self) -> int:
         return max(self.sequence, self.previewed)
+
+    @property
+    def confirmed(self) -> int:
+        return self.reach if self.unconfirmed_after is None else self.unconfirmed_after
+
+
+@model("directory_former", home="site", key=("key", "sequence"), indexes=[("origin", "sequence")])
+class Former(Record, kw_only=True, frozen=True):
+    """What a key of the store held before an unconfirmed change: a row, or an index's entry."""
+
+    key: bytes
+    sequence: int
+    origin: int
+    value: bytes | None
 
 
 @model("directory_early", home="any", key=("kind", "key"), indexes=[("origin", "sequence")])
