@@ -49,3 +49,9 @@ def make_fleet() -> Iterator[Callable[..., "Fleet"]]:
 def fleet(make_fleet: Callable[..., "Fleet"]) -> "Fleet":
     """Three sites of three replicas and two 16-core hosts each, in one region."""
     return make_fleet()
+
+
+@pytest.fixture
+def no_deletes_kept(monkeypatch):
+    """Hosts tell a restored site of no delete, as if they had lost that file or had run 0.6.0."""
+    monkeypatch.setattr("skerry.agent.deletes.DeleteLog.after", lambda *_: ())

@@ -236,7 +236,6 @@ def test_a_delete_that_its_host_had_not_finished_is_finished(site, is_in_the_bac
     assert (running(site), cores_used(site.tenant)) == ([], 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Hosts remember no finished delete")
 def test_a_server_that_was_deleted_since_the_backup_stays_gone(site):
     server_id = site.tenant.boot()
     backup = back_up(site)
@@ -247,6 +246,7 @@ def test_a_server_that_was_deleted_since_the_backup_stays_gone(site):
     site.tenant.show(server_id).expect(404)
 
 
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_forgotten_delete_does_not_erase_the_disk_that_an_evacuation_has_made_since(site):
     server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
     backup = back_up(site)
@@ -372,6 +372,21 @@ def test_a_rebuild_since_the_backup_keeps_its_user_data(site):
     go_back(site, backup)
     assert shown(site, server_id) == before
     assert before["OS-EXT-SRV-ATTR:user_data"] == USER_DATA
+
+
+@pytest.mark.parametrize("change", ["edit", "step", "delete", "launch"])
+def test_a_change_waits_for_an_agent_that_has_yet_to_find_the_restored_site(site, change):
+    tenant, server_id = site.tenant, site.tenant.boot()
+    backup = back_up(site)
+    site.agent.kill()
+    restore(site, backup)
+    site.world.after(1, site.agent.start)
+    {
+        "edit": lambda: tenant.put(f"{COMPUTE}/servers/{server_id}/tags/new"),
+        "step": lambda: tenant.act(server_id, "os-stop", None),
+        "delete": lambda: tenant.destroy(server_id),
+        "launch": lambda: tenant.launch(1, site.name),
+    }[change]().expect(201, 202, 204)
 
 
 def test_keepsakes_outlive_their_process_and_a_torn_line(tmp_path):

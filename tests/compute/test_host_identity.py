@@ -251,14 +251,7 @@ def test_a_copy_from_before_a_step_is_not_believed_though_it_has_every_guest(
     assert (status(site, server_id), kinds(site)) == ("ACTIVE", [])
 
 
-NEVER_TRIED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Its tries count as heartbeats of all its hosts"
-)
-
-
-@pytest.mark.parametrize(
-    "hosts", [MAX_ATTACHES_AT_ONCE, pytest.param(MAX_ATTACHES_AT_ONCE + 1, marks=NEVER_TRIED)]
-)
+@pytest.mark.parametrize("hosts", [MAX_ATTACHES_AT_ONCE, MAX_ATTACHES_AT_ONCE + 1])
 def test_every_host_of_an_agent_that_was_rolled_back_is_down(make_site, hosts):
     site = make_site(hosts=hosts)
     agent, server_id = site.fleet.agent(site.name), site.admin.boot(1, site.name)
@@ -266,11 +259,18 @@ def test_every_host_of_an_agent_that_was_rolled_back_is_down(make_site, hosts):
     old = agent.drive.image()
     stop(site, server_id)
     agent.kill()
+    new = agent.drive.image()
     agent.drive.restore(old)
     agent.start()
     site.world.run_for(60)
     assert [spec.name for spec in site.hypervisor.hosts if site.host(spec.name).up] == []
     site.admin.launch(1, site.name).expect(409)
+
+    agent.kill()
+    agent.drive.restore(new)
+    agent.start()
+    site.world.run_for(5)
+    assert all(site.host(spec.name).up for spec in site.hypervisor.hosts)
 
 
 def outlived_by_its_copy(site, machine):

@@ -166,6 +166,7 @@ def test_a_cross_check_waits_until_the_comparison_of_guests_is_committed(site):
     assert kinds(site) == {server_id: "missing_guest"}
 
 
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_server_that_a_restore_brings_back_cannot_boot_into_room_that_was_sold_since(site):
     former, _ = site.tenant.boot(16), site.tenant.boot(16)
     backup = back_up(site)
@@ -181,6 +182,7 @@ def test_a_server_that_a_restore_brings_back_cannot_boot_into_room_that_was_sold
     site.tenant.destroy(former).expect(204)
 
 
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_server_that_was_booting_in_the_backup_and_deleted_since_is_not_booted_again(site):
     site.misbehave(boot_ms=2000)
     server_id = site.tenant.launch().expect(202).id
@@ -206,6 +208,7 @@ MOVES = [("resize", {"flavorRef": "c2"}), ("migrate", None)]
 
 
 @pytest.mark.parametrize("move", MOVES)
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_server_deleted_after_a_backup_in_mid_move_does_not_come_back_active(site, move):
     server_id, backup = backed_up_in_mid_move(site, *move)
     site.tenant.destroy(server_id)

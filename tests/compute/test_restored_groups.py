@@ -14,6 +14,7 @@ from tests.compute.test_restored_guests import do, evacuate_from, migrate, runni
 @pytest.mark.parametrize(
     ("action", "argument"), [("reboot", {"type": "HARD"}), ("rebuild", {"imageRef": IMAGE_ID})]
 )
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_deleted_member_that_a_restore_brings_back_starts_only_within_its_policy(
     make_site, has_moved, policy, action, argument
 ):

@@ -154,6 +154,15 @@ def back_up_and_delete(story, task):
 
 
 @pytest.mark.parametrize("task", TASKS)
+def test_a_server_that_was_deleted_since_stays_gone(story, task):
+    restore(story.site, back_up_and_delete(story, task))
+    assert story.most_cores_here(5) == 0
+    story.tenant.show(story.id).expect(404)
+    assert (cores_used(story.tenant), story.site.hypervisor.overcommit_attempts) == (LIMIT, [])
+
+
+@pytest.mark.parametrize("task", TASKS)
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_server_that_was_deleted_since_gets_no_guest(story, task):
     restore(story.site, back_up_and_delete(story, task))
     for _ in range(60):
@@ -168,6 +177,7 @@ def test_a_server_that_was_deleted_since_gets_no_guest(story, task):
 
 
 @pytest.mark.parametrize("task", TASKS)
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_server_that_was_deleted_since_gets_none_of_the_room_that_was_sold(story, task):
     site, backup = story.site, back_up_during(story, task)
     story.delete()
@@ -205,6 +215,7 @@ def test_a_task_that_has_ended_since_leaves_its_guest_running_and_counted(story,
 
 
 @pytest.mark.parametrize("task", ["build", "evacuate", "migrate, arriving", "migrate, reverting"])
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_fencing_a_host_that_was_never_heard_boots_the_server_on_no_other(story, task):
     site, backup = story.site, back_up_and_delete(story, task)
     hosts = site.hypervisor.hosts

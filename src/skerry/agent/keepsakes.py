@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from skerry.agent.deletes import DeleteLog
 from skerry.compute.protocol import Keepsake
 from skerry.runtime.disk import private_opener, sync_directory
 
@@ -35,6 +36,7 @@ class Keepsakes:
     def __init__(self, path: Path | None = None, has_real_guests: bool = False) -> None:
         self._path, self._has_real_guests = path, has_real_guests
         self._kept: defaultdict[str, dict[str, Keepsake]] = defaultdict(dict)
+        self.deletes = DeleteLog(path and path.with_name(f"{path.name}.deletes"))
         self._room_bytes = 0
         self._is_synced = True
         self._syncing = asyncio.Lock()
@@ -48,9 +50,13 @@ class Keepsakes:
         return list(self._kept[host].values())
 
     def keep(self, keepsakes: list[Keepsake]) -> None:
+        if not keepsakes:
+            return
+        self.deletes.add([each.deleted for each in keepsakes if each.deleted])
+        keepsakes = [each for each in keepsakes if each.body or not each.deleted]
         for keepsake in keepsakes:
             self._kept[keepsake.host][keepsake.server_id] = keepsake
-        if self._path and keepsakes:
+        if self._path:
             self._save(self._path, _encode(keepsakes))
 
     def drop(self, host: str, server_id: str, erases: bool) -> None:
@@ -68,7 +74,7 @@ class Keepsakes:
             if self._path and not self._is_synced:
                 self._is_synced = True
                 with suppress(OSError):
-                    await asyncio.to_thread(_sync, self._path)
+                    await asyncio.to_thread(_sync, [self._path, *self.deletes.paths])
 
     def _save(self, path: Path, lines: bytes) -> None:
         self._is_synced = False
@@ -95,7 +101,8 @@ class Keepsakes:
         self._room_bytes = len(lines) + SLACK_BYTES
 
 
-def _sync(path: Path) -> None:
-    with path.open("rb") as file:
-        os.fsync(file.fileno())
-    sync_directory(path.parent)
+def _sync(paths: list[Path]) -> None:
+    for path in paths:
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            os.fsync(file.fileno())
+    sync_directory(paths[0].parent)

@@ -16,7 +16,7 @@ from skerry.compute.steps.books import Books
 from skerry.compute.strays import unknown_copies
 from skerry.listing import deletions
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.deletions import Deletion
+from skerry.models.deletions import Deletion, RecalledDelete
 from skerry.models.hosts import Claim, Guest, Host, SiteSettings
 from skerry.models.servers import GroupRule, GuestSetup, LaunchKey, Server, ServerFlavor
 from skerry.runtime.errors import Unavailable
@@ -101,9 +101,11 @@ class Adoption:
         return True
 
     def _is_forgotten(self, guest: Guest) -> bool:
-        """And not deleted since, after its guest was found on another host."""
+        """And not deleted, while its host was fenced or after it was found on another."""
         tx, server_id = self._tx, guest.server_id
         if tx.row(Claim, self._host, server_id) or self._deleted is None:
+            return False
+        if tx.row(RecalledDelete, server_id):
             return False
         twins = unknown_copies(tx, server_id)
         is_newest = all(not c.is_removal and g.generation < guest.generation for c, g in twins)

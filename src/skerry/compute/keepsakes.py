@@ -9,7 +9,8 @@ from contextlib import suppress
 import msgspec
 
 from skerry.compute import claims
-from skerry.compute.protocol import Keepsake
+from skerry.compute.lifecycle import DELETING
+from skerry.compute.protocol import Deleted, Keepsake
 from skerry.listing import rows
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest
@@ -43,7 +44,10 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
             key = replace(key, server_ids=first)
         if server.has_setup and (setup := reader.get(GuestSetup, server_id)):
             setup = replace(setup, sealed_password=None)
-    return Keepsake(host, server_id, claim.revision, _encode(Kept(server, key, setup)))
+    deleted = None
+    if server.task == DELETING:
+        deleted = Deleted(server_id, claim.revision, bool(server.evacuated_from or server.move))
+    return Keepsake(host, server_id, claim.revision, _encode(Kept(server, key, setup)), deleted)
 
 
 def is_kept(claim: Claim) -> bool:

@@ -42,6 +42,17 @@ class Welcome(msgspec.Struct, frozen=True):
     is_copy: bool = False
     # The hosts whose keepsakes the site wants back, before they attach.
     unheard: tuple[str, ...] = ()
+    # With those, it wants the deletes after this revision.
+    knows_deletes_to: int = 0
+
+
+class Deleted(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A server whose delete was acknowledged, by that revision at the latest."""
+
+    server_id: Annotated[str, msgspec.Meta(max_length=36)]
+    revision: int
+    # A fenced host may still have a guest of it.
+    may_have_copy: bool = False
 
 
 class Keepsake(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -51,7 +62,10 @@ class Keepsake(msgspec.Struct, frozen=True, array_like=True, gc=False):
     server_id: str
     # That of its claim.
     revision: int
+    # Empty if it only brings `deleted`.
     body: bytes
+    # The host keeps this after the guest has gone.
+    deleted: Deleted | None = None
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -177,6 +191,9 @@ HELLO = Method[list[Greeting], Welcome]("agent.hello", list[Greeting], Welcome)
 # Takes the session and one batch.
 GIVE_BACK = Method[tuple[int, list[Keepsake]], None](
     "agent.give_back", tuple[int, list[Keepsake]], None
+)
+TELL_DELETES = Method[tuple[int, list[Deleted]], None](
+    "agent.tell_deletes", tuple[int, list[Deleted]], None
 )
 ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
 # Takes a host and a server's id, at any replica. User data is too bulky to ride on the feed.

@@ -12,3 +12,10 @@ class Deletion(Record, kw_only=True, frozen=True):
     project_id: str
     # Its last record, left encoded, as most readers pass over it.
     server: bytes
+
+
+@model("recalled_delete", home="site", key=("server_id",))
+class RecalledDelete(Record, kw_only=True, frozen=True):
+    """A host has told a restored site of this delete. A guest that is found later is no server."""
+
+    server_id: str

@@ -4,6 +4,7 @@ RIGHTS = {
     # A site and its hosts.
     "agent.hello": OWN_AGENT,
     "agent.give_back": OWN_AGENT,
+    "agent.tell_deletes": OWN_AGENT,
     "agent.attach": OWN_AGENT,
     "agent.exchange": OWN_AGENT,
     "agent.setup": OWN_AGENT,

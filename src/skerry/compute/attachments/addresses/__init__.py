@@ -9,6 +9,7 @@ from skerry.compute.attachments.addresses.network import (
     network_of,
 )
 from skerry.compute.attachments.interface import Evict, SiteFacts
+from skerry.compute.lifecycle import DELETING
 from skerry.compute.orders import Finding, LaunchOrder
 from skerry.compute.protocol import Blueprint
 from skerry.mapper import Reader, Transaction, replace
@@ -88,7 +89,7 @@ def as_found(server: Server, guest: Guest) -> Server:
 def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
     """Of two guests with one address, the younger got it after the older was deleted.
 
-    But a server that has been used since the restore keeps it.
+    But a server that has been used since the restore keeps it. To delete one is no use of it.
     """
     if guest.address is None:
         return True
@@ -100,7 +101,8 @@ def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
     if held and held.server_id not in ("", guest.server_id):
         holder = tx.get(Server, held.server_id)
         is_idle = holder is not None and holder.power == "absent" and holder.task is None
-        is_used = holder is not None and max(holder.generation, held.revision) >= tx.restored_at
+        stepped = holder.generation if holder and holder.task != DELETING else 0
+        is_used = holder is not None and max(stepped, held.revision) >= tx.restored_at
         if not is_idle and (is_used or held.server_id > guest.server_id):
             return False
         evict(held.server_id, holder and replace(holder, address=None))
