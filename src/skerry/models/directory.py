@@ -11,6 +11,8 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from skerry.mapper import Record, model
+from skerry.models.images import MAX_STAGED_SITES, ImageFile, Upload
+from skerry.models.images import Sha256 as Sha256
 from skerry.models.size import Size
 from skerry.net.topology import Group
 
@@ -30,7 +32,6 @@ Tags = Annotated[tuple[Name, ...], Meta(max_length=MAX_TAGS)]
 Properties = Annotated[dict[Name, Text], Meta(max_length=MAX_PROPERTIES)]
 # With no user or password, as everyone who sees the image sees this.
 Location = Annotated[str, Meta(max_length=2048, pattern=r"^https?://[\w.:\[\]-]+/[!-~]*\Z")]
-Sha256 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Visibility = Literal["public", "community", "shared", "private"]
 Stamps = tuple[tuple[str, int], ...]
 """Nothing reads it. It keeps the place of a field that 0.6.0 stored."""
@@ -80,6 +81,8 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     security_group_serial: Count = 0
     """How often its default security group has been deleted, and made again with a new id."""
     stamps: Stamps = ()
+    image_limit_mb: Annotated[int, Meta(ge=-1)] | None = None
+    """For the data of its images. None is the default, and -1 is no limit."""
 
     @property
     def unique_name(self) -> str:
@@ -148,6 +151,8 @@ class ApplicationCredential(DirectoryRecord, kw_only=True, frozen=True):
     named_roles: Annotated[tuple[Role, ...], Meta(max_length=len(ROLES))] = ()
     """As its maker listed them, if at all. They are only shown, and `role` is what counts."""
     stamps: Stamps = ()
+    trustee_id: Text = ""
+    """It is a Keystone trust: nobody has its secret, and that user logs in with it instead."""
 
 
 @model("revocation", home="any", key=("user_id", "audit_id"))
@@ -205,7 +210,7 @@ class Flavor(DirectoryRecord, kw_only=True, frozen=True):
 
 @model("image", home="any", key=("id",), indexes=[("owner",)])
 class Image(DirectoryRecord, kw_only=True, frozen=True):
-    """A catalog entry. Hosts with real guests fetch its data from `location`."""
+    """A catalog entry. Its data is at `location`, or else the fleet keeps it as `file`."""
 
     id: Name
     name: Text | None = None
@@ -225,6 +230,30 @@ class Image(DirectoryRecord, kw_only=True, frozen=True):
     location: Location | None = None
     sha256: Sha256 | None = None
     stamps: Stamps = ()
+    awaits_data: bool = False
+    """Without this, an image with no data is a name that only fake hosts boot."""
+    upload: Upload | None = None
+    file: ImageFile | None = None
+    keepers: tuple[Name, ...] = ()
+    """The sites that keep its file for as long as it exists."""
+    staged_at: Annotated[tuple[Name, ...], Meta(max_length=MAX_STAGED_SITES)] = ()
+
+    @property
+    def shown_status(self) -> str:
+        return "saving" if self.upload else "queued" if self.awaits_data else self.status
+
+    @property
+    def upload_stem(self) -> str:
+        """How the names of its upload's files begin."""
+        return f"image.{self.id}.{self.upload.ticket}" if self.upload else ""
+
+    @property
+    def sites(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys(self.keepers + self.staged_at))
+
+    @property
+    def charged_bytes(self) -> int:
+        return self.file.size * (1 + len(self.staged_at)) if self.file else 0
 
 
 @model("key_pair", home="any", key=("user_id", "name"))
