@@ -15,7 +15,10 @@ class Floating(Struct, frozen=True, kw_only=True, omit_defaults=True):
     address: str
     description: str = ""
     tags: tuple[str, ...] = ()
+    # While it is bound: the router and the interface through which its port is reached.
+    needs: tuple[str, ...] = ()
     updated_at: int = 0
+    changed_at: int = 0
 
 
 class Port(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -27,6 +30,8 @@ class Port(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Both are empty if its network had no subnet.
     subnet_id: str = ""
     address: str = ""
+    # Which block of MAC addresses its project has at its site. See `mac_block`.
+    mac_step: int = 0
     name: str = ""
     description: str = ""
     tags: tuple[str, ...] = ()
@@ -34,6 +39,8 @@ class Port(Struct, frozen=True, kw_only=True, omit_defaults=True):
     groups: tuple[str, ...] = ()
     # The names of its network and groups by their ids, for those that are in its project's plan.
     names: dict[str, str] = {}
+    # What else it keeps from being removed from that plan.
+    needs: tuple[str, ...] = ()
     # Further addresses and networks that it may send from.
     pairs: tuple[str, ...] = ()
     has_security: bool = True

@@ -1,0 +1,239 @@
+"""A project's plan: its security groups, networks, subnets and routers, as one document.
+
+Its home is the project's region. Sites that serve the project keep a copy, and the directory tells
+every site the names in it, and when it has changed.
+"""
+
+from collections.abc import Iterator
+from typing import Annotated, Literal, TypeVar
+
+from msgspec import Meta, Struct
+
+from skerry.mapper import Record, model
+from skerry.models.directory import DirectoryRecord, Name, Text
+from skerry.models.filters import Direction
+
+# VXLAN takes 50 of an ordinary link's 1,500 bytes.
+MAX_MTU = 1450
+MAX_NETWORKS = 255
+DEFAULT_LIMITS = {
+    "network": 100,
+    "subnet": 100,
+    "router": 100,
+    "security_group": 100,
+    "security_group_rule": 1000,
+    "port": 4000,
+    "floatingip": 500,
+}
+# Those that sites make, each within the allowance that the region has granted it.
+Allowed = Literal["port", "floatingip"]
+ALLOWED_KINDS: tuple[Allowed, ...] = ("port", "floatingip")
+
+Counts = dict[Allowed, Annotated[int, Meta(ge=0)]]
+Limits = dict[str, Annotated[int, Meta(ge=-1, lt=2**31)]]
+Tags = Annotated[tuple[Name, ...], Meta(max_length=50)]
+
+
+class Item(Struct, frozen=True, kw_only=True, omit_defaults=True, tag_field="kind"):
+    id: Name
+    name: Text = ""
+    description: Text = ""
+    tags: Tags = ()
+    created_at: int = 0
+    updated_at: int = 0
+
+    @classmethod
+    def kind(cls) -> str:
+        """Neutron's word for it."""
+        return str(cls.__struct_config__.tag)
+
+    @classmethod
+    def noun(cls) -> str:
+        return cls.kind().replace("_", " ")
+
+
+class Group(Item, frozen=True, kw_only=True, tag="security_group"):
+    """The default group has the id `default`, and is in a plan only once it has been edited."""
+
+
+class GroupRule(Item, frozen=True, kw_only=True, tag="security_group_rule"):
+    group_id: Name
+    direction: Direction
+    ethertype: Literal["IPv4", "IPv6"] = "IPv4"
+    # A name or a number, as the client wrote it.
+    protocol: Text | None = None
+    # For ICMP, its type and its code.
+    first_port: int | None = None
+    last_port: int | None = None
+    prefix: Text | None = None
+    remote_group_id: Name | None = None
+
+
+class Network(Item, frozen=True, kw_only=True, tag="network"):
+    # No other network of its project has it. It is part of its VXLAN id and its MAC addresses.
+    number: int = 0
+    # Empty until it is first used, unless it was made with a hint.
+    site: Text = ""
+    is_hinted: bool = False
+    mtu: int = MAX_MTU
+    is_up: bool = True
+    # What its new ports begin with.
+    has_security: bool = True
+
+
+class Subnet(Item, frozen=True, kw_only=True, tag="subnet"):
+    network_id: Name
+    cidr: Text
+    gateway: Text | None
+    # Each with its first and last address.
+    pools: Annotated[tuple[tuple[Text, Text], ...], Meta(max_length=20)]
+    name_servers: Annotated[tuple[Text, ...], Meta(max_length=5)] = ()
+    # Each with its destination and next hop.
+    routes: Annotated[tuple[tuple[Text, Text], ...], Meta(max_length=20)] = ()
+    has_dhcp: bool = True
+
+
+class Router(Item, frozen=True, kw_only=True, tag="router"):
+    is_up: bool = True
+    has_gateway: bool = False
+    has_snat: bool = True
+
+
+class Interface(Item, frozen=True, kw_only=True, tag="router_interface"):
+    """A router's port on a subnet, at that subnet's gateway."""
+
+    router_id: Name
+    subnet_id: Name
+
+
+AnyItem = Group | GroupRule | Network | Subnet | Router | Interface
+ItemT = TypeVar("ItemT", bound=Item)
+
+
+class Plan(Struct, frozen=True, omit_defaults=True):
+    # The sequence of its NetworkNames, so it rises across a restore too.
+    version: int = 0
+    # By id, oldest first.
+    items: dict[str, AnyItem] = {}
+    # Those that differ from DEFAULT_LIMITS.
+    limits: Limits = {}
+    # What is about to be removed, and so takes no new use, with the version that first said so.
+    closing: dict[str, int] = {}
+
+    def all(self, kind: type[ItemT]) -> Iterator[ItemT]:
+        return (item for item in self.items.values() if isinstance(item, kind))
+
+    def find(self, kind: type[ItemT], item_id: str) -> ItemT | None:
+        item = self.items.get(item_id)
+        return item if isinstance(item, kind) else None
+
+    def subnets_of(self, network_id: str) -> list[Subnet]:
+        return [subnet for subnet in self.all(Subnet) if subnet.network_id == network_id]
+
+    def interface_on(self, subnet_id: str) -> Interface | None:
+        return next((each for each in self.all(Interface) if each.subnet_id == subnet_id), None)
+
+    def subnets_behind(self, router_id: str) -> list[Subnet]:
+        ids = {each.subnet_id for each in self.all(Interface) if each.router_id == router_id}
+        return [subnet for subnet in self.all(Subnet) if subnet.id in ids]
+
+    def router_of(self, network_id: str) -> Router | None:
+        ids = {subnet.id for subnet in self.subnets_of(network_id)}
+        interface = next((each for each in self.all(Interface) if each.subnet_id in ids), None)
+        return self.find(Router, interface.router_id) if interface else None
+
+    def networks_with(self, network_id: str) -> list[Network]:
+        """That network, and those that its router joins to it. They are all at one site."""
+        router = self.router_of(network_id)
+        behind = self.subnets_behind(router.id) if router else []
+        ids = {network_id, *(subnet.network_id for subnet in behind)}
+        return [network for network in self.all(Network) if network.id in ids]
+
+    def limit(self, kind: str) -> int:
+        """-1 is no limit."""
+        return self.limits.get(kind, DEFAULT_LIMITS[kind])
+
+
+@model("network_names", home="any", key=("project_id",), indexes=[("id_prefix",)], is_cached=True)
+class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
+    """Enough of a plan to check a launch. It is logged again whenever the plan changes."""
+
+    project_id: Name
+    # With which the ids in that plan begin.
+    id_prefix: str
+    # Each one's name by its id.
+    groups: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+    # Each one's site by its id.
+    networks: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+    has_routers: bool = False
+    limits: Limits = {}  # noqa: RUF012 (msgspec copies it)
+    # Whether a site has ever been ready to store ports or floating addresses of the project.
+    has_ports: bool = False
+
+
+@model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])
+class StoredPlan(Record, kw_only=True, frozen=True):
+    project_id: str
+    plan: Plan = Plan()
+    # The least of `plan.closing`, so that a deletion that nobody finished can be found.
+    closes_since: int | None = None
+
+
+@model("network_join", home="region", key=("project_id", "site"))
+class Join(Record, kw_only=True, frozen=True):
+    """What a site last said of its part in a project, and what it has been granted."""
+
+    project_id: str
+    site: str
+    # The site's revision when it said so.
+    turn: int = 0
+    # Whether it must be asked before anything is removed from the plan.
+    is_joined: bool = False
+    has_ports: bool = False
+    # Both only rise, so a message that is lost or repeated does no harm.
+    granted: Counts = {}  # noqa: RUF012 (msgspec copies it)
+    returned: Counts = {}  # noqa: RUF012 (msgspec copies it)
+
+
+@model("plan_copy", home="site", key=("project_id",), is_cached=True)
+class PlanCopy(Record, kw_only=True, frozen=True):
+    """One from before the site's latest restore counts for nothing."""
+
+    project_id: str
+    plan: Plan
+
+
+@model("network_share", home="site", key=("project_id",), is_cached=True)
+class Share(Record, kw_only=True, frozen=True):
+    """A site's side of its Join."""
+
+    project_id: str
+    # The revisions at which it chose to join, and to store ports. They are 0 if it has left.
+    joined_at: int = 0
+    ports_at: int = 0
+    # When either of those last changed, and the latest turn that the region is known to have.
+    turn: int = 0
+    confirmed: int = 0
+    granted: Counts = {}  # noqa: RUF012 (msgspec copies it)
+    returned: Counts = {}  # noqa: RUF012 (msgspec copies it)
+    used: Counts = {}  # noqa: RUF012 (msgspec copies it)
+    # Sites hold more of these than a lowered limit, so what is freed here may not be used again.
+    overdrawn: tuple[Allowed, ...] = ()
+
+
+@model("plan_use", home="site", key=("project_id", "item_id", "holder_id"))
+class Use(Record, kw_only=True, frozen=True):
+    """A server or a port needs that item, which therefore cannot be removed."""
+
+    project_id: str
+    item_id: str
+    holder_id: str
+
+
+@model("changed_item", home="site", key=("project_id", "item_id"))
+class ChangedItem(Record, kw_only=True, frozen=True):
+    """It may have been renamed or removed, and its holders after this one have yet to show that."""
+
+    project_id: str
+    item_id: str
+    after: str = ""
