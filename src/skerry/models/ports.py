@@ -8,6 +8,38 @@ from msgspec import Struct
 from skerry.mapper import Record, model
 
 
+class NicOrder(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Either a port that exists, or a new one on a network."""
+
+    port_id: str = ""
+    network_id: str = ""
+    subnet_id: str = ""
+    address: str = ""
+
+
+class KnownNames(Struct, frozen=True, array_like=True):
+    """What a launch's endpoint has found in the directory."""
+
+    project_id: str
+    # Of that project's plan.
+    version: int
+    # The name of each of its own security groups that the launch names, by its id.
+    groups: dict[str, str]
+
+
+class NicSetup(Struct, frozen=True):
+    """What a guest is told of one of its NICs."""
+
+    mac: str
+    address: str
+    network: str
+    gateway: str | None
+    mtu: int | None = None
+    name_servers: tuple[str, ...] = ()
+    # Each with its destination and next hop.
+    routes: tuple[tuple[str, str], ...] = ()
+
+
 class Floating(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """An address of the site's own network, which a router translates to a port's."""
 
