@@ -57,6 +57,8 @@ class Launch(msgspec.Struct, frozen=True, array_like=True):
     reads_compact: bool = False
     # For a keyed launch whose site was taken from its host: its fingerprint with no site.
     claimed_as: bytes = b""
+    # The fleet keeps the image's data. A site with no real host gives it to the fake driver.
+    has_stored_image: bool = False
 
 
 # The result is text when a numbered attempt found no room. That is committed, unlike a refusal,
