@@ -6,10 +6,11 @@ from functools import partial
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from skerry.api.errors import error_response, fault_response, too_large
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
-from skerry.api.recorder import Recorder
+from skerry.api.recorder import Recorder, asker_of
 from skerry.api.routing import Access, Route, Routes
 from skerry.api.streams import Unhurried
 from skerry.api.unread_refusals import made_plain
@@ -166,6 +167,8 @@ class Gateway:
                 await self._standing.acceptance.require()
             if route.access is not _PUBLIC:
                 await self._confirm_caller(request, route)
+            if request.method not in _READS:
+                errand.set(replace(errand.get(), asker=asker_of(request)))
             if (caller := request.authenticated) and self._tokens.is_local(caller):
                 response = await self._serve_local_admin(request, route)
             else:
@@ -220,9 +223,9 @@ class Gateway:
         return fault_response(500, f"Unexpected failure in {request.id}.", request.path)
 
     def _finish(self, visit: _Visit, response: Response) -> None:
-        request = visit.request
+        request, took_s, recorded = visit.request, self._now() - visit.began_at, None
         try:
-            self._recorder.record(request, visit.route, response, self._now() - visit.began_at)
+            recorded = self._recorder.record(request, visit.route, response, took_s)
         except Exception as error:
             self._runtime.report_bug(error, f"recording {request.id}")
         if response.status >= 400 and request.method != "GET":
@@ -231,11 +234,17 @@ class Gateway:
             response.headers["WWW-Authenticate"] = f'Keystone uri="{request.base_url}/identity"'
         response.headers |= request.reply_headers
         response.headers["X-OpenStack-Request-Id"] = request.id
+        if recorded:
+            recorded.add_done_callback(lambda _: self._respond(visit, response))
+        else:
+            self._respond(visit, response)
+
+    def _respond(self, visit: _Visit, response: Response) -> None:
         try:
             visit.respond(response)
         except Exception as error:
             # The caller may be the replica, which stops the node at any failure of its own.
-            self._runtime.report_bug(error, f"answering {request.id}")
+            self._runtime.report_bug(error, f"answering {visit.request.id}")
 
     def _cancel_late_requests(self) -> None:
         """One timer serves all requests, as their deadlines come in the order of their arrival."""

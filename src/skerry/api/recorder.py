@@ -1,18 +1,28 @@
 """What is kept of each request: a count, an audit entry for a change, and rarely a log line."""
 
+import asyncio
 import logging
 
 from skerry.api.messages import Request, Response
 from skerry.api.routing import Access, Route
 from skerry.directory import Tokens
 from skerry.monitoring.audit.entries import ApiChange
+from skerry.monitoring.audit.shelves import Series
 from skerry.monitoring.metrics import MAX_UNCOUNTED
 from skerry.monitoring.service import Monitoring
 from skerry.runtime import Runtime
+from skerry.runtime.errands import MAX_ACTION, Asker
 from skerry.runtime.errors import SkerryError
 
 SLOW_S = 2.0
 MAX_LOGGED_BYTES = 512
+
+
+def asker_of(request: Request) -> Asker:
+    action = f"{request.method} {request.path}"[:MAX_ACTION]
+    if caller := request.authenticated:
+        return Asker(action, caller.user_id, caller.project_id, caller.is_admin)
+    return Asker(action)
 
 
 class Recorder:
@@ -24,8 +34,9 @@ class Recorder:
 
     def record(
         self, request: Request, route: Route | None, response: Response, took_s: float
-    ) -> None:
-        status = response.status
+    ) -> asyncio.Future[None] | None:
+        """Returns what the reply must wait for, if anything."""
+        status, recorded = response.status, None
         if route is None:
             # What a client invents must not become a label.
             self._uncounted.append(("other", "none", status, False, took_s))
@@ -34,18 +45,21 @@ class Recorder:
             self._uncounted.append((route.method, route.pattern, status, waited, took_s))
             # Shed requests did nothing, and a flood of them would push out the entries that matter.
             if route.method != "GET" and status != 429:
-                self._audit(request, route, response)
+                recorded = self._audit(request, route, response)
         if len(self._uncounted) >= MAX_UNCOUNTED:
             self._meter.add_up()
         if status >= 500 or took_s > self._log_after_s:
             self._write_log(request, response, took_s)
+        return recorded
 
-    def _audit(self, request: Request, route: Route, response: Response) -> None:
+    def _audit(
+        self, request: Request, route: Route, response: Response
+    ) -> asyncio.Future[None] | None:
         caller, body, reply = request.authenticated, request.body, response.body
         if caller is None:
             # A stranger's refused requests are only counted, so they cannot push out entries.
             if route.access is not Access.PUBLIC or 400 <= response.status < 500:
-                return
+                return None
             # A login, or a change of password.
             body = reply = b""
             if token := response.headers.get("X-Subject-Token"):
@@ -56,7 +70,10 @@ class Recorder:
         method, path, status = request.method, request.path, response.status
         change = ApiChange(self._wall(), request.id, caller, method, path, status, body, reply)
         change.timing = request.reply_headers.get("Server-Timing")
-        self._trail.add("admins" if caller and caller.is_admin else "tenants", change)
+        series: Series = "admins" if caller and caller.is_admin else "tenants"
+        self._trail.add(series, change)
+        # A login writes to no store, so it has no receipt.
+        return self._trail.synced(series) if "X-Subject-Token" in response.headers else None
 
     def _write_log(self, request: Request, response: Response, took_s: float) -> None:
         status, caller = response.status, request.authenticated

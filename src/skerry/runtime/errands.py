@@ -8,6 +8,7 @@ answer cannot be overtaken (see journal/design/deadlines.md).
 import asyncio
 import math
 from contextvars import ContextVar
+from typing import Annotated
 
 import msgspec
 
@@ -15,6 +16,19 @@ from skerry.runtime.process import Clock
 
 # Leaves the API time to answer within its ten seconds.
 TIMEOUT_S = 8.0
+MAX_ACTION = 520
+
+_Id = Annotated[str, msgspec.Meta(max_length=255)]
+
+
+class Asker(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Who sent an API request that may change something. A public route has no user."""
+
+    # Its method and path.
+    action: Annotated[str, msgspec.Meta(max_length=MAX_ACTION)]
+    user_id: _Id = ""
+    project_id: _Id = ""
+    is_admin: bool = False
 
 
 class Errand(msgspec.Struct, frozen=True, gc=False):
@@ -24,6 +38,7 @@ class Errand(msgspec.Struct, frozen=True, gc=False):
     request_id: str = ""
     # When the API request arrived, in the process that it arrived at.
     began_at: float = math.inf
+    asker: Asker | None = None
 
 
 NO_ERRAND = Errand()

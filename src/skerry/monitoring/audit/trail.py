@@ -1,11 +1,12 @@
 """A node's audit trail. An entry is written before its reply, and synced just afterwards.
 
-So no request waits for a sync, and a process that crashes has lost no entry. A broken disk costs
-entries, which are counted, and no service.
+Only a request with no receipt (`receipts.py`) waits for that sync. A broken disk costs entries,
+which are counted, and no service.
 """
 
 import asyncio
 import logging
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -25,9 +26,13 @@ from skerry.monitoring.audit.shelves import FileShelf, MemoryShelf, Series, Shel
 
 # Tenants' entries share their syncs, which would else compete with the store's.
 SYNC_GAP_S: dict[Series, float] = {"admins": 0.0, "tenants": 1.0}
+# A disk that is slower than this counts as broken.
+SYNC_WAIT_S = 1.0
+
+_SYNCING = "sync the audit trail"
 
 log = logging.getLogger(__name__)
-_encode = msgspec.json.Encoder().encode
+_encode = msgspec.json.Encoder().encode_lines
 
 
 class Trail:
@@ -38,8 +43,11 @@ class Trail:
         self.hand_on: Callable[[Series, Entry], None] | None = None
         self.hear_workers: Callable[[], Awaitable[None]] | None = None
         self._homes, self._runtime = homes, homes.runtime
-        # The series that are being synced, and whether each has been written to meanwhile.
-        self._syncing: dict[Series, bool] = {}
+        # How often each series has been appended to, and how many of those are synced.
+        self._appends = Counter[Series]()
+        self._synced: dict[Series, int] = {}
+        self._turns = defaultdict[Series, asyncio.Lock](asyncio.Lock)
+        self._kept_synced: set[Series] = set()
         self._is_failing = False
 
     def keep_in(self, directory: Path) -> None:
@@ -65,27 +73,47 @@ class Trail:
         if self.hear_workers and not self.directory:
             await self.hear_workers()
 
-    def _write(self, series: Series, entry: Entry) -> None:
+    def append(self, series: Series, entries: list[Entry]) -> None:
         try:
-            self.shelf.append(series, _encode(entry) + b"\n")
+            self.shelf.append(series, _encode(entries))
+            self._appends[series] += 1
         except OSError as error:
-            self._runtime.counts["audit_entries_lost"] += 1
-            return self._report(error)
-        if self.directory:
-            if series not in self._syncing:
-                self._runtime.spawn(self._sync(series), "sync the audit trail")
-            self._syncing[series] = True
+            self._runtime.counts["audit_entries_lost"] += len(entries)
+            self._report(error)
 
-    async def _sync(self, series: Series) -> None:
-        while self._syncing[series]:
-            self._syncing[series] = False
-            try:
-                await self._runtime.offload(self.shelf.sync, series)
-                self._is_failing = False
-            except OSError as error:
-                self._report(error)
+    async def sync(self, series: Series) -> None:
+        """All that was appended before the call. Callers share their syncs."""
+        wanted = self._appends[series]
+        async with self._turns[series]:
+            if self.directory and self._synced.get(series, -1) < wanted:
+                covered = self._appends[series]
+                try:
+                    await self._runtime.offload(self.shelf.sync, series)
+                    self._is_failing = False
+                except OSError as error:
+                    self._report(error)
+                self._synced[series] = covered
+
+    def synced(self, series: Series) -> asyncio.Future[None] | None:
+        """For a reply to wait for. None if there is no disk."""
+
+        async def wait() -> None:
+            await asyncio.wait([spawn(self.sync(series), _SYNCING)], timeout=SYNC_WAIT_S)
+
+        spawn = self._runtime.spawn
+        return spawn(wait(), _SYNCING) if self.directory else None
+
+    def _write(self, series: Series, entry: Entry) -> None:
+        self.append(series, [entry])
+        if self.directory and series not in self._kept_synced:
+            self._kept_synced.add(series)
+            self._runtime.spawn(self._keep_synced(series), _SYNCING)
+
+    async def _keep_synced(self, series: Series) -> None:
+        while self._synced.get(series, 0) < self._appends[series]:
+            await self.sync(series)
             await asyncio.sleep(SYNC_GAP_S[series])
-        del self._syncing[series]
+        self._kept_synced.remove(series)
 
     def _report(self, error: OSError) -> None:
         if not self._is_failing:

@@ -74,6 +74,9 @@ class Witness:
                 self._trail.add("tenants" if origin else "admins", change)
                 if origin and (isinstance(error, _FAILURES) or self._log.is_verbose):
                     self._write_log(origin, change, error)
+                # An operator's change has no receipt.
+                if not (origin or error) and (synced := self._trail.synced("admins")):
+                    await synced
 
     def _write_log(self, origin: str, change: PeerChange, error: SkerryError | None) -> None:
         fields = {"peer": change.peer, "procedure": change.action, "outcome": change.outcome}
