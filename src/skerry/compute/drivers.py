@@ -54,9 +54,9 @@ def for_boot(reader: Reader, server: Server, has_data: bool | None = None) -> Ru
     if has_data is None:
         image, hosts = reader.get(Image, server.image_id), reader.query(Host)
         has_data = bool(image.location) if image else any(host.real_guests for host in hosts)
-    return for_real_guest(server.address is not None) if has_data else ""
+    return for_real_guest(server.has_nic) if has_data else ""
 
 
 def for_move(server: Server, source: Host) -> RunsOn:
     """Only a host of the source's own kind can take its disk."""
-    return for_real_guest(server.address is not None) if source.real_guests else "fake"
+    return for_real_guest(server.has_nic) if source.real_guests else "fake"

@@ -27,11 +27,15 @@ class LibvirtSettings(
     port: Annotated[int, Meta(ge=0, le=65_535)] = 0
     # The address that downloads from the web come from, if it matters.
     source_host: str | None = None
+    # This host's end of tenant networks' tunnels. By default, its address on the way to the site.
+    tunnel_address: str | None = None
 
     def __post_init__(self) -> None:
         if self.bridge and self.unplugged:
             raise ValueError("Give `bridge` or `unplugged`, but not both")
-        for address in filter(None, (self.address, self.source_host)):
+        if self.tunnel_address:
+            ipaddress.IPv4Address(self.tunnel_address)
+        for address in filter(None, (self.address, self.source_host, self.tunnel_address)):
             if ipaddress.ip_address(address).is_unspecified:
                 raise ValueError(f"{address} is not the address of one machine")
 
