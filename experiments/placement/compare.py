@@ -53,7 +53,7 @@ class InTurn(Rounds):
     last, usual = "", 0.0
 
     def choose(self, tx, flavor):
-        for _ in range(0 if self.scheduler._round else 8):
+        for _ in range(0 if self.scheduler._rounds.get("") else 8):
             host = tx.query(Host).where(name__gt=self.last).first() or tx.query(Host).first()
             surplus = host.free.vcpus - self.usual
             self.last, self.usual = host.name, self.usual + surplus / 16

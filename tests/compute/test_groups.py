@@ -136,11 +136,10 @@ def test_a_repeat_gets_its_first_answer_after_its_group_has_moved(fleet):
 def test_a_deleted_group_no_longer_binds_its_members(site, policy):
     group = new_group(site.tenant, policy)
     first, _ = boot_member(site.tenant, group), boot_member(site.tenant, group)
-    host = site.host(site.host_of(first))
-    assert first in site.run(site.hosts.drain(None, host)).staying
+    site.admin.act(first, "migrate").expect(409)
     site.tenant.delete(f"{COMPUTE}/os-server-groups/{group}").expect(204)
     assert site.tenant.show(first).server["server_groups"] == []
-    assert site.run(site.hosts.drain(None, host)).staying == {}
+    site.admin.act(first, "migrate").expect(202)
 
 
 def test_a_group_that_has_yet_to_reach_a_site_is_not_taken_for_deleted(site):

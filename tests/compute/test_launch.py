@@ -88,7 +88,7 @@ def test_a_boot_that_fails_on_one_host_lands_on_another(site):
 
 
 def test_a_boot_that_fails_everywhere_ends_in_error_and_frees_its_room(make_site):
-    site = make_site(hosts=5, host_vcpus=2)
+    site = make_site(hosts=MAX_HOSTS_TRIED + 2, host_vcpus=2)
     site.misbehave(boot_fails_on=("*",))
     server_id = site.tenant.launch(2, networks="auto").expect(202).id
     server = site.tenant.wait_for(server_id, "ERROR").server
@@ -99,7 +99,7 @@ def test_a_boot_that_fails_everywhere_ends_in_error_and_frees_its_room(make_site
     site.tenant.destroy(server_id).expect(204)
     site.tenant.show(server_id).expect(404)
     site.assert_books_balance()
-    assert site.cores_that_fit() == 10
+    assert site.cores_that_fit() == 2 * (MAX_HOSTS_TRIED + 2)
 
 
 def test_only_an_admin_names_a_host_and_its_server_goes_nowhere_else(site):

@@ -32,8 +32,11 @@ def test_launches_spread_over_the_hosts_and_fill_every_one(make_site):
     assert site.cores_that_fit() == 8
 
 
-def test_a_tight_site_packs_small_servers_to_keep_a_gap_for_a_large_one(make_site):
-    site = make_site(hosts=3, host_vcpus=40)
+@pytest.mark.parametrize(
+    "scarce", [{"host_vcpus": 40}, {"host_ram_mb": 40_960}, {"host_disk_gb": 400}]
+)
+def test_a_tight_site_packs_small_servers_to_keep_a_gap_for_a_large_one(make_site, scarce):
+    site = make_site(hosts=3, **{"host_vcpus": 160} | scarce)
     for _ in range(3):
         site.tenant.boot(16), site.tenant.boot(16)
     for _ in range(8):

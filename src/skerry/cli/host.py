@@ -9,15 +9,15 @@ import click
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option, progress
 from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with_crew, yes_option
-from skerry.compute.emptying import still_on
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Emptied, HostChange
 from skerry.models.hosts import Host
-from skerry.node.repair import removal, versions
-from skerry.node.repair.crew import PATIENCE_S, Crew
+from skerry.node.repair import emptying, removal
+from skerry.node.repair.crew import Crew
 
 T = TypeVar("T")
 host_argument = click.argument("name", metavar="HOST")
+hosts_argument = click.argument("names", metavar="HOST...", nargs=-1, required=True)
 
 
 @click.group()
@@ -56,27 +56,27 @@ def list_(fleet_dir: Path, as_json: bool, site: str | None) -> None:
 @host.command()
 @fleet_option
 @json_option
-@host_argument
+@hosts_argument
 @click.option("--reason", help="Shown in the lists of hosts.")
-def disable(fleet_dir: Path, as_json: bool, name: str, reason: str | None) -> None:
+def disable(fleet_dir: Path, as_json: bool, names: tuple[str, ...], reason: str | None) -> None:
     """Place no more guests on HOST. Those that it has stay."""
-    _change(fleet_dir, as_json, name, HostChange(disabled=True, disabled_reason=reason))
+    _change(fleet_dir, as_json, names, HostChange(disabled=True, disabled_reason=reason))
 
 
 @host.command()
 @fleet_option
 @json_option
-@host_argument
-def enable(fleet_dir: Path, as_json: bool, name: str) -> None:
+@hosts_argument
+def enable(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
     """Let a disabled or drained HOST take guests again."""
-    _change(fleet_dir, as_json, name, HostChange(disabled=False))
+    _change(fleet_dir, as_json, names, HostChange(disabled=False))
 
 
 @host.command()
 @fleet_option
 @json_option
 @yes_option
-@host_argument
+@hosts_argument
 # This lets a lab, whose hosts share an agent, try an evacuation. It is off because it erases disks
 # that a drain would keep. Give it only if nobody needs them (journal/design/host-identity.md).
 @click.option(
@@ -84,36 +84,40 @@ def enable(fleet_dir: Path, as_json: bool, name: str) -> None:
     is_flag=True,
     help="Allow an evacuation even while its agent answers. That erases disks that are in use.",
 )
-def fence(fleet_dir: Path, as_json: bool, yes: bool, name: str, give_up_disks: bool) -> None:
+def fence(
+    fleet_dir: Path, as_json: bool, yes: bool, names: tuple[str, ...], give_up_disks: bool
+) -> None:
     """Declare that HOST is off, so that its guests may start elsewhere.
 
     Skerry cannot turn it off. It refuses to evacuate a host whose agent answers. But if the host
     runs and is only cut off, an evacuated guest runs twice until the agent reaches its site again.
     """
-    confirm(yes, f"Is {name} powered off, or cut off from storage and the network?")
-    _change(fleet_dir, as_json, name, HostChange(fenced=True, gives_up_disks=give_up_disks))
+    confirm(yes, f"Is {' and '.join(names)} powered off, or cut off from storage and the network?")
+    _change(fleet_dir, as_json, names, HostChange(fenced=True, gives_up_disks=give_up_disks))
 
 
 @host.command()
 @fleet_option
 @json_option
-@host_argument
-def unfence(fleet_dir: Path, as_json: bool, name: str) -> None:
+@hosts_argument
+def unfence(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
     """Take back a repaired HOST. It first removes the guests that were evacuated."""
-    _change(fleet_dir, as_json, name, HostChange(fenced=False))
+    _change(fleet_dir, as_json, names, HostChange(fenced=False))
 
 
 @host.command()
 @fleet_option
 @json_option
 @wait_option
-@host_argument
-def drain(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
-    """Disable HOST, and move its guests to other hosts at its site. Each one reboots.
+@hosts_argument
+def drain(fleet_dir: Path, as_json: bool, patience_s: int, names: tuple[str, ...]) -> None:
+    """Disable each HOST, and move its guests to other hosts at its site. Each one reboots.
 
-    A real guest is stopped while its disk is copied.
+    A real guest is stopped while its disk is copied. An affinity group moves as one. Name all the
+    hosts of a rack at once, so that no guest moves twice.
     """
-    _empty(fleet_dir, as_json, patience_s, name, lambda admin, found: admin.drain(None, found))
+    emptied = with_crew(fleet_dir, lambda crew: emptying.drain(crew, names), patience_s)
+    _echo_emptied(as_json, names, emptied)
 
 
 @host.command()
@@ -121,14 +125,18 @@ def drain(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
 @json_option
 @wait_option
 @yes_option
-@host_argument
-def evacuate(fleet_dir: Path, as_json: bool, patience_s: int, yes: bool, name: str) -> None:
+@hosts_argument
+def evacuate(
+    fleet_dir: Path, as_json: bool, patience_s: int, yes: bool, names: tuple[str, ...]
+) -> None:
     """Rebuild a fenced HOST's guests on other hosts at its site. Their local disks are lost."""
+    name = " or ".join(names)
     loss = f"The local disks of its guests stay behind on {name}, which erases them if it returns."
     confirm(yes, f"{loss} Boot them afresh from their images?")
     if yes:
         progress()(loss)
-    _empty(fleet_dir, as_json, patience_s, name, lambda admin, found: admin.evacuate(None, found))
+    emptied = with_crew(fleet_dir, lambda crew: emptying.evacuate(crew, names), patience_s)
+    _echo_emptied(as_json, names, emptied)
 
 
 @host.command()
@@ -179,51 +187,25 @@ def _on_host(
     fleet_dir: Path,
     name: str,
     work: Callable[[Crew, HostAdmin, Host], Awaitable[T]],
-    patience_s: float = PATIENCE_S,
 ) -> T:
     async def run(crew: Crew) -> T:
         admin = HostAdmin(crew.operator.homes)
         return await work(crew, admin, await removal.host_named(crew, name))
 
-    return with_crew(fleet_dir, run, patience_s)
+    return with_crew(fleet_dir, run)
 
 
-def _change(fleet_dir: Path, as_json: bool, name: str, change: HostChange) -> None:
-    changed = _on_host(fleet_dir, name, lambda _, admin, found: admin.change(None, found, change))
-    _echo_hosts(as_json, [changed])
+def _change(fleet_dir: Path, as_json: bool, names: tuple[str, ...], change: HostChange) -> None:
+    async def work(crew: Crew) -> list[Host]:
+        found = [await removal.host_named(crew, name) for name in names]
+        return [await HostAdmin(crew.operator.homes).change(None, each, change) for each in found]
+
+    _echo_hosts(as_json, with_crew(fleet_dir, work))
 
 
-def _empty(
-    fleet_dir: Path,
-    as_json: bool,
-    patience_s: int,
-    name: str,
-    begin: Callable[[HostAdmin, Host], Awaitable[Emptied]],
-) -> None:
-    async def work(crew: Crew, admin: HostAdmin, found: Host) -> Emptied:
-        versions.refuse_too_old(await versions.of_nodes(crew, [crew.site(found.site)]))
-        begun = await begin(admin, found)
-        crew.tell(f"{len(begun.moving)} servers are leaving {name}")
-        failed: dict[str, str] = {}
-
-        async def obstacle() -> str | None:
-            nonlocal failed
-            outcome = await admin.outcome(None, found, begun.moving)
-            # The first cause is the best, as a tenant's next action clears a server's fault.
-            failed = {each: failed.get(each, cause) for each, cause in outcome.failed.items()}
-            if not outcome.waiting:
-                return None
-            server_id, step = min(outcome.waiting.items())
-            count = f"{len(outcome.waiting)} of {len(begun.moving)}"
-            return f"{count} are on their way, and {server_id} is at {step}."
-
-        await crew.until("the servers to move", obstacle)
-        left = {each: still_on(name) for each, _ in (await admin.detail(None, found)).servers}
-        staying = left | begun.staying | failed
-        return Emptied(tuple(each for each in begun.moving if each not in staying), staying)
-
-    emptied = _on_host(fleet_dir, name, work, patience_s)
-    text = f"{len(emptied.moving)} servers left {name}, and {len(emptied.staying)} did not move."
+def _echo_emptied(as_json: bool, names: tuple[str, ...], emptied: Emptied) -> None:
+    moved, stayed = len(emptied.moving), len(emptied.staying)
+    text = f"{moved} servers left {', '.join(names)}, and {stayed} did not move."
     finish(as_json, text, emptied.staying, moved=emptied.moving)
 
 

@@ -1,6 +1,6 @@
 """A server group as one site sees it: where its members are, and whether it still exists.
 
-The members of an affinity group that are on unfenced hosts are all on one host. A fence lets a
+The members of an affinity group that are on unfenced hosts all run on one host. A fence lets a
 member be evacuated before the others, so it cannot be lifted while any of them is left behind.
 A restore may forget that fence. The group then takes no new member until moves have joined it.
 """
@@ -12,6 +12,7 @@ from skerry.compute.claims import host_named, is_declared_off
 from skerry.directory import log
 from skerry.mapper import Reader
 from skerry.models.directory import ServerGroup
+from skerry.models.group_moves import GroupMove
 from skerry.models.hosts import Claim, Stranded
 from skerry.models.servers import GroupRule, Server, WaitingBoot
 from skerry.runtime.errors import Conflict
@@ -58,9 +59,16 @@ class Members:
         """Of several, only a member that already has a working host may choose one."""
         if len(bound) == 1:
             return bound
+        if self._reader.row(GroupMove, self.rule.id):
+            return []
         reader, own = self._reader, self._claims.keep(lambda c: c.server_id == self._server_id)
         held = (host_named(reader, claim.host) for claim in (own if self._server_id else ()))
         return [] if all(is_declared_off(reader, host) for host in held) else bound
+
+
+def members_on(reader: Reader, rule: GroupRule, host: str) -> list[Server]:
+    held = reader.query(Claim).where(group_id=rule.id, host=host)
+    return [server for _, server in held.join("server_id", Server)]
 
 
 def stranded_members(reader: Reader) -> list[Server]:

@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from typing import Any
 
 from skerry.compute import cross_check, emptying, host_identity, hosts, overlaps, settings
 from skerry.compute.admin_calls import (
@@ -185,11 +186,12 @@ class HostAdmin:
     async def change(self, caller: Caller | None, host: Host, change: HostChange) -> Host:
         return await self._calls.write(caller, host.site, CHANGE, (host.name, change))
 
-    async def drain(self, caller: Caller | None, host: Host) -> Emptied:
-        return await self._empty(caller, host, DRAIN)
+    async def drain(self, caller: Caller | None, host: Host, **options: Any) -> Emptied:
+        """The options are further fields of EmptyingOrder."""
+        return await self._empty(caller, host, DRAIN, options)
 
-    async def evacuate(self, caller: Caller | None, host: Host) -> Emptied:
-        return await self._empty(caller, host, EVACUATE)
+    async def evacuate(self, caller: Caller | None, host: Host, **options: Any) -> Emptied:
+        return await self._empty(caller, host, EVACUATE, options)
 
     async def accept_disk(self, caller: Caller | None, host: Host) -> Host:
         return await self._calls.write(caller, host.site, ACCEPT_DISK, host.name)
@@ -270,16 +272,17 @@ class HostAdmin:
         caller: Caller | None,
         host: Host,
         procedure: Procedure[Signed[EmptyingOrder], Emptied],
+        options: dict[str, Any],
     ) -> Emptied:
         batch = EmptyingOrder(
             host.name, *((caller.user_id, caller.project_id) if caller else ("", ""))
         )
-        total = Emptied((), {})
+        batch, total = replace(batch, **options), Emptied((), {})
         while True:
             skip = (*total.moving, *total.staying)
             try:
                 part = await self._calls.write(
-                    caller, host.site, procedure, replace(batch, skip=skip)
+                    caller, host.site, procedure, replace(batch, skip=batch.skip + skip)
                 )
             except Refused as error:
                 if not skip:
@@ -290,4 +293,6 @@ class HostAdmin:
                 ) from None
             if not (part.moving or part.staying):
                 return total
-            total = Emptied(total.moving + part.moving, total.staying | part.staying)
+            total = Emptied(
+                total.moving + part.moving, total.staying | part.staying, total.busy + part.busy
+            )

@@ -182,6 +182,8 @@ class Emptied(msgspec.Struct, frozen=True):
 
     moving: tuple[str, ...]
     staying: dict[str, str]
+    # Those that stay only because a step is under way.
+    busy: tuple[str, ...] = ()
 
 
 class Outcome(msgspec.Struct, frozen=True):

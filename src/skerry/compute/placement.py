@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from heapq import heappop, heappush
 from itertools import chain, islice
+from random import Random
 from typing import NamedTuple
 
 from msgspec.structs import astuple
@@ -11,6 +12,7 @@ from msgspec.structs import astuple
 from skerry.compute import drivers, groups
 from skerry.compute.claims import host_named
 from skerry.compute.groups import Members
+from skerry.compute.standing import Handicap, Standing
 from skerry.mapper import Reader
 from skerry.models.hosts import Aggregate, Claim, Host
 from skerry.models.servers import GroupRule, ServerFlavor, Shape
@@ -72,77 +74,172 @@ class Scheduler:
     It compares the hosts of one window, which moves round the site, and reads the next only if
     that has too little room. So only a refusal reads every host. For plain launches a window yields
     a round of hosts. That is a hint: each host in it is read again before use.
+
+    A host that is lost gets a guest only if that is bound to it. One that fails its boots comes
+    after every other, but for a trial now and then.
     """
 
-    def __init__(self, site: str) -> None:
-        self._site = site
-        self._round: list[str] = []
+    def __init__(self, site: str, standing: Standing | None = None) -> None:
+        self._site, self.standing = site, standing or Standing()
+        self._rounds: dict[drivers.RunsOn, list[tuple[Handicap, str]]] = {}
         self._last_read = ""
+        self._random = Random(site)
 
     def choose(self, reader: Reader, need: Need) -> Host:
-        flavor, group, named_host, server_id, _, runs_on = need
-        if group or named_host is not None or server_id or runs_on:
+        if need.group or need.named_host is not None or need.server_id:
             return host_named(reader, self.plan(reader, need, 1, 1)[0])
-        shape, suits = flavor.shape, suitable(reader, flavor)
+        shape, suits, runs_on = need.flavor.shape, suitable(reader, need.flavor), need.runs_on
+        standing = self.standing
         while True:
-            if not self._round:
-                self._round = self._new_round(reader, need, shape)
-            host = reader.get(Host, self._round.pop())
-            if host and host.has_room_for(shape) and suits(host) and not host.real_guests:
+            if not (left := self._rounds.get(runs_on)):
+                left = self._rounds[runs_on] = self._new_round(reader, need, shape)
+            handicap, name = left.pop()
+            if (
+                (host := reader.get(Host, name))
+                and host.has_room_for(shape)
+                and suits(host)
+                and drivers.can_run(host, runs_on)
+                and standing.handicap(host) <= handicap
+                and not standing.is_lost(name)
+            ):
                 return host
 
-    def _new_round(self, reader: Reader, need: Need, shape: Shape) -> list[str]:
+    def choose_for_all(self, reader: Reader, needs: list[Need]) -> Host:
+        """One host for the members of an affinity group, which leave theirs together."""
+        hosts = [host for host in reader.query(Host) if not self.standing.is_lost(host.name)]
+        shape = sum((need.flavor.shape for need in needs), Shape())
+        hosts = [host for host in hosts if host.has_room_for(shape)]
+        hosts.sort(key=lambda h: (self.standing.handicap(h, 0, False), _order(h, h.free, False)))
+        suiting = [(need, suitable(reader, need.flavor)) for need in needs]
+        for host in hosts:
+            if all(suits(host) and _is_eligible(reader, host, need) for need, suits in suiting):
+                return host
+        raise NoCapacity(
+            f"No valid host was found: no other host of {self._site} can take the {len(needs)} "
+            f"servers of its affinity group, with {shape.vcpus} vCPUs, {shape.ram_mb} MB and "
+            f"{shape.disk_gb} GB together. Nothing was done."
+        )
+
+    def _new_round(self, reader: Reader, need: Need, shape: Shape) -> list[tuple[Handicap, str]]:
         """The better half of the next window that has room, with the best last."""
-        suits, eligible = suitable(reader, need.flavor), 0
-        for window in self._windows(reader, need, None, WINDOW):
-            hosts = [host for host in window if suits(host) and drivers.can_run(host, need.runs_on)]
+        eligible = 0
+        for hosts in self._candidates(reader, need, None, WINDOW):
             eligible += len(hosts)
-            ranked = [
-                (h.capacity.vcpus - h.used.vcpus, h.capacity.ram_mb - h.used.ram_mb, h.name)
-                for h in hosts
-                if h.has_room_for(shape)
-            ]
-            if ranked:
-                ranked.sort(reverse=self._is_tight(hosts))
-                return [name for _, _, name in ranked[len(ranked) // 2 :]]
+            if roomy := [host for host in hosts if host.has_room_for(shape)]:
+                handicap, best = self._least_handicapped(roomy, self._is_tight(hosts), True)
+                return [(handicap, name) for name in reversed(best[: (len(best) + 1) // 2])]
         raise self._no_room(reader, need, eligible, 0, 1)
 
     def plan(self, reader: Reader, need: Need, min_count: int, max_count: int) -> list[str]:
         """A host for each of as many guests as fit. Any prefix of the plan is valid too."""
         if need.group and need.server_id and groups.is_deleted(reader, need.group):
             need = need._replace(group=None)
-        shape, suits = need.flavor.shape, suitable(reader, need.flavor)
+        shape, standing = need.flavor.shape, self.standing
         members = Members(reader, need.group, need.server_id) if need.group else None
-        is_together = need.group is not None and need.group.policy == "affinity"
         planned: list[str] = []
-        seen: set[str] = set()
         eligible = most_on_one = 0
-        for window in self._windows(reader, need, members, max(WINDOW, 2 * max_count)):
-            hosts = [h for h in window if h.name not in seen and suits(h)]
-            hosts = [host for host in hosts if _is_eligible(reader, host, need)]
-            seen.update(host.name for host in hosts)
+        for hosts in self._candidates(reader, need, members, max(WINDOW, 2 * max_count)):
             eligible += len(hosts)
-            free = {host.name: host.free for host in hosts if host.has_room_for(shape)}
-            if is_together and free:
-                name = max(free, key=lambda name: (_fitting(free[name], shape), free[name].vcpus))
-                most_on_one = max(most_on_one, count := _fitting(free[name], shape))
-                if count >= min_count:
-                    return [name] * min(count, max_count)
-            elif free:
+            roomy = [host for host in hosts if host.has_room_for(shape)]
+            if _is_together(need) and roomy:
+                fit = {host.name: _fitting(host.free, shape) for host in roomy}
+                most_on_one = max(most_on_one, *fit.values())
+                ranked = [
+                    (standing.handicap(h, 0, False), -fit[h.name], -h.free.vcpus, h.name)
+                    for h in roomy
+                    if fit[h.name] >= min_count
+                ]
+                if ranked:
+                    name = min(ranked)[-1]
+                    return [name] * min(fit[name], max_count)
+            elif roomy:
                 packs = members is None and self._is_tight(hosts)
-                planned += islice(
-                    _best_first(free, shape, members, packs), max_count - len(planned)
-                )
+                best_first = self._best_first(roomy, need, members, packs)
+                planned += islice(best_first, max_count - len(planned))
                 if len(planned) == max_count:
                     break
         if len(planned) < min_count:
             raise self._no_room(reader, need, eligible, len(planned) or most_on_one, min_count)
         if len(planned) > 1:
-            self._round = []  # It was ranked before these guests.
+            self._rounds.clear()  # They were ranked before these guests.
         return planned
 
     def _is_tight(self, hosts: list[Host]) -> bool:
-        return all(host.used.vcpus > PACK_ABOVE * host.capacity.vcpus for host in hosts)
+        """A host on trial is left out, as its failures keep it empty."""
+        return all(
+            _room(host, host.free) < (1 - PACK_ABOVE) * host.capacity.vcpus
+            for host in hosts
+            if not host.failed_boots
+        )
+
+    def _least_handicapped(
+        self, hosts: list[Host], packs: bool, may_try: bool
+    ) -> tuple[Handicap, list[str]]:
+        """The least handicap among those hosts, and the ones that have it, with the best first."""
+        handicap = self.standing.handicap
+        ranked = sorted((handicap(h, 0, may_try), _order(h, h.free, packs), h.name) for h in hosts)
+        return ranked[0][0], [name for each, _, name in ranked if each == ranked[0][0]]
+
+    def _best_first(
+        self, roomy: list[Host], need: Need, members: Members | None, packs: bool
+    ) -> Iterator[str]:
+        """A host for each further guest, while there is room."""
+        shape, may_try = need.flavor.shape, _may_be_a_trial(need)
+        hosts, free = {h.name: h for h in roomy}, {h.name: h.free for h in roomy}
+        policy = members.rule.policy if members else ""
+        most = members.rule.max_per_host if members and policy == "anti-affinity" else math.inf
+        push, planned = (-1 if policy == "soft-affinity" else 1), dict.fromkeys(hosts, 0)
+        # Members can only count against a host that they push guests from, so are counted late.
+        counts = {name: members.on(name) for name in free} if members and push < 0 else {}
+        # Or a host that has just broken would get every lone guest, as the emptiest.
+        _, best = self._least_handicapped(roomy, packs, may_try)
+        drawn = self._random.choice(best[: max(1, len(best) // 2)])
+
+        def rank(name: str) -> tuple[int, int, int, bool, tuple[float, int], str]:
+            failures, excess = self.standing.handicap(hosts[name], planned[name], may_try)
+            is_first = name == drawn and not planned[name]
+            order = _order(hosts[name], free[name], packs)
+            return failures, push * counts.get(name, 0), excess, not is_first, order, name
+
+        heap = sorted(map(rank, free))
+        while heap:
+            name = heappop(heap)[-1]
+            if members and name not in counts:
+                counts[name] = members.on(name)
+            else:
+                yield name
+                free[name] -= shape
+                planned[name] += 1
+                if members:
+                    counts[name] += 1
+            if free[name].covers(shape) and counts.get(name, 0) < most:
+                heappush(heap, rank(name))
+
+    def _candidates(
+        self, reader: Reader, need: Need, members: Members | None, size: int
+    ) -> Iterator[list[Host]]:
+        """The eligible hosts of each window, and last of all those that fail their boots."""
+        suits, standing, may_try = (
+            suitable(reader, need.flavor),
+            self.standing,
+            _may_be_a_trial(need),
+        )
+        is_bound = need.named_host is not None or bool(
+            members and _is_together(need) and members.binding_hosts()
+        )
+        seen: set[str] = set()
+        failing: list[Host] = []
+        for window in self._windows(reader, need, members, size):
+            sound: list[Host] = []
+            for host in window:
+                if host.name in seen or not (suits(host) and _is_eligible(reader, host, need)):
+                    continue
+                seen.add(host.name)
+                if is_bound or not standing.is_lost(host.name):
+                    fails = host.failed_boots and standing.handicap(host, 0, may_try)[0]
+                    (failing if fails else sound).append(host)
+            yield sound
+        yield failing
 
     def _windows(
         self, reader: Reader, need: Need, members: Members | None, size: int
@@ -200,28 +297,28 @@ def _fitting(free: Shape, shape: Shape) -> int:
     return min(int(room // each) for room, each in pairs if each)
 
 
-def _best_first(
-    free: dict[str, Shape], shape: Shape, members: Members | None, packs: bool
-) -> Iterator[str]:
-    """A host for each further guest, while there is room. It uses up `free`."""
-    policy = members.rule.policy if members else ""
-    most = members.rule.max_per_host if members and policy == "anti-affinity" else math.inf
-    push, sign = (-1 if policy == "soft-affinity" else 1), (1 if packs else -1)
-    # Members can only count against a host that they push guests from, so those are counted late.
-    counts = {name: members.on(name) for name in free} if members and push < 0 else {}
+def _is_together(need: Need) -> bool:
+    return need.group is not None and need.group.policy == "affinity"
 
-    def rank(name: str) -> tuple[int, int, int, str]:
-        return push * counts.get(name, 0), sign * free[name].vcpus, sign * free[name].ram_mb, name
 
-    heap = sorted(map(rank, free))
-    while heap:
-        name = heappop(heap)[-1]
-        if members and name not in counts:
-            counts[name] = members.on(name)
-        else:
-            yield name
-            free[name] -= shape
-            if members:
-                counts[name] += 1
-        if free[name].covers(shape) and counts.get(name, 0) < most:
-            heappush(heap, rank(name))
+def _may_be_a_trial(need: Need) -> bool:
+    """Of a host that has failed. That costs least for a new server which can go elsewhere alone."""
+    return need.server_id is None and not _is_together(need)
+
+
+def _room(host: Host, free: Shape) -> float:
+    """The free share of its scarcest resource, times its vCPUs, so that a larger host has more."""
+    whole = host.capacity
+    return min(
+        free.vcpus,
+        free.ram_mb * whole.vcpus / (whole.ram_mb or 1),
+        free.disk_gb * whole.vcpus / (whole.disk_gb or 1),
+    )
+
+
+def _order(host: Host, free: Shape, packs: bool) -> tuple[float, int]:
+    """Less is better. A host that is due for a trial comes first, or it might never get one."""
+    if host.failed_boots:
+        return -math.inf, 0
+    sign = 1 if packs else -1
+    return sign * _room(host, free), sign * free.ram_mb

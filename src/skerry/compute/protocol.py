@@ -96,6 +96,8 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
     other_image_id: Annotated[str, msgspec.Meta(max_length=255)] | None = None
     # After an error: the instruction took effect in part, as a rebuild does once its disk is made.
     has_taken_effect: bool = False
+    # After an error: its cause is the guest's image, flavor or disk, and not this host.
+    is_guests_fault: bool = False
 
 
 class Exchange(msgspec.Struct, frozen=True, array_like=True):

@@ -12,6 +12,7 @@ from skerry.compute.affinity import Affinity
 from skerry.compute.aggregates import Aggregates, serve_aggregates
 from skerry.compute.blueprints import serve_blueprints
 from skerry.compute.consoles import CONSOLE, Consoles
+from skerry.compute.dead_boots import DeadBoots
 from skerry.compute.filters import FilterFeed
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.images import serve_images
@@ -26,6 +27,7 @@ from skerry.compute.placement import Scheduler
 from skerry.compute.reconcile import Reconciler
 from skerry.compute.sessions import Sessions
 from skerry.compute.siting import MIN_ATTEMPT_S, Siting
+from skerry.compute.standing import Standing
 from skerry.compute.steps.books import Books
 from skerry.compute.upkeep import Upkeep
 from skerry.directory import Caller, Directory, Tokens
@@ -79,7 +81,7 @@ class Compute:
         self.hosts = HostAdmin(homes, tokens.copy)
         self.aggregates = Aggregates(homes, tokens.copy)
 
-        scheduler = Scheduler(homes.site)
+        scheduler = Scheduler(homes.site, Standing(homes.runtime.clock.monotonic))
         books = Books(quota, scheduler)
         gate = AdminGate(homes, tokens)
         Launches(homes, tokens, quota, scheduler)
@@ -90,6 +92,7 @@ class Compute:
         serve_images(homes, gate, books)
         Consoles(homes, tokens)
         Upkeep(homes, books)
+        DeadBoots(homes, books, sessions)
         KeyLife(homes)
         KeyPasswords(homes, tokens)
         Outliner(homes)

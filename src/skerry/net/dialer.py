@@ -81,7 +81,6 @@ class Dialer:
         self.open: dict[str, list[Channel]] = {}
         self.kept: Callable[[], list[str]] = list
         self.on_lost: list[Callable[[str], None]] = []
-        self.on_agent_gone: list[Callable[[str], None]] = []
         self._runtime, self._network, self._topology = runtime, network, topology
         self._on_request = on_request
         self._channels: dict[Channel, None] = {}
@@ -267,7 +266,7 @@ class Dialer:
         name, self._lacking = channel.peer.name, None
         if channel.closed:
             del self._channels[channel]
-            for listener in self.on_agent_gone if channel.peer.role == "agent" else ():
+            for listener in self.on_lost if channel.peer.role == "agent" else ():
                 listener(name)
         if channel in (set_aside := self._set_aside.get(name, [])):
             set_aside.remove(channel)

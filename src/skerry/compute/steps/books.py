@@ -9,7 +9,9 @@ from skerry.models.servers import Server, ServerFlavor, Shape
 from skerry.quota import SiteQuota
 from skerry.runtime.errors import Conflict, NoCapacity
 
-MAX_HOSTS_TRIED = 3
+# A server whose own image, flavor or disk is at fault gets this many tries. A broken host takes
+# only a small part of one, so that a server which fails everywhere does not visit a whole site.
+MAX_TRIES, MAX_HOSTS_TRIED = 3, 12
 
 
 class Books:
@@ -18,7 +20,7 @@ class Books:
 
     def next_host(self, tx: Transaction, server: Server, need: Need) -> Host | None:
         """After a host has failed it."""
-        if server.host_was_named or len(server.failed_hosts) >= MAX_HOSTS_TRIED:
+        if server.host_was_named or server.tries_spent >= MAX_HOSTS_TRIED:
             return None
         try:
             return self.scheduler.choose(tx, need)

@@ -14,6 +14,7 @@ from skerry.compute.steps.stage import (
     Answer,
     Table,
     guest_of,
+    having_tried,
     hold_for,
     in_error,
     kept_power,
@@ -26,6 +27,12 @@ from skerry.models.servers import Server, WaitingBoot
 
 CREATING = only_stage("create", operations.CREATE)
 RECREATING = only_stage("evacuate", operations.RECREATE)
+
+_UNANSWERED = (
+    "Its host fell silent while building it. If that host returns with its guest, it becomes "
+    "ACTIVE. Otherwise delete it, and launch another."
+)
+_NEVER_BUILT = "Its host fell silent, and never built it. Delete it, and launch another."
 
 
 def need_of(tx: Transaction, server: Server, named_host: str | None = None) -> Need:
@@ -44,6 +51,20 @@ def boot_on(tx: Transaction, server: Server, host: Host) -> Server:
 def is_being_built(server: Server) -> bool:
     """On a host that it has never run on."""
     return server.status == "BUILD" or server.task == RECREATING.task
+
+
+def unanswered(tx: Transaction, server: Server) -> Server:
+    """End a launch whose host is down. It keeps all that it holds, as its guest may run."""
+    return in_error(tx, server, _UNANSWERED)
+
+
+def is_unanswered(server: Server) -> bool:
+    return server.power == "absent" and bool(server.fault and server.fault.message == _UNANSWERED)
+
+
+def never_built(tx: Transaction, server: Server, claim: Claim) -> Server:
+    claims.release(tx, claim)
+    return in_error(tx, replace(attachments.release(tx, server), host=None), _NEVER_BUILT)
 
 
 def resumed(tx: Transaction, books: Books, group_id: str) -> Iterator[Server]:
@@ -66,7 +87,7 @@ def _boot_elsewhere(tx: Transaction, books: Books, server: Server, answer: Answe
     if answer.power != "absent":
         return power.fail(tx, books, server, answer)
     claims.release(tx, answer.claim)
-    server = replace(server, host=None, failed_hosts=(*server.failed_hosts, answer.claim.host))
+    server = replace(having_tried(server, answer), host=None)
     if server.group and not server.host_was_named and _must_wait(tx, server):
         tx.put(WaitingBoot(group_id=server.group.id, server_id=server.id, error=answer.error))
         return server

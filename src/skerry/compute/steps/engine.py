@@ -3,7 +3,18 @@
 from skerry.compute import claims, left_copies
 from skerry.compute.lifecycle import AWAITING_IMAGE
 from skerry.compute.protocol import Report
-from skerry.compute.steps import boot, confirm, delete, found, move, power, rebuild, revert, upgrade
+from skerry.compute.steps import (
+    boot,
+    confirm,
+    delete,
+    found,
+    move,
+    power,
+    rebuild,
+    revert,
+    together,
+    upgrade,
+)
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, Event, Follow, Stage, in_error, is_awaited
 from skerry.mapper import Reader, Transaction, replace
@@ -11,7 +22,7 @@ from skerry.models import operations
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server
 
-_KINDS = (boot, power, rebuild, move, confirm, revert, delete, upgrade)
+_KINDS = (boot, power, rebuild, move, together, confirm, revert, delete, upgrade)
 _UNLESS_LISTED: dict[Event, Follow] = {"forgotten": found.drop_task}
 STAGES = {stage.name: stage for kind in _KINDS for stage in kind.NEXT}
 NEXT: dict[tuple[str, Event], Follow] = {
@@ -64,9 +75,31 @@ def take_report(tx: Transaction, books: Books, report: Report) -> None:
         ):
             event = "doubtful"
         answer = Answer(claim, report.power, report.error or "", report.has_taken_effect)
+        if report.error is not None:
+            answer = replace(answer, blame="guest" if report.is_guests_fault else "host")
+        if (
+            event in ("done", "failed")
+            and wanted.operation.brings_guest
+            and answer.blame != "guest"
+        ):
+            books.scheduler.standing.note_boot(tx, claims.host_named(tx, claim.host), report.error)
         take(tx, books, server, event, answer)
-        if server.group is not None and boot.is_being_built(server):
-            resume_boots(tx, books, server.group.id)
+        if server.group is not None:
+            carry_on_group(tx, books, server)
+
+
+def carry_on_group(tx: Transaction, books: Books, member: Server) -> None:
+    """After an event, for which others of its group may wait. `member` is as it was before."""
+    if member.group is not None and boot.is_being_built(member):
+        resume_boots(tx, books, member.group.id)
+    elif member.group is not None and member.move is not None:
+        resume_group_move(tx, books, member.group.id)
+
+
+def resume_group_move(tx: Transaction, books: Books, group_id: str) -> None:
+    """One batch. The next report, or else the leader's upkeep, sees to any that are left."""
+    for server in together.carried_on(tx, books, group_id):
+        save(tx, books, server)
 
 
 def take(tx: Transaction, books: Books, server: Server, event: Event, answer: Answer) -> Server:

@@ -3,7 +3,9 @@
 It goes back to a disk of its own if one is within reach, and is otherwise built again.
 """
 
-from skerry.compute import claims, left_copies
+from contextlib import suppress
+
+from skerry.compute import claims, groups, left_copies
 from skerry.compute.lifecycle import allowed_step
 from skerry.compute.restored_members import require_group_here
 from skerry.compute.settings import require_heard
@@ -11,9 +13,9 @@ from skerry.compute.steps import boot, confirm, found, power, rebuild, revert
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import settled, starting
 from skerry.mapper import Transaction, replace
-from skerry.models.hosts import Claim, Stranded
+from skerry.models.hosts import Claim, Host, Stranded
 from skerry.models.servers import Server, UnconfirmedResize
-from skerry.runtime.errors import Conflict
+from skerry.runtime.errors import Conflict, NoCapacity
 
 
 def start(
@@ -30,7 +32,8 @@ def start(
     if move and not claims.host_named(tx, move.source).fenced:
         check_named_host(server, named_host, move.source)
         return revert.start(tx, books, server)
-    host = books.scheduler.choose(tx, boot.need_of(tx, server, named_host))
+    host = None if named_host else _host_for_its_group(tx, books, server)
+    host = host or books.scheduler.choose(tx, boot.need_of(tx, server, named_host))
     for claim in claims.claims_of(tx, server):
         server = left_copies.leave(tx, server, replace(claim, evacuated_at=tx.revision))
     if move is not None:
@@ -76,6 +79,18 @@ def check_named_host(server: Server, named_host: str | None, holder: str) -> Non
             f"Instance {server.id} still has its disk on {holder}. Nothing was done. "
             "Name that host or none."
         )
+
+
+def _host_for_its_group(tx: Transaction, books: Books, server: Server) -> Host | None:
+    """The first member of an affinity group to leave binds the others, so it finds room for all."""
+    rule = server.group
+    if rule is None or rule.policy != "affinity" or server.host is None:
+        return None
+    members = groups.members_on(tx, rule, server.host)
+    if len(members) > 1 and not groups.Members(tx, rule, server.id).binding_hosts():
+        with suppress(NoCapacity):
+            return books.scheduler.choose_for_all(tx, [boot.need_of(tx, each) for each in members])
+    return None
 
 
 def _no_longer_stranded(tx: Transaction, server: Server, starts: bool) -> Server:

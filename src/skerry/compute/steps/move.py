@@ -1,13 +1,18 @@
 """Resizing and migrating. The guest stops before it starts elsewhere, so it never runs twice."""
 
+from contextlib import suppress
+
 from skerry.compute import claims, drivers
+from skerry.compute.lifecycle import allowed_step
 from skerry.compute.placement import Need, suitable
+from skerry.compute.settings import require_heard
 from skerry.compute.steps import confirm, revert
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (
     Answer,
     Stage,
     Table,
+    having_tried,
     hold_for,
     instructed,
     move_of,
@@ -19,7 +24,7 @@ from skerry.models import operations
 from skerry.models.directory import Image
 from skerry.models.hosts import Host
 from skerry.models.servers import Move, Server, ServerFlavor
-from skerry.runtime.errors import Conflict
+from skerry.runtime.errors import Conflict, NoCapacity
 
 # On one host a move has the first of these, and between hosts the other two.
 RESIZING = Stage("resizing", "resize_migrating", operations.RESIZE)
@@ -34,6 +39,7 @@ def start(
     flavor: ServerFlavor | None,
     named_host: str | None = None,
     confirms_itself: bool = False,
+    heeds_group: bool = True,
 ) -> Server:
     """Resize, in place if there is room; or, with no flavor, migrate."""
     assert server.host is not None
@@ -45,9 +51,9 @@ def start(
     if target.real_guests and new.disk_gb < server.flavor.disk_gb:
         raise Conflict(f"The disk of instance {server.id} cannot shrink. Nothing was done.")
     if not stays:
-        if obstacle := _why_it_cannot_leave(tx, target, server):
-            raise Conflict(f"Instance {server.id} cannot leave its host: {obstacle}")
-        target = books.scheduler.choose(tx, _need(server, target, new, named_host))
+        _require_may_leave(tx, target, server)
+        need = need_of(server, target, new, named_host)
+        target = books.scheduler.choose(tx, need if heeds_group else need._replace(group=None))
     move = Move(server.host, target.name, server.flavor, new, confirms_itself)
     moving = replace(starting(server, "resize"), move=move, host_was_named=named_host is not None)
     if growth := moving.charge - server.charge:
@@ -58,14 +64,38 @@ def start(
     return instructed(tx, moving, RESIZING, target.name, flavor=new)
 
 
+def require_may_migrate(tx: Transaction, books: Books, server: Server) -> None:
+    allowed_step(server, "migrate")
+    require_heard(tx, server)
+    books.require_means(tx, server, server.flavor)
+    source = claims.host_named(tx, server.host or "")
+    if source.fenced or not source.up:
+        raise Conflict(f"The host of instance {server.id} is down or fenced. Nothing was done.")
+    _require_may_leave(tx, source, server)
+
+
+def _require_may_leave(tx: Transaction, host: Host, server: Server) -> None:
+    if obstacle := _why_it_cannot_leave(tx, host, server):
+        raise Conflict(f"Instance {server.id} cannot leave its host: {obstacle}")
+
+
 def _leave_for(tx: Transaction, server: Server, target: Host) -> Server:
     move = replace(move_of(server), target=target.name)
     hold_for(tx, target, server, move.new_flavor, None)
     return instructed(tx, replace(server, move=move), LEAVING, move.source, "stopped")
 
 
-def _arrive(tx: Transaction, _: Books, server: Server, __: Answer) -> Server:
+def _arrive(tx: Transaction, books: Books, server: Server, _: Answer) -> Server:
+    """If its target has been drained or lost while it stopped, another saves it a second move."""
     move = move_of(server)
+    is_lost = books.scheduler.standing.is_lost(move.target)
+    if (is_lost or claims.host_named(tx, move.target).disabled) and not server.host_was_named:
+        with suppress(NoCapacity):
+            need = need_of(server, claims.host_named(tx, move.source), move.new_flavor)
+            target = books.scheduler.choose(tx, need)
+            claims.release(tx, claims.claim_on(tx, move.target, server.id))
+            hold_for(tx, target, server, move.new_flavor, None)
+            server = replace(server, move=(move := replace(move, target=target.name)))
     return instructed(tx, server, ARRIVING, move.target, flavor=move.new_flavor)
 
 
@@ -77,20 +107,20 @@ def _moved(tx: Transaction, books: Books, server: Server, answer: Answer) -> Ser
 
 def _not_resized(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
     confirm.hold_only(tx, server, answer.claim.host, move_of(server).old_flavor)
-    server = replace(server, failed_hosts=(*server.failed_hosts, answer.claim.host))
+    server = having_tried(server, answer)
     moving = None if answer.power == "absent" else _elsewhere(tx, books, server)
     return moving or _give_up(tx, books, server, answer)
 
 
-def _not_left(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+def not_left(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
     claims.release(tx, claims.claim_on(tx, move_of(server).target, server.id))
     return _give_up(tx, books, server, answer)
 
 
-def _not_arrived(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
+def not_arrived(tx: Transaction, books: Books, server: Server, answer: Answer) -> Server:
     if answer.power == "absent":
         claims.release(tx, answer.claim)
-        server = replace(server, failed_hosts=(*server.failed_hosts, answer.claim.host))
+        server = having_tried(server, answer)
         moving = _elsewhere(tx, books, server)
         return moving or revert.restart_at_source(tx, with_fault(tx, server, answer.error))
     new_flavor = move_of(server).new_flavor
@@ -105,7 +135,7 @@ def _elsewhere(tx: Transaction, books: Books, server: Server) -> Server | None:
     source = claims.host_named(tx, move.source)
     if _why_it_cannot_leave(tx, source, server):
         return None
-    host = books.next_host(tx, server, _need(server, source, move.new_flavor, None))
+    host = books.next_host(tx, server, need_of(server, source, move.new_flavor, None))
     return _leave_for(tx, server, host) if host else None
 
 
@@ -114,7 +144,9 @@ def _give_up(tx: Transaction, books: Books, server: Server, answer: Answer) -> S
     return confirm.end_at_source(tx, books, server)
 
 
-def _need(server: Server, source: Host, flavor: ServerFlavor, named_host: str | None) -> Need:
+def need_of(
+    server: Server, source: Host, flavor: ServerFlavor, named_host: str | None = None
+) -> Need:
     runs_on = drivers.for_move(server, source)
     return Need(flavor, server.group, named_host, server.id, server.failed_hosts, runs_on)
 
@@ -129,6 +161,6 @@ def _why_it_cannot_leave(tx: Transaction, host: Host, server: Server) -> str | N
 
 NEXT: Table = {
     RESIZING: {"done": _moved, "failed": _not_resized},
-    LEAVING: {"done": _arrive, "failed": _not_left},
-    ARRIVING: {"done": _moved, "failed": _not_arrived, "doubtful": confirm.doubt},
+    LEAVING: {"done": _arrive, "failed": not_left},
+    ARRIVING: {"done": _moved, "failed": not_arrived, "doubtful": confirm.doubt},
 }

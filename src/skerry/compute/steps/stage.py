@@ -7,7 +7,7 @@ import msgspec
 
 from skerry.compute import claims, history
 from skerry.compute.lifecycle import STATUS_AT_REST, STEPS
-from skerry.compute.steps.books import Books
+from skerry.compute.steps.books import MAX_HOSTS_TRIED, MAX_TRIES, Books
 from skerry.mapper import Transaction, replace
 from skerry.models.hosts import Claim, Guest, GuestOptions, Host
 from skerry.models.operations import Operation
@@ -32,6 +32,8 @@ class Answer(msgspec.Struct, frozen=True, gc=False):
     power: Power
     error: str = ""
     has_taken_effect: bool = False
+    # Nobody is to blame if it was never tried, or its host was fenced.
+    blame: Literal["guest", "host", "nobody"] = "nobody"
 
 
 # "doubtful" is an arrival whose guest may have run, and which did not end as it was told to.
@@ -134,7 +136,15 @@ def kept_power(server: Server) -> Power:
 
 def at_rest(server: Server) -> Server:
     status = STATUS_AT_REST[server.power]
-    return replace(server, status=status, task=None, failed_hosts=(), host_was_named=False)
+    return replace(
+        server, status=status, task=None, failed_hosts=(), tries_spent=0, host_was_named=False
+    )
+
+
+def having_tried(server: Server, answer: Answer) -> Server:
+    cost = {"guest": MAX_HOSTS_TRIED // MAX_TRIES, "host": 1, "nobody": 0}[answer.blame]
+    failed_hosts = (*server.failed_hosts, answer.claim.host)
+    return replace(server, failed_hosts=failed_hosts, tries_spent=server.tries_spent + cost)
 
 
 def settled(

@@ -40,6 +40,10 @@ def refuse_too_old(versions: dict[str, str]) -> None:
         )
 
 
+def are_present(versions: dict[str, str]) -> bool:
+    return not _older(versions, VERSION)
+
+
 def require_present(versions: dict[str, str], operation: str) -> None:
     if old := _older(versions, VERSION):
         raise Conflict(
