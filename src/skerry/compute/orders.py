@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from skerry.models.hosts import Host, Hypervisor
+from skerry.models.ports import KnownNames, NicOrder
 from skerry.models.servers import Server, Shape
 
 
@@ -35,6 +36,10 @@ class LaunchOrder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     disk_config: str = "MANUAL"
     config_drive: bool = False
     idempotency_key: str | None = None
+    # Its NICs, unless it has only the usual one on its site's network.
+    nics: tuple[NicOrder, ...] = ()
+    # Its endpoint sets this if it names such NICs, or security groups of its project's own.
+    known: KnownNames | None = None
 
 
 class Launched(msgspec.Struct, frozen=True, array_like=True):

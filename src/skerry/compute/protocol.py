@@ -10,6 +10,7 @@ import msgspec
 
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, HostImages, Ratios
+from skerry.models.ports import NicSetup
 from skerry.models.servers import Power
 from skerry.net.rpc import Method
 
@@ -161,6 +162,8 @@ class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
     goes_to: str | None = None
     # The generation with which its guest stopped for that move. A leader of 0.6.0 gives none.
     left_with: int = 0
+    # Its NICs beside that of `Guest.address`.
+    ports: tuple[NicSetup, ...] = ()
 
 
 class Stock(msgspec.Struct, frozen=True):

@@ -69,7 +69,7 @@ def guest_of(
     """The instruction for the server's current generation."""
     flavor, options = flavor or server.flavor, None
     is_plain = not (flavor.extra_specs or flavor.rxtx_factor or server.config_drive)
-    if not is_plain or server.disk_config != "MANUAL" or server.has_project_mac:
+    if not is_plain or server.disk_config != "MANUAL" or server.has_project_mac or server.ports:
         specs = tuple(sorted(flavor.extra_specs.items()))
         factor = flavor.rxtx_factor or 1.0
         options = GuestOptions(
@@ -79,6 +79,7 @@ def guest_of(
             specs,
             server.has_project_mac,
             server.mac_step,
+            tuple((port.id, port.mac) for port in server.ports),
         )
     return Guest(
         server.id,
