@@ -56,7 +56,5 @@ with no tick hears all of them anyway. It now goes by the latest copy, and stays
 ## What remains
 
 - Changes of the fleet map, and the first admin, wait for no site, as they must work before any site runs. The map's master copy is the operator's.
-- A change that got 504 shows in reads, so a client that looks first takes it for done. Lists come from the site's own copy, and must work in a cut.
-- A logout or a new password that got 504 makes its own repeat fail with 401. That is answered before admission, so waiting there would let anybody
-  with a dead token make the site call across the WAN.
+- Reads and 401s gave an unconfirmed change away, until [sites kept what it had replaced](shown-once-confirmed.md).
 - If the region and all of a change's holders lose their disks, it is lost. Nothing that is left can tell that it was made.

@@ -203,7 +203,6 @@ def test_a_token_that_an_unconfirmed_change_has_ended_is_not_called_revoked(make
     revoke().expect(404)
 
 
-@pytest.mark.xfail(strict=True, reason="A read shows a change that is not confirmed.")
 def test_a_client_that_looks_before_it_deletes_is_not_told_that_the_user_is_gone(make_office):
     office = make_office()
     admin, gone = office.fleet.admin, office.fleet.new_tenant("gone", cores=8)

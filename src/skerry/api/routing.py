@@ -8,6 +8,7 @@ from urllib.parse import unquote
 
 from skerry.api.errors import HttpRefusal
 from skerry.api.messages import Request, Response
+from skerry.directory.unconfirmed import showing
 from skerry.runtime.errors import Invalid, NotFound
 
 Handler = Callable[[Request], Awaitable[Response]]
@@ -97,6 +98,8 @@ class Routes:
                 branch = branch.literals.setdefault(segment, _Branch())
         assert method not in branch.routes, f"{method} {pattern} is routed twice"
         needs_copy = not _PASSED_ON.fullmatch(f"{method} {pattern}")
+        if needs_copy and method == "GET":
+            handler = _showing_what_is_confirmed(handler)
         route = Route(
             method, pattern, handler, access, tuple(names), checks_query, glance, needs_copy, payer
         )
@@ -145,6 +148,14 @@ def _refusing_keys(handler: Handler) -> Handler:
                 "would not be recognised. Nothing was done. Send it without that header."
             )
         return await handler(request)
+
+    return handle
+
+
+def _showing_what_is_confirmed(handler: Handler) -> Handler:
+    async def handle(request: Request) -> Response:
+        with showing():
+            return await handler(request)
 
     return handle
 

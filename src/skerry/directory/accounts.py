@@ -21,7 +21,7 @@ class Accounts:
 
     def __init__(self, homes: Homes, copy: Copy, editor: Editor) -> None:
         self._homes, self._copy, self._editor = homes, copy, editor
-        self.default_limit = DefaultLimit(homes, editor)
+        self.default_limit = DefaultLimit(copy, editor)
 
     async def get(self, kind: type[Account], account_id: str) -> Account:
         # Clients try a name as an id first, and need a plain 404 even from a cut-off site.
@@ -39,7 +39,7 @@ class Accounts:
 
     def all(self, kind: type[Account], after_id: str) -> Iterator[Account]:
         """By id, so that one that is renamed during a pause still comes exactly once."""
-        return resumable(self._homes.local.query(kind).where(id__gt=after_id))
+        return resumable(self._copy.local.query(kind).where(id__gt=after_id))
 
     async def create(self, caller: Caller, account: Account) -> Account:
         """Store it under a fresh id."""
@@ -69,7 +69,7 @@ class Accounts:
         self, project_id: str | None, user_id: str | None, from_project_id: str = ""
     ) -> Iterator[tuple[Grant, Project, User] | None]:
         """By project and user; None for a grant that has lost either. It may be paused."""
-        local = self._homes.local
+        local = self._copy.local
         named = {"project_id": project_id, "user_id": user_id}
         grants = local.query(Grant).where(**{k: v for k, v in named.items() if v is not None})
         if project_id is None:

@@ -27,7 +27,7 @@ class KeyPairs:
     def all(self, caller: Caller, user_id: str) -> list[KeyPair]:
         """By name."""
         caller.require_user(user_id)
-        return self._homes.local.query(KeyPair).where(user_id=user_id).all()
+        return self._copy.local.query(KeyPair).where(user_id=user_id).all()
 
     async def create(self, caller: Caller, key_pair: KeyPair) -> KeyPair:
         caller.require_user(key_pair.user_id)
@@ -52,9 +52,9 @@ class ServerGroups:
         self, caller: Caller, all_projects: bool, count: int, marker: str | None = None
     ) -> list[ServerGroup]:
         caller.require("reader", caller.project_id)
-        groups, last = self._homes.local.query(ServerGroup), None
+        groups, last = self._copy.local.query(ServerGroup), None
         if marker is not None:
-            last = self._homes.local.get(ServerGroup, marker)
+            last = self._copy.local.get(ServerGroup, marker)
             if last is None or not caller.has("reader", last.project_id):
                 raise Invalid(f"The marker {marker} is not a server group that you can see.")
         if not (all_projects and caller.is_admin):
@@ -64,7 +64,7 @@ class ServerGroups:
 
     def of_project(self, caller: Caller, project_id: str) -> list[ServerGroup]:
         caller.require("reader", project_id)
-        return self._homes.local.query(ServerGroup).where(project_id=project_id).all()
+        return self._copy.local.query(ServerGroup).where(project_id=project_id).all()
 
     async def create(self, caller: Caller, group: ServerGroup) -> ServerGroup:
         """Store it under a fresh id."""
@@ -141,7 +141,7 @@ class Credentials:
         await self._editor.delete(caller.token, ApplicationCredential, (credential_id,), check)
 
     def _of(self, user_id: str) -> list[ApplicationCredential]:
-        return self._homes.local.query(ApplicationCredential).where(user_id=user_id).all()
+        return self._copy.local.query(ApplicationCredential).where(user_id=user_id).all()
 
 
 def _place(group: ServerGroup) -> tuple[int, str]:

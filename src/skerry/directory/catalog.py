@@ -7,7 +7,9 @@ from typing import Any
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
+from skerry.directory.log import key_of
 from skerry.directory.placement import UUID_ID, uuid_beside
+from skerry.directory.unconfirmed import replaced
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import LocalIndex, resumable
 from skerry.models.directory import Flavor, Image
@@ -29,7 +31,7 @@ class Flavors:
 
     async def show(self, caller: Caller, id_or_name: str) -> Flavor:
         """Like `get`, but it finds a deleted flavor, and takes a known name for no id."""
-        flavor = self._homes.local.get(Flavor, id_or_name)
+        flavor = self._copy.local.get(Flavor, id_or_name)
         if flavor is None and self._copy.named(Flavor, id_or_name) is None:
             flavor = await self._copy.find(Flavor, id_or_name)
         if flavor is None or not _may_use(caller, flavor):
@@ -38,7 +40,7 @@ class Flavors:
 
     async def all(self, caller: Caller) -> list[Flavor]:
         """Those that the caller may launch, by id."""
-        flavors = resumable(self._homes.local.query(Flavor))
+        flavors = resumable(self._copy.local.query(Flavor))
         steps = (f if not f.deleted and _may_use(caller, f) else None for f in flavors)
         return await self._homes.runtime.long_work.collect(caller.project_id, steps)
 
@@ -85,7 +87,7 @@ class Images:
         )
 
     async def get(self, caller: Caller, image_id: str) -> Image:
-        is_id = UUID_ID.fullmatch(image_id) or self._homes.local.row(Image, image_id)
+        is_id = UUID_ID.fullmatch(image_id) or self._copy.local.row(Image, image_id)
         image = await self._copy.find(Image, image_id) if is_id else None
         return _seen_by(caller, image, image_id)
 
@@ -102,7 +104,7 @@ class Images:
 
         Without `with_community`, even an admin gets no community image of another project.
         """
-        local, after = self._homes.local, None
+        local, after = self._copy.local, None
         if marker is not None:
             if (last := local.get(Image, marker)) is None or not _may_see(caller, last):
                 raise Invalid("The marker is not an image that you can see.")
@@ -110,7 +112,9 @@ class Images:
         images = resumable(local.query(Image))
         if not caller.is_admin:
             shared = [await self._shared.find(each) for each in _SHARED[: 1 + with_community]]
-            others = (image for image in chain(*shared) if image.owner != caller.project_id)
+            shared_lately = chain(*shared, replaced(self._homes.local, Image))
+            shown = (local.get(Image, *key_of(image)) for image in shared_lately)
+            others = (image for image in shown if image and image.owner != caller.project_id)
             images = chain(resumable(local.query(Image).where(owner=caller.project_id)), others)
         seen: set[str] = set()
 

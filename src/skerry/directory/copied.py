@@ -9,11 +9,12 @@ from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory.log import END, Cursor
+from skerry.directory.log import END, Cursor, confirmed_to, position
 from skerry.directory.nearby import abandon, first_answer
 from skerry.directory.procedures import COPY_NOW, POSITION, READ_LOG
-from skerry.mapper import Homes
+from skerry.mapper import Homes, Transaction
 from skerry.mapper.ages import some_of
+from skerry.models.directory import LogPosition
 from skerry.net.topology import Group, Topology
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import OutcomeUnknown, SkerryError
@@ -38,43 +39,70 @@ def _keepers(topology: Topology, housing: Collection[str]) -> set[str]:
     return {site.name for site in sites if topology.may_have_served(site)}
 
 
-async def await_copy(homes: Homes, region: str, is_new_kind: bool = False) -> None:
-    """Return once enough groups hold all that the region has logged.
+def confirm_own_log(homes: Homes) -> None:
+    """A home notes how far its log is copied, and its feed tells the sites (`unconfirmed.py`)."""
+    origin, has_moved = homes.topology.group(homes.group).number, asyncio.Event()
+
+    def note(copied: int, tx: Transaction) -> None:
+        held = position(tx, origin)
+        tx.put(confirmed_to(held, max(copied, held.confirmed)))
+
+    async def run() -> None:
+        while True:
+            has_moved.clear()
+            if (held := position(homes.local, origin)).unconfirmed_after is None:
+                await has_moved.wait()
+                continue
+            with suppress(SkerryError):
+                await await_copy(homes, homes.group)
+                await homes.write_now(partial(note, held.sequence))
+            await asyncio.sleep(ASK_EVERY_S)
+
+    homes.watch(LogPosition, lambda _: has_moved.set())
+    homes.while_leading(run)
+
+
+async def await_copy(homes: Homes, region: str, is_new_kind: bool = False) -> int:
+    """Wait until enough groups hold all that the region has logged, and return how far that is.
 
     That proves nothing if it has been restored meanwhile, which the caller must ask it afterwards.
     A site of 0.6.0 holds no record of a new kind, however far it has copied (`passed_over.py`).
     """
     topology, clock, home = homes.topology, homes.runtime.clock, homes.topology.group(region)
-    keepers, holders = _keepers(topology, home.housing), set[str]()
+    keepers, holders = _keepers(topology, home.housing), dict[str, int]()
     others = [other for other in topology.regions() if other.is_enrolled and other.name != region]
 
-    async def copy_at(group: str) -> None:
-        while group not in holders:
+    async def copy_at(group: str) -> int:
+        while True:
             with suppress(SkerryError):
-                await _copy_at(homes, home, group, is_new_kind and group in keepers)
-                return holders.add(group)
+                holders[group] = await _copy_at(
+                    homes, home, group, is_new_kind and group in keepers
+                )
+                return holders[group]
             await asyncio.sleep(ASK_EVERY_S)
 
-    async def at_the_sites() -> None:
+    async def at_the_sites() -> int:
         asked = [asyncio.ensure_future(copy_at(site)) for site in sorted(keepers)]
         try:
-            while 2 * len(keepers & holders) < len(keepers):
+            while 2 * len(keepers & holders.keys()) < len(keepers):
                 running = [each for each in asked if not each.done()]
                 await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
         finally:
             abandon(asked)
+        return min(holders.values())
 
-    async def at_a_region() -> None:
+    async def at_a_region() -> int:
         await asyncio.sleep(SLOW_AFTER_S if keepers else 0)
         nearest = topology.nearest(region, others)
-        await first_answer([partial(copy_at, each.name) for each in nearest], time_left(clock))
+        return await first_answer(
+            [partial(copy_at, each.name) for each in nearest], time_left(clock)
+        )
 
     ways = [at_the_sites] * bool(keepers) + [at_a_region] * bool(others)
     try:
-        if ways:
-            await first_answer(ways, time_left(clock) - ASK_EVERY_S)
+        return await first_answer(ways, time_left(clock) - ASK_EVERY_S) if ways else END
     except SkerryError:
-        silent = sorted(keepers - holders) or [other.name for other in others]
+        silent = sorted(keepers - holders.keys()) or [other.name for other in others]
         raise OutcomeUnknown(
             f"{region} has recorded the change, and it takes effect by itself. But it has yet to "
             f"reach {some_of(silent)}, so a restore of {region} could undo it.",
@@ -82,17 +110,18 @@ async def await_copy(homes: Homes, region: str, is_new_kind: bool = False) -> No
         ) from None
 
 
-async def _copy_at(homes: Homes, home: Group, group: str, must_be_upgraded: bool) -> None:
-    async def watch() -> None:
+async def _copy_at(homes: Homes, home: Group, group: str, must_be_upgraded: bool) -> int:
+    async def watch() -> int:
         """A node of 0.6.0 cannot be hurried."""
         await asyncio.sleep(WATCH_AFTER_S)
         ends = await homes.read(home.name, READ_LOG, [Cursor(home.number, END, END)])
         end = max((batch.settled or 0 for batch in ends), default=0)
         while (await homes.read(group, POSITION, home.number)).settled < end:
             await asyncio.sleep(ASK_EVERY_S)
+        return end
 
-    async def hurry() -> None:
-        await homes.rpc.call_group(group, COPY_NOW, home.name, left_s, SLOW_AFTER_S)
+    async def hurry() -> int:
+        return await homes.rpc.call_group(group, COPY_NOW, home.name, left_s, SLOW_AFTER_S)
 
     left_s = time_left(homes.runtime.clock)
-    await first_answer([hurry] if must_be_upgraded else [hurry, watch], left_s)
+    return await first_answer([hurry] if must_be_upgraded else [hurry, watch], left_s)

@@ -10,22 +10,24 @@ import asyncio
 from collections.abc import Set
 from typing import TypeVar
 
-from skerry.directory import log, passed_over
+from skerry.directory import log, passed_over, unconfirmed
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import APPLY, CLAIMANT, COPY_NOW, READ_LOG, Address, may_read
 from skerry.directory.standing import Standing
-from skerry.mapper import Homes, Transaction, decode_record, encode_record
+from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, DuePurge, LogEntry, Project, User
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
+from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 R = TypeVar("R", bound=DirectoryRecord)
 
 STEP_TIMEOUT_S = 3.0
 CATCH_UP_TIMEOUT_S = 4.0
+POLL_S = 0.05
 
 _FIND = Method[Address, bytes | None]("directory.find", Address, bytes | None)
 _FIND_NAMED = Method[Address, bytes | None]("directory.find_named", Address, bytes | None)
@@ -43,6 +45,11 @@ class Copy:
         self.standing = Standing(homes)
         self.standing.serve(_FIND, self._find_for)
         self.standing.serve(_FIND_NAMED, self._find_named_for)
+
+    @property
+    def local(self) -> Reader:
+        """For a request that only reads, this lacks the changes that are not confirmed."""
+        return unconfirmed.state_for_errand(self._homes)
 
     async def find(self, kind: type[R], *key: str) -> R | None:
         """The record; None only if its home says that there is none."""
@@ -83,11 +90,16 @@ class Copy:
         return None if record is None else encode_record(record)
 
     async def _find_here(self, kind: type[R], *key: str) -> R | None:
-        record = self._homes.local.get(kind, *key)
+        record = self.local.get(kind, *key)
         if record is None:
-            await self.catch_up(home_of(self._homes.topology, key[0]))
-            record = self._homes.local.get(kind, *key)
+            await self._bring_level(kind, *key)
+            record = self.local.get(kind, *key)
         return record
+
+    async def _bring_level(self, kind: type[R], *key: str) -> None:
+        await self.catch_up(home := home_of(self._homes.topology, key[0]))
+        if self.local.row(kind, *key) != self._homes.local.row(kind, *key):
+            await self.await_confirmed(home)
 
     async def _find_named_here(self, kind: type[R], name: str) -> R | None:
         record = self.named(kind, name)
@@ -97,13 +109,13 @@ class Copy:
             slot = home_of(topology, name).name
             owner_id = await self._homes.read(slot, CLAIMANT, address, STEP_TIMEOUT_S)
             if owner_id is not None:
-                await self.catch_up(home_of(topology, owner_id))
+                await self._bring_level(kind, owner_id)
                 record = self.named(kind, name)
         return record
 
     def named(self, kind: type[R], name: str) -> R | None:
         """While a name passes from one home to another, the copy may show it on two records."""
-        holders = self._homes.local.query(kind).where(name=name).keep(lambda r: bool(r.unique_name))
+        holders = self.local.query(kind).where(name=name).keep(lambda r: bool(r.unique_name))
         return max(holders, key=lambda record: (record.revision, record.sequence), default=None)
 
     async def catch_up(self, home: Group) -> None:
@@ -117,8 +129,28 @@ class Copy:
             cause = outcome.result() if outcome.done() else "it did not answer in time."
             raise Unavailable(f"Cannot bring this site's directory level with {home.name}: {cause}")
 
-    async def _copy_now(self, _: Identity, region: str) -> None:
-        await self.catch_up(self._homes.topology.group(region))
+    async def await_confirmed(self, home: Group) -> None:
+        """Wait for the feed to confirm all that this copy has now. It asks nobody."""
+        local, clock = self._homes.local, self._homes.runtime.clock
+        reach = log.position(local, home.number).reach
+        deadline = deadline_within(clock, CATCH_UP_TIMEOUT_S)
+        while log.position(local, home.number).confirmed < reach:
+            if clock.monotonic() >= deadline:
+                raise Unavailable(
+                    f"The answer rests on a change that {home.name} has not confirmed, and that a "
+                    "restore could undo. Nothing was done. Try again."
+                )
+            await asyncio.sleep(POLL_S)
+
+    async def note_confirmed(self, home: Group, sequence: int) -> None:
+        held = log.position(self._homes.local, home.number)
+        if held.confirmed < (sequence := min(sequence, held.reach)):
+            await self.store([LogBatch(home.number, 0, [], None, confirmed=sequence)])
+            await self._homes.sync(STEP_TIMEOUT_S)
+
+    async def _copy_now(self, _: Identity, region: str) -> int:
+        await self.catch_up(home := self._homes.topology.group(region))
+        return log.position(self._homes.local, home.number).settled
 
     async def catch_up_everywhere(self) -> None:
         """Return once the fleet map has every site that joined before the call."""

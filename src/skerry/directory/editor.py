@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
 from skerry.directory import passed_over
@@ -39,10 +39,15 @@ from skerry.runtime.errors import (
     OutcomeUnknown,
     Overloaded,
     SkerryError,
+    Unauthenticated,
     Unavailable,
 )
 
+if TYPE_CHECKING:
+    from skerry.directory.copy import Copy
+
 R = TypeVar("R", bound=DirectoryRecord)
+T = TypeVar("T")
 
 LAST_ATTEMPT_S = 2.0
 """With less time left, an edit that has had to wait is refused, as it could only end in doubt."""
@@ -51,10 +56,8 @@ LAST_ATTEMPT_S = 2.0
 class Editor:
     """`token` is the user's; None relies on this process's own certificate."""
 
-    def __init__(
-        self, homes: Homes, catch_up: Callable[[Group], Awaitable[None]] | None = None
-    ) -> None:
-        self._homes, self._catch_up = homes, catch_up
+    def __init__(self, homes: Homes, copy: "Copy | None" = None) -> None:
+        self._homes, self._copy = homes, copy
         self._turns: WeakValueDictionary[Address, asyncio.Lock] = WeakValueDictionary()
 
     async def create(self, token: str | None, record: R) -> R:
@@ -63,7 +66,7 @@ class Editor:
         if record.unique_name is None or self._home(record.unique_name) is self._home(key[0]):
             confirm = self.before_change(kind, key)
             attempt = partial(self._commit, token, kind, key, None, record, None)
-            created = await self._refusing_once_copied(kind, key, attempt)
+            created = await self.refusing_once_copied(kind, key, attempt)
             await confirm(partial(_is_same, created))
         else:
             created = await self.edit(token, kind, key, lambda old: _only_new(old, record))
@@ -78,7 +81,7 @@ class Editor:
         confirm = self.before_change(kind, key)
         try:
             created = await self._commit(token, kind, key, None, first, None)
-        except Conflict:
+        except (Conflict, Unauthenticated):
             await self.edit(token, kind, key, change)
         else:
             await confirm(partial(_is_same, created))
@@ -116,7 +119,7 @@ class Editor:
         """Apply `change`, which may run several times, to the record as its home has it."""
         confirm = self.before_change(kind, key)
         attempt = partial(self._edit_in_turn, token, kind, key, change)
-        stored = await self._refusing_once_copied(kind, key, attempt)
+        stored = await self.refusing_once_copied(kind, key, attempt)
         await confirm(partial(_is_same, stored))
         return stored
 
@@ -191,7 +194,7 @@ class Editor:
         return confirm
 
     def before_refusal(self, kind: type[R], key: Key) -> Callable[[SkerryError], Awaitable[bool]]:
-        """Returns what to call before saying that a record exists, or is gone.
+        """Returns what to call before saying that a record exists or is gone, or access has ended.
 
         To a caller who repeats a change that got 504, that says that it has succeeded. So it waits
         as the change did, for the home of the key or of the refusal's `homed_with`. It gives False
@@ -211,36 +214,39 @@ class Editor:
 
         return stands
 
-    async def _refusing_once_copied(
-        self, kind: type[R], key: Key, attempt: Callable[[], Awaitable[R | None]]
-    ) -> R | None:
+    async def refusing_once_copied(
+        self, kind: type[R], key: Key, attempt: Callable[[], Awaitable[T]]
+    ) -> T:
         while True:
             stands = self.before_refusal(kind, key)
             try:
                 return await attempt()
-            except (Conflict, NotFound) as refusal:
+            except (Conflict, NotFound, Unauthenticated) as refusal:
                 if await stands(refusal):
                     raise
 
     def _positions(self, homes: list[Group]) -> dict[str, int]:
-        if self._catch_up is None:
+        if self._copy is None:
             return {}
         return {home.name: position(self._homes.local, home.number).sequence for home in homes}
 
     async def _is_copied(self, home: Group, kind: type[R], known: dict[str, int]) -> bool:
         """Waits for the copies. False if the home was restored since this node's were `known`."""
-        if self._catch_up is None:
+        if self._copy is None:
             return True
         copying = asyncio.ensure_future(
             await_copy(self._homes, home.name, kind in passed_over.KINDS)
         )
         try:
-            await self._catch_up(home)
-            await copying
+            await self._copy.catch_up(home)
+            copied = await copying
         finally:
             abandon([copying])
         # A restored home logs everything again, so a copy of its log proves nothing.
-        return not await self._was_restored(home, known[home.name])
+        if await self._was_restored(home, known[home.name]):
+            return False
+        await self._copy.note_confirmed(home, copied)
+        return True
 
     async def _was_restored(self, home: Group, since_sequence: int) -> bool:
         try:

@@ -30,6 +30,7 @@ from skerry.directory.taking_back import unheard_name_holders
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, Membership, NameClaim
+from skerry.models.plans import NetworkNames
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
 
@@ -65,6 +66,8 @@ class DirectoryHome:
     def _change(self, tx: Transaction, change: Change) -> bytes | None:
         context = self._context(tx, change.token)
         kind, key = self._kind_homed_here(change.address), change.address.key
+        if kind is NetworkNames:
+            raise Forbidden("These names follow their project's plan. Change that.")
         before = tx.get(kind, *key)
         if change.basis is None and before is not None:
             raise Conflict(f"The {_noun(kind)} {key[-1]!r} already exists.", exists=True)

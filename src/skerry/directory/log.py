@@ -23,6 +23,7 @@ from itertools import chain
 
 import msgspec
 
+from skerry.directory import unconfirmed
 from skerry.directory.placement import home_of
 from skerry.mapper import Reader, Transaction, carried_over, decode_record, encode_record, replace
 from skerry.models import directory as models
@@ -34,7 +35,9 @@ from skerry.models.directory import (
     LogTrim,
     Republication,
 )
+from skerry.models.plans import NetworkNames
 from skerry.net.topology import Topology
+from skerry.runtime.batches import until_full
 
 MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
@@ -65,6 +68,7 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         models.ServerGroup,
         models.Membership,
         models.QuotaClass,
+        NetworkNames,
     )
 }
 _URGENT = {
@@ -80,6 +84,7 @@ _URGENT = {
         models.QuotaClass,
     )
 }
+_NOT_READ_BY_CLIENTS = (models.Tick.schema.name, models.Membership.schema.name)
 _decode_key = msgspec.msgpack.Decoder(Key).decode
 
 
@@ -93,6 +98,7 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its LogTrim's, until it is settled past that; then 0."""
     previewed: int | None = None
     """How far past `sequence` it has had previews. None if it wants none."""
+    unconfirmed_after: int | None = None
 
     @classmethod
     def at(cls, reader: Reader, origin: int, wants_preview: bool = False) -> "Cursor":
@@ -101,7 +107,8 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         wants_preview = wants_preview and held.settled > 0
         ahead = max(held.previewed - held.sequence, 0) if wants_preview else None
         unsettled = held.sequence - held.settled
-        return cls(origin, held.sequence, unsettled, floor * (floor > held.settled), ahead)
+        floor *= floor > held.settled
+        return cls(origin, held.sequence, unsettled, floor, ahead, held.unconfirmed_after)
 
     @classmethod
     def past_the_end(cls, reader: Reader, origin: int) -> "Cursor":
@@ -128,7 +135,14 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         )
 
     def has_news(self, other: LogPosition | None) -> bool:
-        return self.is_behind(other) or (other is not None and self.lacks_preview(other.previewed))
+        return other is not None and (
+            self.is_behind(other)
+            or self.lacks_confirmation(other)
+            or self.lacks_preview(other.previewed)
+        )
+
+    def lacks_confirmation(self, other: LogPosition) -> bool:
+        return self.unconfirmed_after is not None and other.confirmed > self.unconfirmed_after
 
     def lacks_preview(self, through: int) -> bool:
         return self.previewed is not None and through > self.sequence + self.previewed
@@ -154,6 +168,8 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     """In a preview: `early` has every urgent entry that the reader lacked, up to this sequence."""
     horizon: int = 0
     """How far the source, or any of its own sources, had got. A source of 0.6.0 does not say."""
+    confirmed: int = END
+    """No restore can undo the changes up to this sequence."""
 
 
 def key_of(record: DirectoryRecord) -> Key:
@@ -243,7 +259,19 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
         through = held.reach
         if cursor.lacks_preview(through) and not (is_whole and through == held.sequence):
             previews.append(_preview(reader, cursor, through))
-    return previews if any(preview.early for preview in previews) else previews + batches
+    sent = previews if any(preview.early for preview in previews) else previews + batches
+    asked = {cursor.origin: cursor for cursor in cursors}
+    return [replace(each, confirmed=_confirmed_for(reader, asked[each.origin])) for each in sent]
+
+
+def _confirmed_for(reader: Reader, cursor: Cursor) -> int:
+    """Nothing, while the reader may still hold a change that a restore has undone."""
+    purges = reader.query(LogEntry).where(kind=PURGE)
+    if cursor.unconfirmed_after is not None and any(
+        purge.origin == cursor.origin and purge.sequence > cursor.settled for purge in purges
+    ):
+        return 0
+    return position(reader, cursor.origin).confirmed
 
 
 def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
@@ -291,7 +319,7 @@ def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
     room_entries, room_bytes = MAX_BATCH_ENTRIES, MAX_BATCH_BYTES
     for cursor in cursors:
         held = position(reader, cursor.origin)
-        if not cursor.is_behind(held):
+        if not (cursor.is_behind(held) or cursor.lacks_confirmation(held)):
             continue
         floor = _floor_for(reader, cursor)
         batch = begin_batch(held, cursor, floor)
@@ -374,11 +402,20 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
     held = position(tx, batch.origin)
     if batch.after > held.sequence:
         return []
+    confirmed = END if is_own else max(held.confirmed, batch.confirmed)
+    if not keep_log:
+        if held.unconfirmed_after is not None:
+            confirmed = unconfirmed.release(tx, batch.origin, confirmed)
+        batch = _within_room(tx, batch, confirmed)
     fresh = _lacked(tx, batch, is_own)
     for entry in news(tx, batch, is_own):
         # A kind from a later version is passed on to others, but not stored as a record.
         if kind := KINDS.get(entry.kind):
-            _store(tx, kind, entry_key(entry), entry.body)
+            key = entry_key(entry)
+            if entry.sequence > confirmed and not keep_log:
+                new = None if entry.body is None else decode_record(kind, entry.body)
+                unconfirmed.keep_former(tx, entry.origin, entry.sequence, tx.get(kind, *key), new)
+            _store(tx, kind, key, entry.body)
         if isinstance(entry, EarlyEntry):
             tx.put(entry)
     for entry in fresh if keep_log else ():
@@ -394,11 +431,31 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
         settled = min(settled, floor - 1)
     previewed, horizon = max(held.previewed, batch.previewed), max(held.horizon, batch.horizon)
     moved = replace(held, sequence=sequence, settled=settled, previewed=previewed, horizon=horizon)
+    # A restore waits for every other region, so what one of those holds is confirmed.
+    moved = confirmed_to(moved, max(confirmed, settled) if keep_log else confirmed)
     if moved != held:
         tx.put(moved)
         for early in tx.query(EarlyEntry).where(origin=held.origin, sequence__lte=sequence).all():
             tx.delete(early)
     return fresh
+
+
+def confirmed_to(held: LogPosition, sequence: int) -> LogPosition:
+    return replace(held, unconfirmed_after=sequence if sequence < held.reach else None)
+
+
+def _within_room(reader: Reader, batch: LogBatch, confirmed: int) -> LogBatch:
+    """A small entry may replace a large record, which is kept. The rest will be read again."""
+
+    def kept_bytes(entry: LogEntry | EarlyEntry) -> int:
+        kind = KINDS.get(entry.kind) if entry.sequence > confirmed else None
+        return len((kind and reader.row(kind, *entry_key(entry))) or b"")
+
+    if len(entries := list(until_full(batch.entries, kept_bytes))) < len(batch.entries):
+        return replace(batch, entries=entries, settled=None, survivors=None)
+    if len(early := list(until_full(batch.early, kept_bytes))) < len(batch.early):
+        return replace(batch, early=early, previewed=early[-1].sequence)
+    return batch
 
 
 def entry_key(entry: LogEntry | EarlyEntry) -> Key:
@@ -410,7 +467,12 @@ def _log(
 ) -> None:
     packed = msgspec.msgpack.encode(key)
     tx.put(LogEntry(kind=kind, key=packed, origin=origin, sequence=sequence, body=body))
-    tx.put(LogPosition(origin=origin, sequence=sequence, settled=sequence))
+    # Until time is counted, a node of 0.6.0 may lead some group, and would pass on no confirmation.
+    is_shown = is_restoring(tx) or tx.last(models.Tick) is None
+    held = position(tx, origin)
+    is_shown |= kind in _NOT_READ_BY_CLIENTS and held.unconfirmed_after is None
+    end = LogPosition(origin=origin, sequence=sequence, settled=sequence)
+    tx.put(confirmed_to(end, END if is_shown else held.confirmed))
 
 
 def _store(tx: Transaction, kind: type[DirectoryRecord], key: Key, body: bytes | None) -> None:

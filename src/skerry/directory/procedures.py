@@ -56,8 +56,8 @@ READ_LOG = Procedure[list[Cursor], list[LogBatch]](
 )
 APPLY = Procedure[list[LogBatch], None]("directory.apply", list[LogBatch], None)
 POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
-# It returns once the group's copy has all that the named region had logged.
-COPY_NOW = Method[str, None]("directory.copy_now", str, None)
+# It returns once the group's copy has all that the named region had logged, with its end.
+COPY_NOW = Method[str, int]("directory.copy_now", str, int)
 # Every change that a region has made since its latest restore has a later sequence than this.
 RESTORED_PAST = Procedure[None, int]("directory.restored_past", None, int)
 

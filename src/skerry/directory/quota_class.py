@@ -5,16 +5,20 @@ did not store it when it came. A region has it either way, as its log keeps entr
 """
 
 from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from skerry.directory.caller import Caller
 from skerry.directory.editor import Editor
-from skerry.mapper import Homes, Reader, decode_record
+from skerry.mapper import Reader, decode_record
 from skerry.models.directory import LogEntry, QuotaClass
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
 from skerry.runtime.errors import Invalid, Unavailable
+
+if TYPE_CHECKING:
+    from skerry.directory.copy import Copy
 
 NAME = "default"
 
@@ -31,12 +35,12 @@ def logged_limit(reader: Reader) -> Size:
 
 
 class DefaultLimit:
-    def __init__(self, homes: Homes, editor: Editor) -> None:
-        self._homes, self._editor = homes, editor
+    def __init__(self, copy: "Copy", editor: Editor) -> None:
+        self._copy, self._editor = copy, editor
 
     @property
     def copied(self) -> Size | None:
-        return copied_limit(self._homes.local)
+        return copied_limit(self._copy.local)
 
     async def get(self) -> Size:
         """From this site's copy, or if that has none, from the home."""
@@ -46,7 +50,7 @@ class DefaultLimit:
             held, _ = await self._editor.fetch(QuotaClass, (NAME,))
         except Invalid:  # A home of 0.6.0 knows no such record, and so has none.
             return DEFAULT_LIMIT
-        return held.limit if held else DEFAULT_LIMIT
+        return (await self._copy.find(QuotaClass, NAME) or held).limit if held else DEFAULT_LIMIT
 
     async def change(self, caller: Caller, change: Callable[[Size], Size]) -> Size:
         """`change` may run again."""

@@ -3,6 +3,7 @@
 from skerry.directory.accounts import Accounts
 from skerry.directory.belongings import Credentials, KeyPairs, ServerGroups
 from skerry.directory.catalog import Flavors, Images
+from skerry.directory.copied import confirm_own_log
 from skerry.directory.editor import Editor
 from skerry.directory.feed import FeedReader, FeedSource
 from skerry.directory.home import DirectoryHome
@@ -25,7 +26,7 @@ class Directory:
     def __init__(self, homes: Homes, tokens: Tokens, password_cost: int = DEFAULT_COST) -> None:
         copy = tokens.copy
         # A region edits only for a site, which confirms the change itself.
-        editor = Editor(homes, copy.catch_up if homes.rpc.identity.role == "site" else None)
+        editor = Editor(homes, copy if homes.rpc.identity.role == "site" else None)
         self.passwords = Passwords(homes.runtime, password_cost)
         self.sign_in = SignIn(homes, tokens, editor, self.passwords)
         self.accounts = Accounts(homes, copy, editor)
@@ -43,6 +44,7 @@ class Directory:
         if homes.rpc.identity.role == "region":
             DirectoryHome(homes, tokens)
             FeedSource(homes)
+            confirm_own_log(homes)
             Restorer(homes, copy)
             Trimmer(homes)
             Ticker(homes)

@@ -9,6 +9,7 @@ secret can give it one.
 
 import base64
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -22,6 +23,7 @@ from skerry.directory.passwords import Passwords
 from skerry.directory.placement import home_of
 from skerry.directory.ticks import TOKEN_LIFE_S
 from skerry.directory.tokens import REGIONS_TO_TRY, NotYetCopied, Tokens
+from skerry.directory.unconfirmed import confirmed_state
 from skerry.mapper import Homes, replace
 from skerry.models.directory import (
     ApplicationCredential,
@@ -158,17 +160,28 @@ class SignIn:
         with suppress(SkerryError):
             asker = self._tokens.check(token).user_id
         # Checking here first keeps a storm of guesses away from the region.
-        stored = (await self._enabled_user(user_id)).password
-        if not await self._passwords.matches(original, stored, urgent_for=asker):
-            raise wrong_credentials()
+        await self._check_original(user_id, original, asker)
         home = home_of(self._homes.topology, user_id)
         hashed = await self._passwords.hash(new, urgent_for=user_id)
         request = _NewPassword(user_id, original, hashed)
         make_visible = self._editor.before_change(User, (user_id,))
-        await self._homes.rpc.call_group(
-            home.name, _CHANGE_PASSWORD, request, TIMEOUT_S, has_effects=True
-        )
+        call = self._homes.rpc.call_group
+        attempt = partial(call, home.name, _CHANGE_PASSWORD, request, TIMEOUT_S, has_effects=True)
+        await self._editor.refusing_once_copied(User, (user_id,), attempt)
         await make_visible(lambda user: user is not None and request.new.is_same(user.password))
+
+    async def _check_original(self, user_id: str, original: str, asker: str | None) -> None:
+        """To a caller who repeats a change, 401 says that it has succeeded."""
+        homes = self._homes
+        while True:
+            with suppress(Unauthenticated):
+                stored = (await self._enabled_user(user_id)).password
+                if await self._passwords.matches(original, stored, urgent_for=asker):
+                    return
+            await self._copy.standing.confirm()
+            if confirmed_state(homes).row(User, user_id) == homes.local.row(User, user_id):
+                raise wrong_credentials()
+            await self._copy.await_confirmed(home_of(homes.topology, user_id))
 
     async def _judge(self, login: Login) -> Claims:
         now_s = int(self._homes.runtime.clock.wall())

@@ -16,6 +16,7 @@ A token ends by the checker's wall clock or by counted time (`ticks.py`), whiche
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -30,6 +31,7 @@ from skerry.directory.copy import Copy
 from skerry.directory.nearby import first_region, other_regions
 from skerry.directory.placement import home_of
 from skerry.directory.standing import is_rolled_back
+from skerry.directory.unconfirmed import confirmed_state
 from skerry.mapper import Homes, Lagging, Reader
 from skerry.models.directory import (
     ApplicationCredential,
@@ -66,6 +68,10 @@ class NotYetCopied(InDoubt, Lagging):
 
 class UnknownSigner(NotYetCopied):
     """The signer may have joined the fleet, or been given its key, a moment ago."""
+
+
+class NotYetConfirmed(InDoubt, Lagging):
+    """A change has ended the token, but a restore of `homed_with`'s home could undo that."""
 
 
 @dataclass(slots=True)
@@ -137,6 +143,13 @@ class Tokens:
         while True:
             try:
                 return self.check(token, shown_at)
+            except NotYetConfirmed as doubt:
+                home = home_of(self._homes.topology, doubt.details["homed_with"])
+                try:
+                    await self.copy.await_confirmed(home)
+                except Unavailable:
+                    raise Unavailable(doubt.message) from None
+                continue
             except NotYetCopied as doubt:
                 is_about_key = isinstance(doubt, UnknownSigner)
                 home = home_of(self._homes.topology, doubt.details["homed_with"])
@@ -200,9 +213,17 @@ class Tokens:
         return [key for member in members for key in member.token_keys]
 
     async def _check_for(self, peer: Identity, token: str) -> None:
-        claims = (await self.authenticate(token, group_of(peer.name))).claims
-        await self.copy.prepare_to_witness(peer, *filter(None, (claims.user_id, claims.project_id)))
-        self.check(token, group_of(peer.name))
+        try:
+            claims = (await self.authenticate(token, group_of(peer.name))).claims
+            ids = filter(None, (claims.user_id, claims.project_id))
+            await self.copy.prepare_to_witness(peer, *ids)
+            self.check(token, group_of(peer.name))
+        except Unauthenticated as refusal:
+            # A region keeps nothing of what a change has replaced.
+            if self._homes.rpc.identity.role == "region" and "homed_with" in refusal.details:
+                home = home_of(self._homes.topology, refusal.details["homed_with"])
+                await self.copy.await_confirmed(home)
+            raise
 
     def _check_afresh(self, entry: _Verified, shown_at: str) -> None:
         """Once for each change to the directory. No signature is verified a second time."""
@@ -212,7 +233,7 @@ class Tokens:
             raise Unauthenticated("The token's signing key was withdrawn. Log in again.")
         if proof and ticks.count_of(local, proof.tick_id) > proof.last_tick:
             raise _expired()
-        self._require_not_void(local, claims)
+        self._require_not_ended(entry.caller, shown_at)
         self._require_remembered(claims)
         needs_region, generation = claims.is_elevated, self._generation
         try:
@@ -332,14 +353,32 @@ class Tokens:
         )
         return (*member.token_keys, *lapsing)
 
-    def _require_not_void(self, local: Reader, claims: Claims) -> None:
+    def _require_not_ended(self, caller: Caller, shown_at: str) -> None:
+        homes, claims = self._homes, caller.claims
+        try:
+            self._require_not_void(homes.local, claims, lambda held: held.settled)
+        except Unauthenticated as refusal:
+            if homes.rpc.identity.role == "region":
+                raise
+            shown = confirmed_state(homes)
+            self._require_not_void(shown, claims, lambda held: min(held.settled, held.confirmed))
+            raise NotYetConfirmed(
+                "The change that ended this token is not confirmed, so a restore could undo it. "
+                "Nothing was done. Try again, or log in again.",
+                partial(self.authenticate, caller.token, shown_at),
+                **refusal.details,
+            ) from None
+
+    def _require_not_void(
+        self, local: Reader, claims: Claims, whole_to: Callable[[LogPosition], int]
+    ) -> None:
         user_id, project_id = claims.user_id, claims.project_id
 
         def is_void(kind: type[_Basis], key: log.Key, seen: int, version: int) -> bool:
             record = local.get(kind, *key)
             if record is None or (isinstance(record, User | Project) and not record.enabled):
                 origin = home_of(self._homes.topology, key[0]).number
-                if log.position(local, origin).settled >= seen:
+                if whole_to(log.position(local, origin)) >= seen:
                     return True
             if record is None:
                 return log.was_deleted_early(local, kind, key, version)

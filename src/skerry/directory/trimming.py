@@ -28,7 +28,7 @@ class Trimmer:
             await asyncio.sleep(ROUND_S)
             for position in earlier:
                 with suppress(SkerryError):
-                    await self._trim(position.origin, position.settled)
+                    await self._trim(position.origin, min(position.settled, position.confirmed))
 
     async def _trim(self, origin: int, up_to: int) -> None:
         homes = self._homes

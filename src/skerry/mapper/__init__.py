@@ -7,7 +7,7 @@ from skerry.mapper.query import Page, Query, UnindexedQuery
 from skerry.mapper.schema import Record, carried_over, decode_record, encode_record, model
 from skerry.mapper.transaction import Reader, Transaction
 from skerry.store.founding import REVISIONS_PER_SECOND
-from skerry.store.interface import UNCONFIRMED, Lagging, Parked, Postponed
+from skerry.store.interface import UNCONFIRMED, Lagging, Parked, Postponed, View
 
 __all__ = [
     "REVISIONS_PER_SECOND",
@@ -24,6 +24,7 @@ __all__ = [
     "RecordChange",
     "Transaction",
     "UnindexedQuery",
+    "View",
     "carried_over",
     "decode_record",
     "encode_record",

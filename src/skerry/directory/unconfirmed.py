@@ -1,0 +1,122 @@
+"""A site acts on a change at once, but shows it only once no restore could undo it.
+
+Access must end without delay. But a client that sees its change takes it for done, and does not
+repeat it after a 504. So a site keeps what each unconfirmed change has replaced, and answers reads
+from that (journal/design/shown-once-confirmed.md).
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from heapq import merge
+from itertools import groupby
+from operator import itemgetter
+
+from skerry.mapper import Homes, Reader, Transaction, View, decode_record
+from skerry.mapper.keys import range_end
+from skerry.mapper.large_tables import resumable
+from skerry.models.directory import DirectoryRecord, Former
+
+MAX_RELEASED = 1500
+
+_is_showing = ContextVar("is_showing", default=False)
+
+
+@contextmanager
+def showing() -> Iterator[None]:
+    """For a request that only reads."""
+    before = _is_showing.set(True)
+    try:
+        yield
+    finally:
+        _is_showing.reset(before)
+
+
+def state_for_errand(homes: Homes) -> Reader:
+    return confirmed_state(homes) if _is_showing.get() else homes.local
+
+
+def confirmed_state(homes: Homes) -> Reader:
+    return Reader(_Confirmed(homes.replica.view, homes.local), homes.rpc.identity)
+
+
+def keep_former(
+    tx: Transaction,
+    origin: int,
+    sequence: int,
+    old: DirectoryRecord | None,
+    new: DirectoryRecord | None,
+) -> None:
+    """Before `new` takes the place of `old`."""
+    if (either := old or new) is None:
+        return
+    schema, key = either.schema, either.schema.key_of(either)
+    before, after = _index_entries(old), _index_entries(new)
+    values = {key: tx.row(type(either), *schema.primary.values(either))}
+    values |= {entry: key if entry in before else None for entry in sorted(before ^ after)}
+    for each, value in values.items():
+        tx.put(Former(key=each, sequence=sequence, origin=origin, value=value))
+
+
+def release(tx: Transaction, origin: int, through: int) -> int:
+    """Show the changes up to that sequence. Returns how far it got in one step."""
+    due = tx.query(Former).where(origin=origin, sequence__lte=through).limit(MAX_RELEASED).all()
+    if len(due) == MAX_RELEASED:
+        through = due[-1].sequence - 1
+    for former in due:
+        if former.sequence <= through:
+            tx.delete(former)
+    return through
+
+
+def replaced(reader: Reader, kind: type[DirectoryRecord]) -> Iterator[DirectoryRecord]:
+    prefix = kind.schema.primary.prefix
+    rows = resumable(reader.query(Former).where(key__gte=prefix, key__lt=range_end(prefix)))
+    return (decode_record(kind, row.value) for row in rows if row.value)
+
+
+def _index_entries(record: DirectoryRecord | None) -> set[bytes]:
+    if record is None:
+        return set()
+    return set(filter(None, (each.entry(each.values(record)) for each in record.schema.indexes)))
+
+
+class _Confirmed:
+    def __init__(self, newest: View, reader: Reader) -> None:
+        self._newest, self._formers = newest, reader.query(Former)
+        self._looked_at, self._has_any = -1, False
+
+    @property
+    def revision(self) -> int:
+        return self._newest.revision
+
+    @property
+    def restored_at(self) -> int:
+        return self._newest.restored_at
+
+    def get(self, key: bytes, /) -> bytes | None:
+        former = self._formers.where(key=key).first() if self._differs() else None
+        return former.value if former else self._newest.get(key)
+
+    def scan(
+        self, start: bytes, end: bytes, reverse: bool = False
+    ) -> Iterator[tuple[bytes, bytes]]:
+        newest = self._newest.scan(start, end, reverse)
+        return self._laid_over(newest, start, end, reverse) if self._differs() else newest
+
+    def _laid_over(
+        self, newest: Iterator[tuple[bytes, bytes]], start: bytes, end: bytes, reverse: bool
+    ) -> Iterator[tuple[bytes, bytes]]:
+        rows = self._formers.where(key__gte=start, key__lt=end).order_by("-" * reverse + "key")
+        formers = ((row.key, self.get(row.key)) for row in rows)
+        both = merge(formers, newest, key=itemgetter(0), reverse=reverse)
+        for key, versions in groupby(both, itemgetter(0)):
+            if (value := next(versions)[1]) is not None:
+                yield key, value
+
+    def _differs(self) -> bool:
+        if self._looked_at != self.revision:
+            prefix = Former.schema.primary.prefix
+            self._has_any = any(self._newest.scan(prefix, range_end(prefix)))
+            self._looked_at = self.revision
+        return self._has_any

@@ -1,0 +1,125 @@
+"""No read and no 401 says that a change is done while a restore could undo it."""
+
+import pytest
+
+from simulation.fleet.fleet import PASSWORD
+from skerry.directory import unconfirmed
+from skerry.models.directory import Former, User
+from skerry.runtime import batches
+from skerry.runtime.errors import Unavailable
+from tests.api.identity.test_keystone import make_credential
+from tests.operations.simulated import by_restore
+from tests.operations.test_confirmed_changes import (
+    FLAVORS,
+    KEY_PAIRS,
+    OTHER,
+    THIRD,
+    TOKENS,
+    bring_back,
+    store_of,
+)
+from tests.operations.test_going_back import PLAIN, PROJECTS, REGION, SITE, USERS
+
+IMAGES = "/image/v2/images"
+
+
+def change_much(office):
+    """Each change gets 504. Returns what reads it all, and what that gave before."""
+    admin = office.fleet.admin
+    gone, other = (office.fleet.new_tenant(name) for name in ("gone", "other"))
+    for name in "abc":
+        gone.post(KEY_PAIRS, {"keypair": {"name": name}}).expect(201)
+    make_credential(other, name="robot")
+    image = admin.post(IMAGES, {"name": "old", "visibility": "public"}).expect(201).json["id"]
+    office.world.run_for(3)
+    paths = [USERS, f"{USERS}/{gone.user_id}", f"{USERS}?name=gone", f"{PROJECTS}?name=gone"]
+    paths += [PROJECTS, FLAVORS, f"{IMAGES}/{image}", f"{KEY_PAIRS}?user_id={gone.user_id}"]
+    paths += [f"/identity/v3/role_assignments?user.id={gone.user_id}"]
+
+    def read(site):
+        asked = [*((admin, path) for path in paths), (other, IMAGES), (other, KEY_PAIRS)]
+        return [client.at(f"{site}/node-1").get(path).body for client, path in asked]
+
+    before = {site: read(site) for site in (SITE, PLAIN)}
+    lose = by_restore(office, REGION)
+    office.stop(OTHER, THIRD)
+    changes = [
+        admin.begin("DELETE", f"{USERS}/{gone.user_id}"),
+        admin.begin("DELETE", f"{IMAGES}/{image}"),
+        admin.begin("PATCH", f"{PROJECTS}/{gone.project_id}", {"project": {"name": "renamed"}}),
+        admin.begin("POST", FLAVORS, {"flavor": {"name": "new", "vcpus": 1, "ram": 1, "disk": 1}}),
+        other.begin("POST", KEY_PAIRS, {"keypair": {"name": "new"}}),
+    ]
+    assert {change.result().status for change in changes} == {504}
+    assert {site: read(site) for site in before} == before
+    gone.get(FLAVORS).expect(503)
+    admin.get(f"{PROJECTS}?name=renamed").expect(503)
+    return read, before, lose
+
+
+@pytest.mark.parametrize("in_small_steps", [False, True])
+def test_changes_show_once_they_are_copied(make_office, monkeypatch, in_small_steps):
+    office = make_office(sites=4)
+    if in_small_steps:
+        monkeypatch.setattr(unconfirmed, "MAX_RELEASED", 4)
+        monkeypatch.setattr(batches, "BATCH_BYTES", 100)
+    read, before, _ = change_much(office)
+    bring_back(office, OTHER)
+    for site, bodies in before.items():
+        assert all(now != then for now, then in zip(read(site), bodies, strict=True))
+        assert store_of(office, site).query(Former).all() == []
+
+
+def test_changes_that_a_restore_undoes_never_show(make_office, monkeypatch):
+    monkeypatch.setattr("skerry.directory.log.MAX_BATCH_ENTRIES", 2)
+    office = make_office(sites=4)
+    read, before, lose = change_much(office)
+    office.stop(SITE, PLAIN)
+    repair = lose()
+    office.start(OTHER, THIRD)
+    office.run(repair)
+    office.start(SITE)
+    nodes = office.fleet.nodes(SITE)
+    office.world.run_until(lambda: all(node.program for node in nodes))
+    homes = nodes[0].program.homes
+    office.world.run_until(lambda: homes.local.query(Former).first())
+    while homes.local.query(Former).first():
+        office.world.run_for(0.005)
+        assert unconfirmed.confirmed_state(homes).query(User).where(name="gone").first()
+    assert read(SITE) == before[SITE]
+
+
+def test_a_cut_site_goes_on_showing_what_was_confirmed(make_office):
+    office = make_office(sites=4)
+    read, before, _ = change_much(office)
+    office.fleet.cut(PLAIN)
+    office.stop(PLAIN)
+    bring_back(office, PLAIN)
+    assert read(PLAIN) == before[PLAIN]
+
+
+async def stalled(_batches):
+    raise Unavailable("The feed is stalled.")
+
+
+@pytest.mark.parametrize("site", [SITE, PLAIN], ids=["at its site", "at a site that lacks it"])
+@pytest.mark.parametrize("change", ["logout", "password"])
+def test_a_repeat_gets_401_only_once_the_change_is_copied(make_office, monkeypatch, site, change):
+    office = make_office(sites=4)
+    user = office.fleet.new_tenant("user")
+    password = {"user": {"original_password": PASSWORD, "password": "new"}}
+
+    def send(client):
+        if change == "logout":
+            return client.delete(TOKENS, {"X-Subject-Token": client.token})
+        return client.post(f"{USERS}/{user.user_id}/password", password)
+
+    office.world.run_for(3)
+    office.stop(OTHER, THIRD)
+    for node in office.fleet.nodes(PLAIN):
+        monkeypatch.setattr(node.program.tokens.copy, "store", stalled)
+    send(user).expect(504)
+    send(user.at(site)).expect(503)
+    monkeypatch.undo()
+    bring_back(office, OTHER)
+    send(user.at(site)).expect(401)
