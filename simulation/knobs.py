@@ -3,7 +3,7 @@
 import importlib
 import random
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from types import ModuleType
 from unittest.mock import patch
 
@@ -29,7 +29,10 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "runtime.batches.BATCH_BYTES": (1, 1500),
     "net.mesh.MAX_PEERS": (0,),
     "directory.trimming.ROUND_S": (0.5, 3.0),
+    "recovery.deposits.trustee.PAGE_BYTES": (300,),
+    "recovery.deposits.service.REVIEW_EVERY_S": (0.5, 3.0),
 }
+SHARE_WITH_LOST_DEPOSITS = 0.3
 
 
 def _place(path: str) -> tuple[ModuleType, str]:
@@ -53,6 +56,11 @@ def shipped_sizes() -> Iterator[None]:
         yield
 
 
+def deposits_lost() -> AbstractContextManager[object]:
+    """A region that goes back finds no copy at its trustees, as if they had all gone back too."""
+    return patch.object(*_place("recovery.deposits.taking_back.fullest_copy"), lambda _: None)
+
+
 @contextmanager
 def shrunk_limits(chance: random.Random, but: tuple[str, ...]) -> Iterator[None]:
     """A quarter of all seeds keep every limit as it is shipped."""
@@ -61,4 +69,6 @@ def shrunk_limits(chance: random.Random, but: tuple[str, ...]) -> Iterator[None]
         for path, values in SMALL_VALUES.items():
             if chance.random() < share and path not in but:
                 patches.enter_context(patch.object(*_place(path), chance.choice(values)))
+        if chance.random() < SHARE_WITH_LOST_DEPOSITS:
+            patches.enter_context(deposits_lost())
         yield

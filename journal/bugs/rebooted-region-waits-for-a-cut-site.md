@@ -1,6 +1,6 @@
 # A rebooted region waited for a site that its projects never used
 
-This is open, and new in 0.7.0. No fix has been tried.
+This is fixed, and was never released. A region now [deposits what it gives out](../design/deposits.md) with five sites, and takes it back from any four.
 
 A reboot of most of a region's machines together counts as a loss, because disks that went back could otherwise pay quota
 twice. The region then recounts, and waits for every site that has served. We accepted that as a rare cost. It is not
@@ -10,6 +10,6 @@ rare enough, since a large fleet always has one site cut.
 and the affinity pins all waited for the one site that the run keeps cut. The run was stopped after five minutes in its last
 step, which fills each quota again.
 
-There are two ways out. Without `take_blackouts_for_losses`, a majority that goes back across a reboot is again not noticed,
+There were two ways out. Without `take_blackouts_for_losses`, a majority that goes back across a reboot is again not noticed,
 as in 0.6.0. The better way is for another group to store each mint before it counts, so that a recount need not wait for
-silent sites. `tests/compute/test_rebooted_regions.py` shows the wait with a keyed launch.
+silent sites. `tests/compute/test_rebooted_regions.py` showed the wait with a keyed launch.

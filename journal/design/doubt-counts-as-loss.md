@@ -1,5 +1,7 @@
 # Every vouch for a region is an accepted loss
 
+The rule stands, but its cost has gone: with [deposits](deposits.md), such a region no longer waits for every site.
+
 **Decision.** A region that is vouched for always begins as after a restore. It no longer tries to find out whether the vouch was
 mistaken. That closed the last case in which a vouch paid quota twice, and removed about 200 lines.
 

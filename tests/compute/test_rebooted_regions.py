@@ -2,14 +2,14 @@
 
 import pytest
 
+from tests.recovery.lost_deposits import deposits  # noqa: F401
+
 REGION = "region-01"
 MENDS_WITHIN_S = 10
 
 
-@pytest.mark.parametrize(
-    "loses_its_leader",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
+@pytest.mark.usefixtures("deposits")
+@pytest.mark.parametrize("loses_its_leader", [False, True])
 def test_a_new_leader_does_not_begin_a_rebooted_regions_wait_again(fleet, loses_its_leader):
     tenant = fleet.new_tenant("web", cores=4)
     tenant.launch(1, key="before").expect(202)
@@ -25,10 +25,7 @@ def test_a_new_leader_does_not_begin_a_rebooted_regions_wait_again(fleet, loses_
     tenant.launch(1, key="after").expect(202)
 
 
-@pytest.mark.parametrize(
-    "is_cut",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
-)
+@pytest.mark.parametrize("is_cut", [False, True])
 def test_a_rebooted_region_waits_for_no_site_that_a_project_never_used(make_fleet, is_cut):
     fleet = make_fleet(sites=5)
     if is_cut:

@@ -7,6 +7,9 @@ from skerry.models.servers import LaunchKey
 from tests.compute.sites import listed
 from tests.quota.test_mistaken_vouch import vouch_after
 from tests.quota.test_restored_projects import by_restore
+from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("deposits")
 
 REGION = "region-01"
 
@@ -35,6 +38,7 @@ def test_a_repeat_is_refused_or_gets_its_first_answer(fleet, monkeypatch):
     assert len(listed(fleet.tenant)) == 7
 
 
+@only_if_lost
 def test_a_cut_site_holds_up_only_keys_with_no_site_and_gives_its_own_when_it_heals(fleet):
     go_back = by_restore(fleet, REGION)
     first = fleet.tenant.at("site-004").boot(key="k")

@@ -6,8 +6,12 @@ from simulation.fleet.client import COMPUTE, IMAGE_ID
 from tests.compute.test_groups import boot_member, site_of
 from tests.compute.test_placement import begin_member, new_group
 from tests.quota.test_repair import back_up, restore
+from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("deposits")
 
 
+@only_if_lost
 def test_an_affinity_group_stays_at_its_site_when_its_region_forgets_where_that_is(make_fleet):
     fleet = make_fleet(sites=4)
     group, stranger = new_group(fleet.tenant, "affinity"), fleet.tenant.at("site-002")

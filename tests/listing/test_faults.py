@@ -194,7 +194,9 @@ def test_index_answers_in_the_end_without_a_site_that_nobody_has(fleet):
     assert fleet.tenant.at("site-002").show(fleet.servers["site-003"]).status == 503
 
 
-def test_site_put_back_to_an_old_copy_of_its_disk_is_reloaded(fleet):
+def test_site_put_back_to_an_old_copy_of_its_disk_is_reloaded(fleet, monkeypatch):
+    """With no sign of a reboot, so that the site itself never notices."""
+    monkeypatch.setattr("skerry.store.raft.Raft.announce_blackout", lambda _: None)
     node, tenant = fleet["site-003/node-1"], fleet.tenant.at("site-003")
     old_disk = node.drive.image()
     tenant.destroy(fleet.servers["site-003"]).expect(204)

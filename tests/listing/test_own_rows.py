@@ -73,7 +73,9 @@ def test_index_that_lags_far_is_asked_twice_only_once(settled, monkeypatch):
     assert asked_twice(settled) == before + 1
 
 
-def test_site_on_an_old_disk_does_not_list_its_lost_history(make_fleet):
+def test_site_on_an_old_disk_does_not_list_its_lost_history(make_fleet, monkeypatch):
+    """With no sign of a reboot, so that the site itself never notices."""
+    monkeypatch.setattr("skerry.store.raft.Raft.announce_blackout", lambda _: None)
     fleet = make_fleet(sites=3, replicas=1)
     node, tenant = fleet["site-003/node-1"], fleet.tenant.at("site-003")
     tenant.boot(name="kept")

@@ -329,17 +329,20 @@ def test_nor_does_it_pass_over_that_restore_when_it_is_lost_again(
     make_project(office)
 
 
-def test_the_operator_sees_one_list_of_who_is_awaited(make_office):
+@pytest.mark.parametrize("are_lost", [False, True])
+def test_the_operator_sees_one_list_of_who_is_awaited(make_office, monkeypatch, are_lost):
+    if are_lost:
+        monkeypatch.setattr("skerry.recovery.deposits.taking_back.fullest_copy", lambda _: None)
     office = make_office(sites=4)
     lose = by_restore(office, REGION)
     office.stop(PLAIN, SITE, OTHER)
     office.begin(lose())
     office.world.run_for(20)
     waits = {wait.resource: wait.holders for wait in awaited(store_of(office))}
-    assert waits["directory's changes"] == waits["key claims"] == (SITE, OTHER, PLAIN)
+    assert waits["directory's changes"] == waits["deposits"] == (SITE, OTHER, PLAIN)
     bring_back(office, SITE, OTHER)
     waits = {wait.resource: wait.holders for wait in awaited(store_of(office))}
-    resources = ("affinity pins", "key claims", "networks and aggregates", "quota rights")
+    resources = ["networks and aggregates", *["deposits", "quota rights"] * are_lost]
     assert waits == dict.fromkeys(resources, (PLAIN,))
     bring_back(office, PLAIN)
     assert awaited(store_of(office)) == []

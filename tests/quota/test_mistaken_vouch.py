@@ -8,6 +8,9 @@ from skerry.quota.rights import Purse
 from skerry.store.operations import VOUCH, Vouch
 from tests.quota.probes import fill, remove
 from tests.quota.test_restored_projects import keep_launching
+from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("deposits")
 
 REGION = "region-01"
 
@@ -67,6 +70,7 @@ def test_a_region_that_forgot_only_an_aggregate_hears_of_it_again(make_fleet):
 
 
 @pytest.mark.parametrize("cut", [(), ("site-004",)])
+@only_if_lost
 def test_after_a_true_vouch_a_region_pays_once_every_site_has_answered(make_fleet, cut):
     fleet = make_fleet(sites=5)
     tenant, fresh = fleet.new_tenant("web", cores=8), fleet.new_tenant("fresh", cores=4)

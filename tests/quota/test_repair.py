@@ -26,6 +26,7 @@ from tests.quota.probes import (
     settle_at,
     usage,
 )
+from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
 
 
 def retire(fleet, site):
@@ -136,6 +137,8 @@ def test_restored_hub_does_not_lend_the_same_rights_twice(fleet):
 
 
 @pytest.mark.parametrize("had_a_ledger", [True, False])
+@only_if_lost
+@pytest.mark.usefixtures("deposits")
 def test_restored_ledger_does_not_grant_the_same_rights_twice(fleet, had_a_ledger):
     tenant = fleet.new_tenant("amnesiac", **({"cores": 20} if had_a_ledger else {}))
     region = ledger_of(tenant)

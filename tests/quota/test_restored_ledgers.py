@@ -10,6 +10,9 @@ from skerry.monitoring.reserves import Reserves, atlas_of
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
 from tests.quota.probes import FAR, HUB, NEAR, SETTLE_S, fill, settle_at
 from tests.quota.test_restored_projects import REGION, by_restore, either_way, tenant_homed_in
+from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("deposits")
 
 UNUSED = "site-009"
 
@@ -58,6 +61,7 @@ def restored_with_a_site_cut(fleet, cores):
     return tenant
 
 
+@only_if_lost
 def test_a_limit_reads_as_it_was_set_while_it_is_counted_again(fleet):
     tenant = restored_with_a_site_cut(fleet, cores=10)
     path = f"{COMPUTE}/os-quota-sets/{tenant.project_id}"
@@ -68,6 +72,7 @@ def test_a_limit_reads_as_it_was_set_while_it_is_counted_again(fleet):
     assert absolute["maxTotalCores"] == 10
 
 
+@only_if_lost
 def test_sites_that_answer_stop_at_a_limit_that_is_lowered_meanwhile(fleet):
     tenant = restored_with_a_site_cut(fleet, cores=40)
     assert UNUSED in fleet.admin.set_limits(tenant.project_id, cores=2).expect(504).body.decode()
@@ -77,6 +82,7 @@ def test_sites_that_answer_stop_at_a_limit_that_is_lowered_meanwhile(fleet):
     assert len(fill(tenant, NEAR)) == 1
 
 
+@only_if_lost
 def test_a_site_that_was_down_when_the_limit_was_lowered_stops_at_it_too(fleet):
     tenant = tenant_homed_in(fleet, REGION, "web", cores=40)
     settle_at(tenant, NEAR, servers=1)
@@ -92,6 +98,7 @@ def test_a_site_that_was_down_when_the_limit_was_lowered_stops_at_it_too(fleet):
 
 
 @pytest.mark.parametrize("cores", [40, 50])
+@only_if_lost
 def test_they_go_on_spending_under_a_limit_that_is_kept_or_raised(fleet, cores):
     tenant = restored_with_a_site_cut(fleet, cores=40)
     fleet.admin.set_limits(tenant.project_id, cores=cores).expect(504)

@@ -12,6 +12,9 @@ from skerry.monitoring.doctor import diagnose
 from tests.compute.test_bad_disks import accept_loss
 from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove, settle_at, usage
 from tests.quota.test_repair import back_up, give_up_sites, restore
+from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("deposits")
 
 REGION = "region-01"
 ONE, TWO = "site-002", "site-004"
@@ -82,6 +85,7 @@ def test_a_project_made_since_the_backup_keeps_its_limit_and_its_use(fleet, prep
 
 
 @either_way
+@only_if_lost
 def test_a_project_made_since_the_backup_gets_no_rights_while_a_holder_is_cut(fleet, prepare):
     go_back = prepare(fleet, REGION)
     tenant = tenant_homed_in(fleet, REGION, "young", cores=4)
@@ -99,6 +103,7 @@ def test_a_project_made_after_the_restore_waits_for_no_site(fleet):
     assert len(fill(tenant_homed_in(fleet, REGION, "new", cores=4), FAR)) == 4
 
 
+@only_if_lost
 def test_a_ledger_decides_nothing_until_its_limit_has_been_taken_back(fleet):
     tenant = tenant_homed_in(fleet, REGION, "raised", cores=2)
     go_back = by_restore(fleet, REGION)
@@ -116,6 +121,7 @@ def test_a_ledger_decides_nothing_until_its_limit_has_been_taken_back(fleet):
     assert len(fill(tenant, NEAR)) == 4
 
 
+@only_if_lost
 def test_the_doctor_names_a_limit_that_a_restored_region_has_yet_to_enforce(fleet):
     tenant = tenant_homed_in(fleet, REGION, "web", cores=2)
     go_back = by_restore(fleet, REGION)
@@ -185,6 +191,7 @@ def test_a_launch_that_outruns_its_projects_record_fetches_it(fleet, monkeypatch
     tenant.launch(1, FAR).expect(202)
 
 
+@only_if_lost
 def test_a_limit_that_was_lowered_since_the_backup_binds_while_the_recount_waits(fleet):
     tenant = tenant_homed_in(fleet, REGION, "lowered", cores=8)
     servers = fill(tenant, NEAR)

@@ -11,6 +11,7 @@ from tests.quota.probes import FAR, NEAR, SETTLE_S, fill, ledger_of, remove
 from tests.quota.test_repair import back_up, restore, retire
 from tests.quota.test_reserves import OTHER, launches_when_cut, reserve, reserved
 from tests.quota.test_restored_projects import keep_launching
+from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
 
 
 @pytest.fixture
@@ -98,6 +99,8 @@ def test_what_a_retired_site_held_goes_to_the_reserve_with_no_launch(fleet, tena
     assert launches_when_cut(tenant, FAR) == 4
 
 
+@only_if_lost
+@pytest.mark.usefixtures("deposits")
 def test_reserves_that_a_restore_brings_back_past_the_limit_can_be_given_up(fleet, monkeypatch):
     """A leader of 0.5.0 copied only the limit into the project's record."""
     append = log.append

@@ -10,7 +10,7 @@ import click
 from simulation.forks import Died, in_forks
 from verification.escrow.refusals import Race
 from verification.escrow.rights import Bounds
-from verification.escrow.rules import RULES
+from verification.escrow.rules import DEPOSITED, RULES
 from verification.escrow.search import explore
 from verification.escrow.stage import LEDGER, Broken
 from verification.escrow.walk import Walk
@@ -52,6 +52,12 @@ SEARCHES = {
         "abc", pays=2, retirements="b", recounts=1, launches=0, delays=0
     ),
     "retired, ledger restored": Bounds(retirements="a", restores=(LEDGER,), recounts=1, delays=0),
+    "the ledger is taken back": DEPOSITED._replace(mints=2, delays=1),
+    "taken back in a recount": DEPOSITED._replace(recounts=1),
+    "taken back and lowered": DEPOSITED._replace(sites="a", limits=(0, 1), launches=1),
+    "taken back, and a site is restored": DEPOSITED._replace(restores=(LEDGER, "a")),
+    "taken back twice": DEPOSITED._replace(restores=(LEDGER, LEDGER), pays=0, sites="a"),
+    "taken back after its deletion": DEPOSITED._replace(is_revived=True),
     "403: censuses overlap": Race(censuses=2, changes=2, elections=0),
     "403: room goes to others": Race(censuses=2, changes=2, elections=0, finds_room=True),
     "403: a leader changes": Race(censuses=1, changes=2, elections=1),

@@ -3,12 +3,15 @@
 Each step has a new leader, so nothing here rests on memory.
 """
 
+import dataclasses
 from functools import cache
 from typing import NamedTuple
 
+from skerry.directory.restore import _has_its_ledger
 from skerry.mapper import replace
 from skerry.models.directory import Project
-from skerry.models.quota import Appointment, Ledger, Rights
+from skerry.models.quota import Account, Appointment, Ledger, Rights
+from skerry.quota.deposited import take_back
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Books, Ledgers, read_ledger
 from skerry.quota.notes import Ask, Count, Envelope, Notice, Pay, Recount, Statement
@@ -49,7 +52,8 @@ class Party(NamedTuple):
 
 
 class Parties:
-    def __init__(self, sites):
+    def __init__(self, sites, may_forget=True):
+        self._may_forget = may_forget
         self.names = (*sites, LEDGER)
         self.states, self.notes = Numbering(), Numbering()
         self._atlas = cache(lambda retired: atlas_of(topology_of(sites, retired)))
@@ -90,6 +94,7 @@ class Parties:
         if party.name == LEDGER:
             return Ledgers(LEDGER, atlas)
         site = Site(party.name, atlas, Policy(), self._runtime, lambda: party.knows_its_use)
+        site = dataclasses.replace(site, may_forget=lambda _: self._may_forget)
         return Holder(site, lambda *_: None)
 
     def _tell(self, party, step, sender, *notes, era=None):
@@ -174,6 +179,9 @@ class Parties:
         books = Books(step, self._atlas(party.retired), PROJECT)
         books.set_limit(ONE * limit)
         books.close()
+        if party.project.limit is not None:
+            party = party._replace(project=replace(party.project, limit=ONE * limit))
+        return party
 
     def _set_reserve(self, party, step, site):
         books = Books(step, self._atlas(party.retired), PROJECT)
@@ -185,6 +193,18 @@ class Parties:
         for row in step.tx.rows():
             step.tx.delete(row)
         return party._replace(project=replace(party.project, limit=ONE * limit))
+
+    def _take_back(self, party, step, copy, is_in_time):
+        """In time, the project's record need not tell of the restore."""
+        copy = self.states[copy]
+        accounts = [row for row in copy.rows if type(row) is Account]
+        if ledger := copy.store().get(Ledger, PROJECT):
+            take_back(step.tx, ledger, accounts, copy.restored_at)
+        if is_in_time and _has_its_ledger(step.tx, party.project):
+            party = party._replace(
+                project=replace(party.project, restored_at=copy.project.restored_at)
+            )
+        return party
 
     def _retire(self, party, _step, retired):
         return party._replace(retired=retired)

@@ -41,6 +41,10 @@ class Bounds(NamedTuple):
     is_young: bool = False
     # Another region gives the restored ledger its latest limit back, so that still binds.
     takes_back: bool = False
+    # The trustees give the restored ledger back, at once or at any later moment. What they had yet
+    # to store sent no note, so their copy is the ledger as it was at some moment of the search.
+    is_deposited: bool = False
+    copy: int | None = None
 
     def model(self):
         return Model(self)
@@ -50,7 +54,7 @@ class Model:
     """A state is (parties, held notes, what may still happen, next backup, promised limit)."""
 
     def __init__(self, bounds):
-        self._parties = parties = Parties(tuple(bounds.sites))
+        self._parties = parties = Parties(tuple(bounds.sites), not bounds.is_deposited)
         self._step, self._view, self._states = parties.step, parties.view, parties.states
         self._ledger, self._bounds = len(bounds.sites), bounds
         nodes = parties.start(bounds.limit)
@@ -78,6 +82,7 @@ class Model:
         if left.restores:
             yield ("back up",), (nodes, held, left, self._backup(nodes, left), promised)
             rest = self._spend(left, "restores")
+            rest = rest._replace(copy=None) if left.restores[0] == LEDGER else rest
             for after in self._restored(nodes, left, backup):
                 limit = promised
                 if left.restores[0] == LEDGER and not left.takes_back:
@@ -86,7 +91,15 @@ class Model:
                     limit = max(promised, out, self._bounds.limit, *self._bounds.limits)
                 again = backup if rest.restores[:1] == left.restores[:1] else None
                 again = self._backup(self.start[0], rest) if again is None else again
+                if left.is_deposited and left.restores[0] == LEDGER:
+                    at_once = self._after(after, self._ledger, "take_back", nodes[-1], True)[0]
+                    yield ("restore with deposits",), (at_once, held, rest, again, limit)
+                    rest = rest._replace(copy=nodes[-1])
                 yield ("restore", left.restores[0]), (after, held, rest, again, limit)
+        if left.copy is not None:
+            after = self._after(nodes, self._ledger, "take_back", left.copy, False)[0]
+            rest, limit = left._replace(copy=None), self._promise(after, promised)
+            yield ("find the deposits",), (after, held, rest, backup, limit)
 
     def check(self, state):
         self._check_now(state[0], state[4])
@@ -139,7 +152,7 @@ class Model:
             yield ledger, ("notify", site), None
             if left.is_revived and party.project == RECORD:
                 yield place, ("learn", None), None
-            if records[-1].restored_at:
+            if self._states[nodes[-1]].restored_at:
                 yield place, ("learn", _for_a_site(records[-1])), None
             for era, restored_at in eras:
                 if era.number > rights.era.number:
@@ -227,7 +240,8 @@ class Model:
     def _settle(self, nodes):
         """Faults stop, and a centre that misses rights asks for one recount."""
         record = self._states[nodes[-1]].project
-        if not record.restored_at and not all(self._states[node].project for node in nodes):
+        is_restored = self._states[nodes[-1]].restored_at
+        if not is_restored and not all(self._states[node].project for node in nodes):
             return  # The restore that undoes the deletion is yet to come.
         for place in range(self._ledger):
             nodes = self._after(nodes, place, "learn", _for_a_site(record))[0]

@@ -50,6 +50,7 @@ AMNESIA = Bounds(restores=(LEDGER,), mints=2, recounts=1, launches=0)
 RETIRE = Bounds(retirements="a", recounts=2, launches=0, delays=0)
 REFILL = Bounds(limit=2, reserves="a", mints=2, pays=0, limits=(0, 2), delays=0)
 REVIVE = Bounds(restores=(LEDGER,), is_revived=True, launches=0)
+DEPOSITED = Bounds(restores=(LEDGER,), is_deposited=True, takes_back=True, launches=0, delays=0)
 RACE = Race(censuses=2, changes=1, elections=0)
 ROOM = Race(censuses=2, changes=2, elections=0, finds_room=True)
 
@@ -137,6 +138,15 @@ RULES = [
     Rule("A site goes on burning until the restored ledger has counted",
          Bounds(restores=(LEDGER,), limits=(0,), takes_back=True, pays=0, delays=0), UNSAFE,
          "rights.Purse.follow", "kept_before=rights.keeps", ""),
+    Rule("A site keeps a deleted project's totals while its ledger is deposited",
+         DEPOSITED._replace(is_revived=True), UNSAFE + STUCK,
+         "holder.Holder.wake", "self._site.may_forget(project_id)", "True"),
+    Rule("A ledger that had yet to recount is not taken back",
+         DEPOSITED._replace(restores=(LEDGER, LEDGER), sites="a"), UNSAFE,
+         "deposited.take_back", "ledger.incarnation < epoch or ", ""),
+    Rule("A ledger that has recounted is not replaced by its copy",
+         DEPOSITED._replace(pays=0), UNSAFE,
+         "deposited.take_back", " or (own and _has_decided(tx, own))", ""),
     Rule("A retired site is written off", RETIRE, STUCK,
          "ledger.Books._is_lost", "return site", "return False and site"),
     Rule("A retired payee makes the recount ask everybody",

@@ -1,6 +1,7 @@
 """A region that went back in time has forgotten the claims of keyed launches (`key_claims.py`).
 
-It takes no claim until every site has said which keys have landed there.
+It takes them back from its trustees. If their copies are lost, it takes no claim until every site
+has said which keys have landed there.
 """
 
 from collections.abc import AsyncIterator
@@ -15,14 +16,16 @@ from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.servers import KeyClaim, LaunchKey
 from skerry.net.rpc import regions
 from skerry.net.topology import Topology, group_of
-from skerry.recovery import Resource, recover
+from skerry.recovery import DEPOSITS, Deposits, Resource, recover
 from skerry.runtime import errands
 
 PAGE_TIMEOUT_S = 3.0
 QUIET_S = errands.TIMEOUT_S + 1.0
 """By then no launch is still acting on something that the region has forgotten deciding."""
 
-CLAIMS = Resource("key claims", "It was restored, and is asking the sites which keys they have.")
+CLAIMS = Resource(
+    "key claims", "It was restored, and is asking the sites which keys they have.", DEPOSITS
+)
 
 
 class Page(msgspec.Struct, frozen=True):
@@ -62,7 +65,7 @@ def every_site(topology: Topology, _: Reader) -> list[str]:
     return [site.name for site in topology.enrolled_sites()]
 
 
-def recover_claims(homes: Homes) -> None:
+def recover_claims(homes: Homes, deposits: Deposits) -> None:
     """For region nodes."""
 
     async def collect(site: str) -> AsyncIterator[list[KeyClaim]]:
@@ -73,7 +76,8 @@ def recover_claims(homes: Homes) -> None:
             if (cursor := page.cursor) is None:
                 return
 
-    recover(homes, CLAIMS, partial(every_site, homes.topology), collect, _store, QUIET_S)
+    deposits.add(KeyClaim, settles=CLAIMS)
+    recover(homes, CLAIMS, partial(every_site, homes.topology), collect, _store, QUIET_S, DEPOSITS)
 
 
 def _store(tx: Transaction, _site: str, claim: KeyClaim) -> None:

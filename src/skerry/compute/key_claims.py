@@ -17,6 +17,7 @@ from skerry.directory.placement import project_region
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.servers import KeyClaim, LaunchKey
 from skerry.net.topology import Identity
+from skerry.recovery import Deposits
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
 
 CLAIM_TIMEOUT_S, FIND_TIMEOUT_S, WITHDRAW_TIMEOUT_S = 5.0, 2.0, 1.5
@@ -41,12 +42,12 @@ FIND: Procedure[Request, KeyClaim | None] = Procedure("compute.find_key", Reques
 WITHDRAW: Procedure[KeyClaim, bool] = Procedure("compute.withdraw_key", KeyClaim, bool)
 
 
-def serve_key_claims(homes: Homes) -> None:
+def serve_key_claims(homes: Homes, deposits: Deposits) -> None:
     """For region nodes."""
-    homes.serve_write(CLAIM, _claim, _is_site)
+    deposits.serve_write(CLAIM, _claim, _is_site)
     homes.serve_write(RELEASE, _release, _is_site)
     homes.serve_read(FIND, lambda reader, request: reader.get(KeyClaim, *request), _is_site)
-    recover_claims(homes)
+    recover_claims(homes, deposits)
 
 
 def _is_site(peer: Identity) -> bool:

@@ -1,6 +1,7 @@
 """A region that went back in time has forgotten where affinity groups went meanwhile.
 
-So it pins none until every site has said which of them it has members of.
+It takes its pins back from its trustees. If their copies are lost, it pins nothing until every site
+has said which groups it has members of.
 """
 
 from collections.abc import AsyncIterator
@@ -10,12 +11,13 @@ from skerry.compute.claim_recovery import QUIET_S, every_site
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.models.servers import AffinityPin
 from skerry.net.topology import Topology
-from skerry.recovery import Resource, recover
+from skerry.recovery import DEPOSITS, Deposits, Resource, recover
 
 PINS = Resource(
     "affinity pins",
-    "The affinity group's region was restored, and has yet to hear from every site where the "
+    "The affinity group's region was restored, and has yet to hear from the sites where the "
     "members are. Nothing was created. Try again.",
+    DEPOSITS,
 )
 
 # The pins that a site's members stand for, and whether those are proof: not just after a restore.
@@ -25,7 +27,7 @@ PROVEN: Procedure[None, Proof] = Procedure("compute.proven_pins", None, Proof)
 CONFIRM: Procedure[AffinityPin, bool] = Procedure("compute.confirm_pin", AffinityPin, bool)
 
 
-def recover_pins(homes: Homes) -> None:
+def recover_pins(homes: Homes, deposits: Deposits) -> None:
     """For region nodes."""
     topology = homes.topology
 
@@ -34,8 +36,9 @@ def recover_pins(homes: Homes) -> None:
         ours = (pin for pin in pins if topology.region_for_name(pin.group_id).name == homes.group)
         yield [(pin, is_sure) for pin in ours if pin.site == site]
 
-    recover(homes, PINS, partial(every_site, topology), collect, _store, QUIET_S)
-    homes.serve_write(CONFIRM, partial(_confirm, topology), lambda peer: peer.role == "site")
+    deposits.add(AffinityPin, settles=PINS)
+    recover(homes, PINS, partial(every_site, topology), collect, _store, QUIET_S, DEPOSITS)
+    deposits.serve_write(CONFIRM, partial(_confirm, topology), lambda peer: peer.role == "site")
 
 
 def _store(tx: Transaction, _site: str, proof: tuple[AffinityPin, bool]) -> None:

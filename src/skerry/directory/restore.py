@@ -29,10 +29,12 @@ from skerry.models.directory import (
     Project,
     Republication,
 )
+from skerry.models.quota import Ledger
 from skerry.net.topology import Group
-from skerry.recovery import Resource
+from skerry.recovery import Resource, is_first_try
 from skerry.runtime.errors import SkerryError
 
+LOOK_EVERY_S = 0.05
 _NAMES = Resource("unique names")
 
 
@@ -51,6 +53,8 @@ class Restorer:
             Republication, homes.local.restored_at
         ):
             await Search(homes, self._copy).run()
+        while is_first_try(homes.local) and log.is_restoring(homes.local):
+            await asyncio.sleep(LOOK_EVERY_S)
         while log.is_restoring(homes.local):
             try:
                 await homes.write_now(self._republish_some)
@@ -101,7 +105,7 @@ class Restorer:
             if kind := log.KINDS.get(entry.kind):
                 key = log.entry_key(entry)
                 match record := tx.get(kind, *key):
-                    case Project():
+                    case Project() if not _has_its_ledger(tx, record):
                         record = replace(record, restored_at=tx.restored_at)
                     case KeyPair():
                         record = replace(record, number=record.number or record.sequence)
@@ -164,6 +168,12 @@ class Restorer:
             for (label, name), owner_id in owners.items()
             if (claim := tx.get(NameClaim, label, name)) is None or claim.owner_id != owner_id
         ]
+
+
+def _has_its_ledger(reader: Reader, project: Project) -> bool:
+    """From the region's trustees. If not, its record must tell the sites to count again."""
+    ledger = reader.get(Ledger, project.id)
+    return ledger is not None and ledger.incarnation >= reader.restored_at
 
 
 def _put_in_turn(tx: Transaction, early: EarlyEntry) -> None:

@@ -16,7 +16,7 @@ from skerry.net.topology import Identity
 from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import Invalid
 from skerry.runtime.timing import spent
-from skerry.store.interface import Change, LocalReplica, Store, View, Writes
+from skerry.store.interface import Change, Hold, LocalReplica, Store, View, Writes
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
@@ -67,6 +67,9 @@ class Homes:
             return encode(transaction(tx, _argument(procedure, argument)))
 
         self._store.serve_write(procedure.name, run, allow)
+
+    def hold_results(self, procedure: Procedure[Any, Any], hold: Hold) -> None:
+        self._store.hold_results(procedure.name, hold)
 
     def serve_read(
         self,

@@ -139,6 +139,10 @@ class Ledger(Record, kw_only=True, frozen=True):
     """The store's latest restore, once a recount has made `out` true again."""
     centre: Appointment = Appointment()
     reserves: dict[str, Size] = {}  # noqa: RUF012
+    taken_back_at: int = 0
+    """When it last came from the trustees: that restore, or any era that it had begun since."""
+    awaits_record: bool = False
+    """Since then, it has yet to take its limit and reserves from the project's record."""
 
 
 @model("ledger_account", home="region", key=("project_id", "site"))

@@ -20,7 +20,7 @@ from skerry.compute.key_life import KeyLife
 from skerry.compute.outlines import serve_outlines
 from skerry.compute.service import Compute
 from skerry.compute.settings import SERVERS, awaited_host, unheard_host
-from skerry.directory import Directory, Tokens
+from skerry.directory import Directory, Tokens, ticks
 from skerry.directory.taking_back import serve_taking_back
 from skerry.listing import RegionListing, SiteListing, TenantFile
 from skerry.listing.polling.witness import Witness
@@ -31,6 +31,7 @@ from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology
 from skerry.node.care.revoked import stop_when_revoked
 from skerry.quota import RegionQuota, SiteQuota
+from skerry.recovery import Deposits, serve_as_trustee
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, Disk
 from skerry.runtime.errors import Invalid
@@ -100,13 +101,15 @@ async def start_node(
         if index is None:
             TenantFile(rpc, disk)
         Witness(rpc)
-        serve_pins(homes, tokens)
+        deposits = Deposits(homes, is_fleet_upgraded=ticks.has_begun)
+        serve_pins(homes, tokens, deposits)
         serve_region_room(homes)
-        serve_key_claims(homes)
+        serve_key_claims(homes, deposits)
         KeyLife(homes)
         serve_outlines(homes, tokens)
-        node = RegionNode(*shared, RegionQuota(homes, tokens), index)
+        node = RegionNode(*shared, RegionQuota(homes, tokens, deposits), index)
     else:
+        serve_as_trustee(homes)
         site = _site_services(homes, tokens, directory, monitoring, disk)
         node = SiteNode(*shared, site.quota, site.listing, site.compute, _gateway(site))
     await rpc.listen(listen or member.lan)

@@ -4,8 +4,8 @@ A launch that finds too few rights is parked. The site asks the nearest holders,
 and pay it directly; what they cannot pay goes on to the project's centre. Parked launches run again
 right after the transaction that brings their rights, so nothing takes a payment from under them.
 
-A site deals in a project's rights only while it has the project's record. So if that is missing,
-the totals can go: the project was deleted, and only a restore, which voids them, can bring it back.
+A site deals in a project's rights only while it has the project's record. Once that and the
+ledger are gone, the totals can go too, as a restore that brings the project back then voids them.
 
 Nor does it deal while its disks are in doubt, after a power cut or a vouch. To the others it is
 still down.
@@ -17,7 +17,7 @@ from functools import partial
 
 from skerry.mapper import Parked, Postponed, Transaction, replace
 from skerry.models.directory import Project
-from skerry.models.quota import NOTHING
+from skerry.models.quota import NOTHING, Rights
 from skerry.models.size import Size
 from skerry.quota.notes import Envelope
 from skerry.quota.rights import Purse, last_restore
@@ -119,7 +119,8 @@ class Holder:
             return None
         del self._memories[project_id]
         step.wakes[project_id] = None
-        if not (purse := Purse(step.tx, project_id)).rights.used:
+        purse, has_totals = Purse(step.tx, project_id), step.tx.get(Rights, project_id)
+        if not purse.rights.used and (not has_totals or self._site.may_forget(project_id)):
             purse.forget()
 
     def resume(self, project_id: str, idle: Size) -> None:

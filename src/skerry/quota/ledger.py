@@ -61,22 +61,38 @@ def read_ledger(reader: Reader, project_id: str) -> Ledger:
         limit = project.limit if project and project.limit is not None else DEFAULT_LIMIT
         incarnation = restored_at if is_new else 0
         ledger = Ledger(project_id=project_id, limit=limit, enforced=limit, incarnation=incarnation)
-    if ledger.incarnation >= restored_at:
-        return ledger
-    # The directory has taken its later changes back from the other groups.
-    project = reader.get(Project, project_id) if ledger.era.number < restored_at else None
+    if ledger.incarnation < restored_at:
+        ledger = _as_recorded(reader, ledger) if ledger.era.number < restored_at else ledger
+        # A higher limit may have been lost, and rights minted up to it.
+        return replace(ledger, enforced=NO_LIMIT, awaits_record=False)
+    if ledger.awaits_record and not is_restoring(reader):
+        ledger = _as_recorded(reader, ledger)
+        return replace(ledger, enforced=ledger.enforced.at_least(ledger.limit))
+    return ledger
+
+
+def _as_recorded(reader: Reader, ledger: Ledger) -> Ledger:
+    """The directory has taken its later changes back from the other groups."""
+    project = reader.get(Project, ledger.project_id)
     if project and project.limit is not None:
         ledger = replace(ledger, limit=project.limit)
     if project and project.reserves_era > ledger.era.number:
         ledger = replace(ledger, reserves=dict(project.reserves))
-    # A higher limit may have been lost, and rights minted up to it.
-    return replace(ledger, enforced=NO_LIMIT)
+    return ledger
+
+
+def is_open(reader: Reader, project_id: str) -> bool:
+    """While the directory is being taken back, only a ledger that came from the trustees is."""
+    if not is_restoring(reader):
+        return True
+    ledger = reader.get(Ledger, project_id) if reader.row(Project, project_id) else None
+    return ledger is not None and ledger.incarnation >= reader.restored_at
 
 
 def has_work(reader: Reader, project_id: str) -> bool:
     ledger = read_ledger(reader, project_id)
     is_settled = ledger.enforced == ledger.limit and ledger.limit.covers(ledger.out)
-    is_restored = ledger.incarnation < reader.restored_at
+    is_restored = ledger.incarnation < reader.restored_at or ledger.awaits_record
     return bool(ledger.is_counting or ledger.reserves or is_restored or not is_settled)
 
 
@@ -86,15 +102,15 @@ def uncounted_sites(reader: Reader, ledger: Ledger) -> list[str]:
 
 
 class Ledgers:
-    """They are silent while the region is finding what it may have forgotten."""
-
     def __init__(self, name: str, atlas: Atlas) -> None:
         self._name, self._atlas = name, atlas
 
     def receive(self, step: Step, sender: str, envelope: Envelope) -> None:
         project_id = envelope.project_id
         is_homed_here = self._atlas.ledger_of(project_id) == self._name
-        is_known = is_homed_here and step.tx.row(Project, project_id) and not is_restoring(step.tx)
+        is_known = (
+            is_homed_here and step.tx.row(Project, project_id) and is_open(step.tx, project_id)
+        )
         if is_known and self._atlas.is_site(sender):
             books = Books(step, self._atlas, project_id)
             for note in envelope.notes:
@@ -102,7 +118,7 @@ class Ledgers:
             books.close()
 
     def wake(self, step: Step, project_id: str) -> None:
-        if is_restoring(step.tx):
+        if not is_open(step.tx, project_id):
             return
         books = Books(step, self._atlas, project_id)
         if step.tx.row(Project, project_id):
@@ -133,6 +149,18 @@ class Books:
                     Account(project_id=project_id, site=old.site, incarnation=old.incarnation)
                 )
             self._begin_era(asks_everybody=True)
+        elif self.ledger.awaits_record and not is_restoring(step.tx):
+            self._take_record()
+
+    def _take_record(self) -> None:
+        """If its copy was found late, the sites may have begun the recount of a lost one."""
+        copied = self._tx.get(Ledger, self.ledger.project_id) or self.ledger
+        self.ledger = ledger = replace(self.ledger, awaits_record=False)
+        if ledger.reserves != copied.reserves:
+            self._open_accounts(list(ledger.reserves))
+        is_changed = (ledger.limit, ledger.reserves) != (copied.limit, copied.reserves)
+        if is_changed or ledger.era.number < self._last_restore:
+            self._begin_era(after=ledger.taken_back_at)
 
     @property
     def _has_forgotten(self) -> bool:
@@ -265,7 +293,7 @@ class Books:
             self._try_to_end_recount()
         self._enforce()
         step, ledger, saved = self._step, self.ledger, self._saved
-        if ledger != saved:
+        if ledger != saved or not self._tx.get(Ledger, ledger.project_id):
             self._tx.put(ledger)
         if centre := ledger.centre.site:
             is_news = (ledger.limit, ledger.out, ledger.era) != (saved.limit, saved.out, saved.era)

@@ -11,18 +11,21 @@ from msgspec.structs import astuple
 from skerry.directory import Tokens, log, project_region
 from skerry.directory.home import require_restored
 from skerry.directory.quota_class import logged_limit
-from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.mapper import Homes, Procedure, Reader, RecordChange, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED, Ledger
 from skerry.models.size import Size
 from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
-from skerry.quota.ledger import Books, Ledgers, has_work, read_ledger
+from skerry.quota.deposited import DepositedLedgers
+from skerry.quota.forgetting import serve_ended_projects
+from skerry.quota.ledger import Books, Ledgers, has_work, is_open, read_ledger
 from skerry.quota.recount import show_recount
 from skerry.quota.runner import Runner
 from skerry.quota.step import Step
 from skerry.quota.usage import (
+    AWAIT_DEPOSIT,
     CHECK_EVERY_S,
     READ_LEDGER,
     Inquiry,
@@ -31,6 +34,7 @@ from skerry.quota.usage import (
     ledger_view,
     require,
 )
+from skerry.recovery import DEPOSITS, Deposits
 from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 
 MAX_LIMIT = 2**31 - 1
@@ -80,18 +84,38 @@ SET_RESERVE: Procedure[ReserveChange, None] = Procedure("quota.set_reserve", Res
 
 
 class RegionQuota:
-    def __init__(self, homes: Homes, tokens: Tokens) -> None:
-        self._homes, self._tokens = homes, tokens
+    def __init__(self, homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
+        self._homes, self._tokens, self._deposits = homes, tokens, deposits
         self._origin = homes.topology.group(homes.group).number
         self._atlas = atlas = Atlas(homes.topology, partial(project_region, homes.topology))
-        self._runner = Runner(homes, lambda: Ledgers(homes.group, atlas))
+        deposited = DepositedLedgers(homes, deposits, lambda each: self._runner.wake_by(each))
+        self._runner: Runner[Ledgers] = Runner(
+            homes, lambda: Ledgers(homes.group, atlas), hold=deposited.hold
+        )
+        serve_ended_projects(deposits)
+        homes.watch(Project, self._open_ledgers)
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
         homes.serve_write(SET_RESERVE, self._set_reserve, nodes_and_operators)
+        homes.serve_write(AWAIT_DEPOSIT, lambda _tx, _: None, nodes_and_operators)
+        homes.hold_results(AWAIT_DEPOSIT, self._hold_change)
         homes.serve_read(READ_LEDGER, self._read_ledger, nodes_and_operators)
         homes.before_leading(upgrade.convert_region)
         homes.while_leading(partial(self._runner.lead, self._take_up))
         homes.while_leading(self._publish_missing_limits)
         homes.while_leading(partial(show_recount, homes, self._is_homed_here))
+
+    def _open_ledgers(self, changes: list[RecordChange[Project]] | None) -> None:
+        """Only a deposited ledger shows that nothing is out."""
+        for change in changes if changes and self._homes.is_leader else ():
+            project = change.after if change.stored.before is None else None
+            if project and self._is_homed_here(project.id):
+                self._runner.wake_by(project.id)
+
+    def _hold_change(self, then: Callable[[SkerryError | None], None]) -> None:
+        """A copy that is yet to be found will take the change from the project's record."""
+        if DEPOSITS.is_pending(self._homes.local):
+            return then(None)
+        self._deposits.when_stored(then)
 
     async def _publish_missing_limits(self) -> None:
         """Limits and reserves that an earlier version set."""
@@ -119,18 +143,21 @@ class RegionQuota:
                 log.append(tx, self._origin, Project, (project.id,), copy)
 
     async def _take_up(self) -> None:
-        """Wake every ledger that has work left. After a restore that is every project's."""
+        """Wake every ledger that has work left, or no row."""
         homes = self._homes
         while log.is_restoring(homes.local):
             await asyncio.sleep(CHECK_EVERY_S)
         local = homes.local
         ids = {ledger.project_id: None for ledger in local.query(Ledger)}
-        if local.restored_at:
-            ids |= {p.id: None for p in local.query(Project) if self._is_homed_here(p.id)}
+        ids |= {p.id: None for p in local.query(Project) if self._is_homed_here(p.id)}
         for project_id in ids:
-            if local.row(Project, project_id) is None or has_work(local, project_id):
+            has_rows = local.row(Project, project_id) and local.row(Ledger, project_id)
+            if not has_rows or has_work(local, project_id):
+                ledger = read_ledger(local, project_id)
+                counts = ledger.is_counting or ledger.incarnation < local.restored_at
                 self._runner.wake_by(project_id)
-                await asyncio.sleep(RECOUNT_GAP_S_PER_SITE * len(homes.topology.sites()))
+                asked = len(homes.topology.sites()) if counts else 1
+                await asyncio.sleep(RECOUNT_GAP_S_PER_SITE * asked)
 
     def _is_homed_here(self, project_id: str) -> bool:
         return self._atlas.ledger_of(project_id) == self._homes.group
@@ -157,7 +184,10 @@ class RegionQuota:
             self._change(tx, change.project_id, edit)
 
     def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
+        require_restored(tx)
         self._require_project(tx, project_id)
+        if read_ledger(tx, project_id).taken_back_at >= tx.restored_at:
+            DEPOSITS.require(tx)
         step = Step(tx, self._homes.runtime.clock.monotonic())
         books = Books(step, self._atlas, project_id)
         # A restore can leave more reserved than the limit, and that must be mended step by step.
@@ -180,6 +210,7 @@ class RegionQuota:
         return ledger_view(reader, inquiry.project_id)
 
     def _require_project(self, reader: Reader, project_id: str) -> None:
-        require_restored(reader)
+        if not is_open(reader, project_id):
+            require_restored(reader)
         if not self._is_homed_here(project_id) or reader.get(Project, project_id) is None:
             raise NotFound(f"There is no project {project_id[:100]!r}.")

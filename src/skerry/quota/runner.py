@@ -32,9 +32,13 @@ class Runner(Generic[P]):
         homes: Homes,
         make_party: Callable[[], P],
         await_record: Callable[[str, Parked], None] | None = None,
+        hold: Callable[[str, Callable[[], None]], None] | None = None,
     ) -> None:
-        """`await_record` holds notes that come before their project's record."""
-        self._await_record = await_record
+        """`await_record` holds notes that come before their project's record.
+
+        `hold` is given a project, and the function that sends a committed step's notes.
+        """
+        self._await_record, self._hold = await_record, hold
         self._homes, self._runtime, self._make_party = homes, homes.runtime, make_party
         self._party: P | None = None
         self._timers: dict[str, tuple[float, asyncio.TimerHandle]] = {}
@@ -79,7 +83,7 @@ class Runner(Generic[P]):
 
         def post(commit: asyncio.Future[None]) -> None:
             if not commit.cancelled() and commit.exception() is None:
-                self._mail.send(step.mail)
+                self._send(step)
 
         def confirm() -> None:
             # Under the same leader, an entry that commits proves that all before it have.
@@ -91,6 +95,13 @@ class Runner(Generic[P]):
             self._set_timer(project_id, at)
         if step.mail:
             asyncio.get_running_loop().call_soon(confirm)
+
+    def _send(self, step: Step) -> None:
+        if self._hold and step.mail:
+            _, envelope, _ = step.mail[0]
+            self._hold(envelope.project_id, partial(self._mail.send, step.mail))
+        else:
+            self._mail.send(step.mail)
 
     def _ring(self, project_id: str) -> None:
         del self._timers[project_id]
@@ -164,7 +175,7 @@ class Runner(Generic[P]):
 
         def finish(commit: asyncio.Future[object]) -> None:
             if not commit.cancelled() and commit.exception() is None and steps:
-                self._mail.send(steps[0].mail)
+                self._send(steps[0])
 
         commit = self._homes.write_soon(transaction, within_s)
         commit.add_done_callback(finish)

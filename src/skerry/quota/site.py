@@ -18,6 +18,7 @@ from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
+from skerry.quota.forgetting import Forgetting
 from skerry.quota.holder import Holder, project_deleted
 from skerry.quota.policy import Policy
 from skerry.quota.region import SET_LIMITS, LimitChange
@@ -61,6 +62,7 @@ class SiteQuota:
             self._lag_s,
             partial(is_open, homes),
             is_in_doubt,
+            Forgetting(homes, lambda project_id: self._runner.wake_by(project_id)).may_forget,
         )
         self._runner: Runner[Holder] = Runner(
             homes,

@@ -32,6 +32,8 @@ class Site:
     """False at a new site, until every ledger knows to wait for it."""
     is_in_doubt: Callable[[Transaction], bool] = lambda _: False
     """True while its hosts may yet show that it has forgotten what it spent and paid."""
+    may_forget: Callable[[str], bool] = lambda _: True
+    """Whether no restore can bring back that deleted project's ledger."""
 
 
 @dataclass(slots=True)

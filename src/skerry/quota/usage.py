@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from skerry.directory import Tokens
 from skerry.directory.copied import await_copy
+from skerry.directory.nearby import abandon
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import Role
 from skerry.models.quota import NOTHING, UNLIMITED, Account, Ledger, Pair
@@ -21,7 +22,7 @@ from skerry.quota.rights import read_rights
 from skerry.quota.upgrade import require_converted
 from skerry.runtime import Clock
 from skerry.runtime.errands import TIMEOUT_S, deadline_within
-from skerry.runtime.errors import Forbidden, OutcomeUnknown, SkerryError
+from skerry.runtime.errors import OTHER_VERSION, Forbidden, OutcomeUnknown, SkerryError
 
 T = TypeVar("T")
 
@@ -96,6 +97,8 @@ class SiteView(msgspec.Struct, frozen=True, array_like=True):
 
 READ_LEDGER: Procedure[Inquiry, LedgerView] = Procedure("quota.read_ledger", Inquiry, LedgerView)
 READ_SITE: Procedure[Inquiry, SiteView] = Procedure("quota.read_site", Inquiry, SiteView)
+# It writes nothing, and answers once the region's trustees have every earlier change.
+AWAIT_DEPOSIT: Procedure[None, None] = Procedure("quota.await_deposit", None, None)
 
 
 def ledger_view(reader: Reader, project_id: str) -> LedgerView:
@@ -148,7 +151,12 @@ class Inquirer:
 
         A restored region logs everything again, so a copy of that log proves nothing.
         """
-        await await_copy(self._homes, self.region)
+        depositing = asyncio.ensure_future(self._await_deposit())
+        try:
+            await await_copy(self._homes, self.region)
+            await depositing
+        finally:
+            abandon([depositing])
         cause = "has not answered since"
         with suppress(SkerryError):
             if (await self.ledger(TIMEOUT_S)).limits.restored_at == restored_at:
@@ -158,6 +166,18 @@ class Inquirer:
             f"{self.region} recorded the change, but {cause}, and may have lost it. Make it again.",
             sites=[self.region],
         )
+
+    async def _await_deposit(self) -> None:
+        """A ledger that comes from the trustees pays before the directory has been taken back."""
+        try:
+            await self._homes.write(self.region, AWAIT_DEPOSIT, None)
+        except SkerryError as error:
+            if OTHER_VERSION not in error.message:
+                raise OutcomeUnknown(
+                    f"{self.region} has recorded the change, and it takes effect by itself. Its "
+                    f"trustees have not confirmed it, so a restore of {self.region} could undo it.",
+                    sites=[self.region],
+                ) from None
 
 
 async def watch(

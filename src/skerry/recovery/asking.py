@@ -33,8 +33,9 @@ def recover(
     item, and returns True if it needs another. Holders that come by themselves need neither: they
     are awaited for as long as `holders` names them.
 
-    Nobody is asked for `quiet_s`, which outwaits the requests that may still be acting on something
-    that the group has forgotten deciding, nor until the resource `after` has been recovered.
+    Nobody is asked in the epoch's first `quiet_s`, which outwaits the requests that may still be
+    acting on something that the group has forgotten deciding, nor until the resource `after` has
+    been recovered.
     """
     homes.while_leading(_Rounds(homes, resource, holders, collect, merge, quiet_s, after).run)
 
@@ -74,16 +75,14 @@ class _Rounds(Generic[Item]):
         if self.quiet_s and not self.after and any(self.holders(homes.local)):
             with suppress(SkerryError):
                 await homes.write_now(note)
-        await asyncio.sleep(self.quiet_s)
+        await asyncio.sleep(max(0.0, self.quiet_s - homes.replica.unbroken_s))
         while self.after and self.after.is_pending(homes.local):
             await asyncio.sleep(RETRY_S)
-        while True:
+        while resource.is_pending(homes.local):
             if self.collect:
                 await asyncio.gather(*map(hear, sorted({*self.holders(homes.local)} - heard)))
             with suppress(SkerryError):
                 await homes.write_now(note)
-            if not resource.is_pending(homes.local):
-                return
             await asyncio.sleep(RETRY_S)
 
     async def _take_share(self, holder: str) -> None:

@@ -26,6 +26,8 @@ class Resource(Struct, frozen=True):
     name: str
     # What a caller is told until it has been recovered.
     refusal: str = ""
+    # Whom that one awaits is named, until this one's own first round.
+    follows: "Resource | None" = None
 
     def state(self, reader: Reader) -> Recovery | None:
         """None until the present epoch's first round."""
@@ -40,8 +42,8 @@ class Resource(Struct, frozen=True):
 
     def require(self, reader: Reader) -> None:
         if self.is_pending(reader):
-            state = self.state(reader)
-            waits = f" It waits for {some_of(state.awaited)}." if state else ""
+            state = self.state(reader) or (self.follows and self.follows.state(reader))
+            waits = f" It waits for {some_of(state.awaited)}." if state and state.awaited else ""
             raise Unavailable(self.refusal + waits)
 
     def note(self, tx: Transaction, holders: Iterable[str], heard: Iterable[str] = ()) -> None:

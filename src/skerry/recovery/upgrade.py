@@ -28,5 +28,6 @@ _IS_MARKED: dict[str, Callable[[Reader, int], bool]] = {
 
 
 def has_ended(resource: str, reader: Reader) -> bool:
-    is_marked = _IS_MARKED.get(resource)
+    # It had no deposits, and heard of its pins from every site.
+    is_marked = _IS_MARKED.get("affinity pins" if resource == "deposits" else resource)
     return is_marked is not None and is_marked(reader, reader.restored_at)

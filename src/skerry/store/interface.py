@@ -13,7 +13,7 @@ from typing import Any, Protocol, TypeVar
 import msgspec
 
 from skerry.net.topology import Identity
-from skerry.runtime.errors import Refused, Unavailable
+from skerry.runtime.errors import Refused, SkerryError, Unavailable
 
 T = TypeVar("T")
 # What `write_now`'s transaction may return if nothing rests on what it read. If it also wrote
@@ -153,6 +153,8 @@ class Status(msgspec.Struct, frozen=True):
 
 
 Allow = Callable[[Identity], bool]
+# It calls its argument once, within a bounded time, with any failure.
+Hold = Callable[[Callable[[SkerryError | None], None]], None]
 
 
 class LocalReplica(Protocol):
@@ -185,6 +187,10 @@ class LocalReplica(Protocol):
     @property
     def last_written(self) -> int:
         """For `before_leading`: the last transaction's revision. Elections take revisions too."""
+
+    @property
+    def unbroken_s(self) -> float:
+        """The group's latest restore or loss is at least this long ago."""
 
     def take_blackouts_for_losses(self) -> None:
         """From now on, the group begins as after a restore when most replicas recover at once."""
@@ -265,6 +271,9 @@ class Store(Protocol):
     def serve_read(
         self, name: str, handler: Callable[[View, Identity, bytes], bytes], allow: Allow
     ) -> None: ...
+
+    def hold_results(self, name: str, hold: Hold) -> None:
+        """The leader keeps each committed result of that write back until `hold` lets it go."""
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         """Run it once at the group's leader, riding out a change of leader.

@@ -14,6 +14,8 @@ Incarnations = dict[str, int]
 VOUCHED, LOSS_ACCEPTED = "vouched", "loss accepted"
 # And the revision to leap to, after the latest loss that somebody outside the group has shown.
 LOSS_SHOWN = "loss shown"
+# And a count that rises whenever a replica finds most of the group recovering.
+BLACKOUTS = "blackouts"
 
 
 class Config(msgspec.Struct, array_like=True, frozen=True):

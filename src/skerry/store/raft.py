@@ -20,6 +20,7 @@ from skerry.store.election import Campaign, ElectionTimer
 from skerry.store.leadership import Leadership
 from skerry.store.log import BrokenInvariant
 from skerry.store.messages import (
+    BLACKOUTS,
     LOSS_ACCEPTED,
     LOSS_SHOWN,
     VOUCHED,
@@ -314,6 +315,10 @@ class Raft:
             index -= 1
         return False
 
+    def announce_blackout(self) -> None:
+        self.stable.learn_incarnations({BLACKOUTS: self.state.incarnations.get(BLACKOUTS, 0) + 1})
+        self.stable.set_blackout(True)
+
     def admit_loss(self, revision: int, now: float) -> None:
         self.has_news = True
         for name in self.stable.learn_incarnations({LOSS_SHOWN: revision}):
@@ -323,7 +328,7 @@ class Raft:
             self._enter_term(revision, now)
 
     def _forget(self, name: str, now: float) -> None:
-        if name == VOUCHED:
+        if name in (VOUCHED, BLACKOUTS):
             self.stable.set_blackout(True)
         if self.recovery:
             self.recovery.forget(name, now)

@@ -130,6 +130,10 @@ class Replica:
     def last_written(self) -> int:
         return self.machine.written + self.machine.tables.revision_lead
 
+    @property
+    def unbroken_s(self) -> float:
+        return self.machine.unbroken_s(self._now())
+
     def take_blackouts_for_losses(self) -> None:
         self._fears_blackouts = True
 
@@ -346,11 +350,9 @@ class Replica:
         try:
             if is_tick:
                 raft.tick(now)
-            if self._fears_blackouts and raft.recovery and raft.recovery.is_unwitnessed:
+            if raft.recovery and raft.recovery.is_unwitnessed:
                 raft.recovery.is_unwitnessed = False
-                logger.warning("most replicas rebooted, so the group begins as after a restore")
-                highest = max(raft.state.term, self.view.revision)
-                raft.admit_loss(leap(self._runtime.clock.wall(), highest), now)
+                self._announce_blackout(now)
             raft.flush(now)
             if stable.outbox:
                 outbox, stable.outbox = stable.outbox, []
@@ -376,6 +378,14 @@ class Replica:
                 self._release_readers()
         except Exception as error:
             self._runtime.crash(error)
+
+    def _announce_blackout(self, now: float) -> None:
+        """To every later leader, also one that kept its power and was behind."""
+        if not self._fears_blackouts:
+            return self.raft.announce_blackout()
+        logger.warning("most replicas rebooted, so the group begins as after a restore")
+        highest = max(self.raft.state.term, self.view.revision)
+        self.raft.admit_loss(leap(self._runtime.clock.wall(), highest), now)
 
     def _send(self, member: str, message: Message, now: float) -> None:
         if type(message) in MAY_DETOUR:

@@ -28,13 +28,15 @@ from skerry.runtime.errors import (
     Overloaded,
     PackedError,
     Refused,
+    SkerryError,
     Unavailable,
 )
 from skerry.runtime.timing import spent
-from skerry.store.interface import Allow, Lagging, View, Writes
+from skerry.store.interface import Allow, Hold, Lagging, View, Writes
 from skerry.store.outcomes import Outcome, TimedOutcome
 from skerry.store.replica import Replica
 from skerry.store.transactions import Transactions
+from skerry.store.waiting import fail
 
 REQUEST_ID_BYTES = 16
 MAX_TIMEOUT_S = 120.0
@@ -83,12 +85,33 @@ async def _read_here(
     return run(replica.view, peer, argument)
 
 
+def _held(committed: asyncio.Future[Outcome], hold: Hold) -> asyncio.Future[Outcome]:
+    """A repeated request is held like the first, as an earlier leader may have died holding it."""
+    held: asyncio.Future[Outcome] = committed.get_loop().create_future()
+
+    def release(failure: SkerryError | None) -> None:
+        if error := failure or committed.exception():
+            fail(held, error)
+        elif not held.done():
+            held.set_result(committed.result())
+
+    def on_commit(_: object) -> None:
+        if committed.exception() or committed.result().refusal:
+            release(None)
+        else:
+            hold(release)
+
+    committed.add_done_callback(on_commit)
+    return held
+
+
 class RoutingStore:
     def __init__(self, runtime: Runtime, rpc: Rpc, replica: Replica | None) -> None:
         self._runtime, self._rpc, self.replica = runtime, rpc, replica
         self._clock, self._now = runtime.clock, runtime.clock.monotonic
         self._writes: dict[str, _Procedure[Callable[[Writes, Identity, bytes], bytes]]] = {}
         self._reads: dict[str, _Procedure[Callable[[View, Identity, bytes], bytes]]] = {}
+        self._holds: dict[str, Hold] = {}
         # Only for homes whose clock disagrees with ours.
         self._stamp_offsets_ms: dict[str, int] = {}
         self._forwards: dict[Call[Outcome], None] = {}
@@ -109,6 +132,9 @@ class RoutingStore:
         self, name: str, handler: Callable[[View, Identity, bytes], bytes], allow: Allow
     ) -> None:
         self._reads[name] = _Procedure(handler, allow)
+
+    def hold_results(self, name: str, hold: Hold) -> None:
+        self._holds[name] = hold
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         runtime, rpc, replica = self._runtime, self._rpc, self.replica
@@ -272,12 +298,13 @@ class RoutingStore:
     ) -> asyncio.Future[Outcome]:
         # It may run later, from a timer, and is still charged to its own project.
         run, within = self._find(self._writes, request.name, caller), copy_context().run
-        return transactions.submit(
+        outcome = transactions.submit(
             lambda tx: within(run, tx, caller, request.argument),
             deadline,
             request.id,
             request.stamp_ms,
         )
+        return _held(outcome, hold) if (hold := self._holds.get(request.name)) else outcome
 
     async def _forward(
         self, leader: str, caller: Identity, request: WriteRequest, deadline: float

@@ -1,4 +1,4 @@
-from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, USER
+from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, SITES, USER
 
 RIGHTS = {
     # Inside one group.
@@ -10,5 +10,7 @@ RIGHTS = {
     "quota.read_site": NODES | OPERATOR | USER,
     "quota.read_ledger": NODES | OPERATOR | USER,
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
+    "quota.await_deposit": NODES | OPERATOR,
     "quota.post": NODES,
+    "quota.ended_projects": SITES,
 }

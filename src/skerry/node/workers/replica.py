@@ -31,6 +31,7 @@ class BorrowedReplica:
     is_leader = is_recovering = follows_blackout = False
     working_since = math.inf
     last_written = 0
+    unbroken_s = 0.0
 
     def __init__(self, clock: Clock, line: Line) -> None:
         self.leader: str | None = None

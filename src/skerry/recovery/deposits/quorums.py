@@ -1,0 +1,47 @@
+"""Which sites are a region's trustees, and how many of them must store or show a deposit."""
+
+from collections.abc import Mapping
+from itertools import chain, zip_longest
+
+from skerry.models.recovery import Deposit
+from skerry.net.topology import Topology
+
+MOST_TRUSTEES = 5
+
+Sites = tuple[str, ...]
+
+
+def to_store(trustees: Sites) -> int:
+    """Few, as every mint waits for them. One would leave a restore no site to spare."""
+    return 2 if len(trustees) > 2 else 1
+
+
+def to_show(trustees: Sites) -> int:
+    """So many include one that stored each deposit."""
+    return len(trustees) - to_store(trustees) + 1
+
+
+def fullest_copy(shown: Mapping[str, Deposit]) -> str | None:
+    """The site that has all that ever counted, if these answers prove that one does.
+
+    A set is told that it has ended before the next begins, so no two sets have enough copies.
+    """
+    for trustees in sorted({held.trustees for held in shown.values()}, key=lambda s: (-len(s), s)):
+        sites = [site for site in trustees if site in shown and shown[site].trustees == trustees]
+        if trustees and len(sites) >= to_show(trustees):
+            return max(sites, key=lambda site: shown[site].through)
+    return None
+
+
+def candidates(topology: Topology, region: str) -> list[str]:
+    """The best first. The regions take turns, so that one area's power cut takes few of them."""
+    housing = topology.group(region).housing
+    by_region = {each.name: list[str]() for each in topology.nearest(region, topology.regions())}
+    for site in sorted(topology.served_sites(), key=lambda site: site.name in housing):
+        by_region.setdefault(site.region, []).append(site.name)
+    return list(filter(None, chain(*zip_longest(*by_region.values()))))
+
+
+def is_retired(topology: Topology, name: str) -> bool:
+    site = topology.find(name)
+    return site is not None and site.retired

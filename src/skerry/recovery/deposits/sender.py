@@ -1,0 +1,133 @@
+"""A region's leader keeps one trustee's copy level with its own tables."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from itertools import groupby
+from operator import attrgetter
+
+from skerry.mapper import Homes, Record
+from skerry.mapper.homes import StoredChange
+from skerry.models.recovery import Deposit
+from skerry.recovery.deposits.quorums import Sites
+from skerry.recovery.deposits.trustee import OPEN, STORE, TIMEOUT_S, Batch, first_page, size_of
+from skerry.runtime.backoff import Backoff
+from skerry.runtime.errors import SkerryError, Unavailable
+
+FIRST_RETRY_S, LAST_RETRY_S = 0.05, 1.0
+NO_REVISION = -1
+_REVISION = attrgetter("revision")
+
+
+class Sender:
+    def __init__(
+        self,
+        homes: Homes,
+        kinds: Sequence[type[Record]],
+        site: str,
+        trustees: Sites,
+        on_news: Callable[[], None],
+    ) -> None:
+        self._homes, self._kinds, self._site, self._on_news = homes, kinds, site, on_news
+        self._trustees = self._named = trustees
+        self._held = Deposit(region=homes.group)
+        self._woken, self._must_write = asyncio.Event(), False
+        self._backoff = Backoff(homes.runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
+        # No copy there that counts will ever lack a change up to this revision.
+        self.stored = 0
+        # It has heard that the set has ended.
+        self.has_left = False
+        self.failures = 0
+        # A revision of this region that the trustee has seen, and that this history never had.
+        self.lost_revision = 0
+
+    def wake(self) -> None:
+        self._woken.set()
+
+    def end(self) -> None:
+        self._named = ()
+        self.wake()
+
+    def compare(self, found: Deposit) -> None:
+        """A site that may have gone back has dropped its copy, and must get another."""
+        if found.stamp != self._held.stamp:
+            self._must_write = True
+            self.wake()
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._follow(*await self._open())
+            except SkerryError:
+                self.failures += 1
+                self._on_news()
+                await self._backoff.pause()
+
+    async def _open(self) -> tuple[int, int]:
+        """A generation there, and the revision from which the changes make it exact."""
+        homes, epoch = self._homes, self._homes.local.restored_at
+        self._held = held = await homes.write(self._site, OPEN, epoch, TIMEOUT_S)
+        # Or a deposed leader could replace the copy with an older one.
+        await homes.write_now(lambda _: None)
+        revision = homes.local.revision
+        if not held.stamp or held.through > revision:
+            self.lost_revision = max(held.fence, held.through)
+            raise Unavailable(f"{self._site} has seen a later state of {homes.group}.")
+        self._note(revision)
+        if held.through > 0 and held.epoch == epoch and self._changes(held.through) is not None:
+            return held.generation, held.through
+        for kind in self._kinds:
+            start = kind.schema.primary.prefix
+            end = start[:-1] + b"\1"
+            while page := first_page(homes.replica.view.scan(start, end), size_of):
+                await self._write(Batch(held.stamp, held.revision, [*page]))
+                start = page[-1][0] + b"\0"
+        return held.revision, revision
+
+    async def _follow(self, generation: int, since: int) -> None:
+        """Returns if the changes that it needs are no longer kept."""
+        while (changes := self._changes(since)) is not None:
+            self._woken.clear()
+            held, some = self._held, _first_transactions(changes)
+            is_level = len(some) == len(changes)
+            since = self._homes.local.revision if is_level else some[-1].revision
+            is_told = (held.generation, held.trustees) == (generation, self._named)
+            if some or self._must_write or not is_told:
+                rows = list({change.key: change.after for change in some}.items())
+                named = self._named if is_level else None
+                await self._write(Batch(held.stamp, generation, rows, since, named))
+            else:
+                self._note(since, is_level=True)
+                await self._woken.wait()
+
+    def _changes(self, since: int) -> list[StoredChange] | None:
+        feeds = [self._homes.stored_changes(kind, since) for kind in self._kinds]
+        changes = (change for feed in feeds for change in feed or ())
+        return None if None in feeds else sorted(changes, key=_REVISION)
+
+    async def _write(self, batch: Batch) -> None:
+        revision = self._homes.local.revision
+        self._held, self._must_write = await self._homes.write(self._site, STORE, batch, TIMEOUT_S)
+        self._note(revision)
+
+    def _note(self, revision: int, is_level: bool = False) -> None:
+        """A copy that does not count yet will only count once it is level, so none waits for it."""
+        counts = self._held.trustees == self._trustees
+        self.stored = max(self.stored, revision if is_level or not counts else self._held.through)
+        self.has_left, self.failures = not (counts or self._named), 0
+        self._backoff.reset()
+        self._on_news()
+
+
+def _first_transactions(changes: list[StoredChange]) -> list[StoredChange]:
+    """Whole ones, so that a copy is always a state that the region was in."""
+    transactions = (list(group) for _, group in groupby(changes, _REVISION))
+    some = first_page(transactions, lambda each: sum(size_of((c.key, c.after)) for c in each))
+    return [change for transaction in some for change in transaction]
+
+
+async def clear_copy(homes: Homes, site: str) -> None:
+    """At a site that is no longer a trustee."""
+    held = await homes.write(site, OPEN, homes.local.restored_at, TIMEOUT_S)
+    empty, has_rows = Batch(held.stamp, held.revision, [], through=NO_REVISION, trustees=()), True
+    while has_rows:
+        _, has_rows = await homes.write(site, STORE, empty, TIMEOUT_S)

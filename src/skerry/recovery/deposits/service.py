@@ -1,0 +1,224 @@
+"""A region's side: it appoints its trustees, and holds back whatever they have yet to store."""
+
+import asyncio
+import heapq
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from itertools import count
+from typing import TypeVar
+
+from skerry.mapper import Homes, Procedure, Reader, Record, RecordChange, Transaction
+from skerry.mapper.ages import some_of
+from skerry.models.recovery import Deposit, Trustees
+from skerry.net.rpc import Allow, Method, regions
+from skerry.recovery.deposits.quorums import MOST_TRUSTEES, Sites, candidates, is_retired, to_store
+from skerry.recovery.deposits.sender import Sender, clear_copy
+from skerry.recovery.deposits.taking_back import DEPOSITS, Merge, TakingBack, newer_wins
+from skerry.recovery.deposits.trustee import LOOK, TIMEOUT_S
+from skerry.recovery.resources import Resource
+from skerry.runtime import errands
+from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
+
+A = TypeVar("A")
+R = TypeVar("R")
+Then = Callable[[SkerryError | None], None]
+
+# A silent trustee is replaced, and one that dropped its copy gets another, within about this long.
+REVIEW_EVERY_S = 20.0
+RETRY_S = 0.5
+MOST_CANDIDATES = 3 * MOST_TRUSTEES
+FAILURES_OF_THE_SILENT = 3
+
+_CAN_DEPOSIT = Method[None, None]("deposits.can_deposit", None, None)
+
+
+class Deposits:
+    def __init__(self, homes: Homes, is_fleet_upgraded: Callable[[Reader], bool]) -> None:
+        self._homes, self._is_fleet_upgraded = homes, is_fleet_upgraded
+        self._now = homes.runtime.clock.monotonic
+        self._kinds: list[type[Record]] = []
+        self._merges: list[Merge] = []
+        self._settled: list[Resource] = []
+        self._senders: dict[str, Sender] = {}
+        self._sites: Sites = ()
+        self._changed_at = self._stored = 0
+        self._waiting: list[tuple[int, int, float, Then]] = []
+        self._tickets = count()
+        self._news = asyncio.Event()
+        homes.rpc.serve(_CAN_DEPOSIT, _know_the_question, regions)
+        homes.topology.watch(lambda _: self._news.set())
+        homes.while_leading(self._lead)
+
+    def add(
+        self, *kinds: type[Record], merge: Merge | None = None, settles: Resource | None = None
+    ) -> None:
+        """Deposit these tables. `settles` is how they are recovered if the copies are lost."""
+        self._kinds += kinds
+        self._merges += [merge] if merge else [partial(newer_wins, kind) for kind in kinds]
+        self._settled += [settles] if settles else []
+        self._note_changes(None)
+        for kind in kinds:
+            self._homes.watch(kind, self._note_changes)
+
+    def serve_write(
+        self, procedure: Procedure[A, R], transaction: Callable[[Transaction, A], R], allow: Allow
+    ) -> None:
+        """Its result leaves only once the trustees have all that it wrote or read."""
+
+        def run(tx: Transaction, argument: A) -> R:
+            result = transaction(tx, argument)
+            DEPOSITS.require(tx)
+            self._require_trustees()
+            return result
+
+        self._homes.serve_write(procedure, run, allow)
+        self._homes.hold_results(procedure, self.when_stored)
+
+    def when_stored(self, then: Then, revision: int | None = None) -> None:
+        """At the leader: call `then` once that revision is deposited, or with a failure."""
+        revision = self._changed_at if revision is None else min(revision, self._changed_at)
+        heapq.heappush(self._waiting, (revision, next(self._tickets), self._now(), then))
+        self._release()
+
+    def _require_trustees(self) -> None:
+        senders = self._live_senders()
+        silent = [site for site in senders if senders[site].failures >= FAILURES_OF_THE_SILENT]
+        if silent and len(senders) - len(silent) < to_store(self._sites):
+            raise Unavailable(
+                f"{self._homes.group} cannot store its decisions at {some_of(silent)}."
+            )
+
+    def _note_changes(self, changes: list[RecordChange[Record]] | None) -> None:
+        revision = changes[-1].revision if changes else self._homes.local.revision
+        self._changed_at = max(self._changed_at, revision) if changes else revision
+        for sender in self._senders.values():
+            sender.wake()
+
+    def _live_senders(self) -> dict[str, Sender]:
+        """No restore asks a retired site."""
+        topology = self._homes.topology
+        return {s: each for s, each in self._senders.items() if not is_retired(topology, s)}
+
+    def _hear_of_senders(self) -> None:
+        senders, enough = self._live_senders().values(), to_store(self._sites)
+        furthest = heapq.nlargest(enough, (each.stored for each in senders))
+        self._stored = max(self._stored, min(furthest, default=0))
+        self._release()
+        # One stolen site must not be able to do this again and again.
+        if lost := min(heapq.nlargest(enough, (each.lost_revision for each in senders)), default=0):
+            self._senders = {}
+            self._homes.replica.admit_loss(f"its trustees have seen revision {lost}", lost)
+        elif any(each.has_left for each in senders):
+            self._news.set()
+
+    def _release(self) -> None:
+        homes, waiting = self._homes, self._waiting
+        is_free = not (homes.local.row(Trustees, homes.group) or DEPOSITS.is_pending(homes.local))
+        while waiting:
+            revision, _, since, then = waiting[0]
+            is_stored = is_free or revision <= self._stored
+            if homes.is_leader and not is_stored and self._now() < since + errands.TIMEOUT_S:
+                return
+            heapq.heappop(waiting)
+            then(None if is_stored else OutcomeUnknown("Its trustees have yet to store it."))
+
+    async def _lead(self) -> None:
+        homes = self._homes
+        try:
+            await TakingBack(homes, self._merges, self._settled).run()
+            while True:
+                with suppress(SkerryError):
+                    if trustees := homes.local.get(Trustees, homes.group):
+                        await self._keep(trustees.sites)
+                        continue
+                    if await self._may_begin() and (sites := await self._choose(())):
+                        await self._record(Trustees(region=homes.group, sites=sites))
+                        continue
+                await asyncio.sleep(RETRY_S)
+        finally:
+            self._release()
+            self._stored = 0
+
+    async def _may_begin(self) -> bool:
+        """A leader of 0.6.0 would give out what no copy shows."""
+        homes, local = self._homes, self._homes.local
+        if not self._is_fleet_upgraded(local) or any(r.is_pending(local) for r in self._settled):
+            return False
+        for name in homes.topology.names_in(homes.group):
+            if name != homes.rpc.name:
+                await homes.rpc.call(name, _CAN_DEPOSIT, None, TIMEOUT_S)
+        return True
+
+    async def _keep(self, sites: Sites) -> None:
+        """Until others have taken their place."""
+        homes = self._homes
+        self._sites, self._senders = sites, {}
+        for site in sites:
+            self._senders[site] = Sender(homes, self._kinds, site, sites, self._hear_of_senders)
+        tasks = [homes.runtime.spawn(s.run(), "keep a deposit") for s in self._senders.values()]
+        try:
+            while (wanted := await self._choose(sites)) == sites:
+                await self._await_news(REVIEW_EVERY_S)
+            for sender in self._senders.values():
+                sender.end()
+            while not self._have_enough_left():
+                await self._await_news(RETRY_S)
+        finally:
+            self._senders = {}
+            for task in tasks:
+                task.cancel()
+        await self._record(Trustees(region=homes.group, sites=wanted))
+        for site in sites:
+            if site not in wanted:
+                homes.runtime.spawn(self._dismiss(site), "clear a deposit")
+
+    def _have_enough_left(self) -> bool:
+        """Then the rest are too few for a restore to believe them."""
+        senders = self._live_senders().values()
+        return sum(each.has_left for each in senders) >= min(to_store(self._sites), len(senders))
+
+    async def _dismiss(self, site: str) -> None:
+        with suppress(SkerryError):
+            await clear_copy(self._homes, site)
+
+    async def _record(self, trustees: Trustees) -> None:
+        await self._homes.write_now(lambda tx: tx.put(trustees))
+
+    async def _await_news(self, timeout_s: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._news.wait()
+        self._news.clear()
+
+    async def _choose(self, present: Sites) -> Sites:
+        """The best sites that answer, and silent ones only to make up the number."""
+        topology = self._homes.topology
+        staying = [site for site in present if not is_retired(topology, site)]
+        best = candidates(topology, self._homes.group)[:MOST_CANDIDATES]
+        heard = await self._answering({*best[:MOST_TRUSTEES], *staying})
+        if not heard.issuperset(best[:MOST_TRUSTEES]):
+            heard |= await self._answering({*best[MOST_TRUSTEES:]} - {*staying})
+        order = sorted(
+            dict.fromkeys([*best, *staying]),
+            key=lambda site: (site not in heard, site not in heard and site not in staying),
+        )
+        wanted = tuple(sorted(order[:MOST_TRUSTEES]))
+        can_end = len(heard.intersection(staying)) >= min(to_store(present), len(staying))
+        return wanted if can_end and len(heard) >= to_store(wanted) else present
+
+    async def _answering(self, sites: set[str]) -> set[str]:
+        async def look(site: str) -> Deposit | None:
+            with suppress(SkerryError):
+                found = await self._homes.read(site, LOOK, None, TIMEOUT_S)
+                if sender := self._senders.get(site):
+                    sender.compare(found)
+                return found
+            return None
+
+        found = await asyncio.gather(*map(look, sorted(sites)))
+        return {site for site, held in zip(sorted(sites), found, strict=True) if held}
+
+
+async def _know_the_question(*_: object) -> None:
+    """Which is the answer."""

@@ -1,0 +1,158 @@
+"""A region that has gone back finds the fullest copy of its deposits, and takes its rows.
+
+It may have forgotten who its trustees were. But each copy names them, so any answers that include
+enough of one set will do. If every site has answered without that, the copies are lost.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+
+from skerry.mapper import Homes, Reader, Record, Transaction, decode_record, replace
+from skerry.models.recovery import Deposit, Trustees
+from skerry.recovery.asking import HOLDERS_AT_ONCE, ITEMS_AT_ONCE
+from skerry.recovery.deposits.quorums import fullest_copy, is_retired, to_show
+from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place, Row
+from skerry.recovery.resources import Resource
+from skerry.runtime.errors import OTHER_VERSION, SkerryError
+
+R = TypeVar("R", bound=Record)
+
+DEPOSITS = Resource(
+    "deposits", "It was restored or lost its power, and is taking back what it had given out."
+)
+RETRY_S = 0.25
+OTHERS_AFTER_S = 1.0
+FIRST_TRY_S = 3.0
+
+
+@dataclass(frozen=True)
+class Found:
+    """The region's tables as they were at `head.through`. Nothing later has counted."""
+
+    head: Deposit
+    rows: list[Row]
+
+    def records(self, kind: type[R]) -> Iterator[R]:
+        prefix = kind.schema.primary.prefix
+        return (decode_record(kind, body) for key, body in self.rows if key.startswith(prefix))
+
+
+# Gives the transactions that take a copy's rows. A later leader may do so again, from another copy.
+Merge = Callable[[Reader, Found], Iterable[Callable[[Transaction], None]]]
+
+
+def is_first_try(reader: Reader) -> bool:
+    """It has yet to either take its deposits back, or find that it must wait for a site."""
+    return DEPOSITS.is_pending(reader) and DEPOSITS.state(reader) is None
+
+
+def newer_wins(
+    kind: type[Record], reader: Reader, found: Found
+) -> Iterator[Callable[[Transaction], None]]:
+    """A later row stays, as its request may be repeated and get the answer that the log holds."""
+
+    def take(row: Record, is_copied: bool, tx: Transaction) -> None:
+        own = tx.get(kind, *key_of(row))
+        if own is None or own.revision <= found.head.through:
+            tx.put(row) if is_copied else tx.delete(row)
+
+    key_of = kind.schema.primary.values
+    others = {key_of(row): row for row in reader.query(kind)}
+    for row in found.records(kind):
+        own = others.pop(key_of(row), None)
+        if own is None or replace(own, revision=row.revision) != row:
+            yield partial(take, row, True)
+    yield from (partial(take, row, False) for row in others.values())
+
+
+class TakingBack:
+    def __init__(self, homes: Homes, merges: list[Merge], settled: list[Resource]) -> None:
+        self._homes, self._merges, self._settled = homes, merges, settled
+        known = homes.local.get(Trustees, homes.group)
+        self._known = known.sites if known else ()
+        self._shown: dict[str, Deposit] = {}
+        self._outdated: set[str] = set()
+        self._asked: dict[str, asyncio.Task[None]] = {}
+        self._turns = asyncio.Semaphore(HOLDERS_AT_ONCE)
+        self._news = asyncio.Event()
+
+    async def run(self) -> None:
+        homes, now = self._homes, self._homes.runtime.clock.monotonic
+        began_at = now()
+        try:
+            while DEPOSITS.is_pending(homes.local):
+                self._news.clear()
+                try:
+                    await self._go_on(now() - began_at)
+                except SkerryError:
+                    self._begin_again()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(RETRY_S * DEPOSITS.is_pending(homes.local)):
+                        await self._news.wait()
+        finally:
+            self._begin_again()
+
+    def _begin_again(self) -> None:
+        for task in self._asked.values():
+            task.cancel()
+        self._asked, self._shown = {}, {}
+
+    async def _go_on(self, waited_s: float) -> None:
+        homes, topology = self._homes, self._homes.topology
+        first = [site for site in self._known if not is_retired(topology, site)]
+        everybody = dict.fromkeys([*first, *(site.name for site in topology.enrolled_sites())])
+        for site in first if first and waited_s < OTHERS_AFTER_S else everybody:
+            if site not in self._asked:
+                self._asked[site] = homes.runtime.spawn(self._ask(site), "ask for a deposit")
+        silent = everybody.keys() - self._shown.keys()
+        if not any(held.trustees for held in self._shown.values()):
+            silent -= self._outdated
+        # One stolen site could name itself as the only trustee.
+        credible = {
+            site: held
+            for site, held in self._shown.items()
+            if not silent or held.trustees == self._known or to_show(held.trustees) > 1
+        }
+        if source := fullest_copy(credible):
+            await self._take(source, credible[source])
+        elif not silent:
+            await homes.write_now(partial(self._finish, None))
+        elif waited_s >= FIRST_TRY_S:
+            state = DEPOSITS.state(homes.local)
+            if state is None or set(state.awaited) != silent:
+                await homes.write_now(partial(DEPOSITS.note, holders=silent))
+
+    async def _ask(self, site: str) -> None:
+        homes = self._homes
+        while site not in self._shown:
+            try:
+                async with self._turns:
+                    epoch = homes.local.restored_at
+                    self._shown[site] = await homes.write(site, OPEN, epoch, TIMEOUT_S)
+            except SkerryError as error:
+                if OTHER_VERSION in error.message:
+                    self._outdated.add(site)
+                await asyncio.sleep(2 * RETRY_S)
+        self._news.set()
+
+    async def _take(self, site: str, head: Deposit) -> None:
+        homes, rows = self._homes, list[Row]()
+        place = Place(head.generation, head.through, b"")
+        while page := await homes.read(site, READ, place, TIMEOUT_S):
+            rows += page
+            place = replace(place, after=page[-1][0])
+        for merge in self._merges:
+            steps = list(merge(homes.local, Found(head, rows)))
+            for first in range(0, len(steps), ITEMS_AT_ONCE):
+                await asyncio.gather(*map(homes.write_now, steps[first : first + ITEMS_AT_ONCE]))
+        await homes.write_now(partial(self._finish, head))
+
+    def _finish(self, head: Deposit | None, tx: Transaction) -> None:
+        trustees = Trustees(region=self._homes.group, sites=head.trustees if head else ())
+        tx.put(trustees) if head else tx.delete(trustees)
+        for resource in (DEPOSITS, *(self._settled if head else ())):
+            resource.note(tx, ())

@@ -1,0 +1,113 @@
+"""A site's side: it stores a region's rows without reading them, and gives them back."""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import TypeVar
+
+from msgspec import Struct
+
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.recovery import Deposit, DepositedRow
+from skerry.net.rpc import regions
+from skerry.net.topology import group_of
+from skerry.recovery.deposits.quorums import Sites
+from skerry.runtime.batches import until_full
+from skerry.runtime.errors import Conflict
+
+# A lossy link between continents carries about this much in a second.
+PAGE_BYTES = 64 << 10
+ROWS_CLEARED_AT_ONCE = 1000
+TIMEOUT_S = 3.0
+
+T = TypeVar("T")
+Row = tuple[bytes, bytes]
+
+
+class Batch(Struct, frozen=True, array_like=True):
+    stamp: int
+    generation: int
+    rows: list[tuple[bytes, bytes | None]]
+    through: int = 0
+    """If set, that generation is now the region's state at this revision."""
+    trustees: Sites | None = None
+
+
+class Place(Struct, frozen=True, array_like=True):
+    generation: int
+    through: int
+    after: bytes
+
+
+# Takes the region's epoch, and shuts out all earlier leaders. One that is fenced gets no stamp.
+OPEN = Procedure[int, Deposit]("deposits.open", int, Deposit)
+# Also says whether rows of other generations are left, which each call clears some of.
+STORE = Procedure[Batch, tuple[Deposit, bool]]("deposits.store", Batch, tuple[Deposit, bool])
+LOOK = Procedure[None, Deposit]("deposits.look", None, Deposit)
+READ = Procedure[Place, list[Row]]("deposits.read", Place, list[Row])
+
+
+def serve_as_trustee(homes: Homes) -> None:
+    homes.serve_write(OPEN, _open, regions)
+    homes.serve_write(STORE, _store, regions)
+    homes.serve_read(LOOK, lambda reader, _: _held(reader), regions)
+    homes.serve_read(READ, _read, regions)
+    homes.before_leading(partial(_doubt_after_blackout, homes))
+
+
+def _doubt_after_blackout(homes: Homes, tx: Transaction) -> None:
+    """Its disks may have gone back together with the region's."""
+    for held in tx.query(Deposit).all() if homes.replica.follows_blackout else ():
+        if held.stamp:
+            tx.put(Deposit(region=held.region, fence=held.fence))
+
+
+def _held(reader: Reader) -> Deposit:
+    region = group_of(reader.peer.name)
+    held = reader.get(Deposit, region) or Deposit(region=region)
+    return held if held.revision > reader.restored_at else Deposit(region=region, fence=held.fence)
+
+
+def _open(tx: Transaction, epoch: int) -> Deposit:
+    if epoch < (held := _held(tx)).fence:
+        return replace(held, stamp=0)
+    return tx.put(replace(held, fence=epoch, stamp=tx.random.getrandbits(62) + 1))
+
+
+def _store(tx: Transaction, batch: Batch) -> tuple[Deposit, bool]:
+    held = _held(tx)
+    if not held.stamp or batch.stamp != held.stamp:
+        raise Conflict("Another leader has opened this deposit, or its site may have gone back.")
+    for key, body in batch.rows:
+        row = DepositedRow(region=held.region, generation=batch.generation, key=key, body=b"")
+        if body is None:
+            tx.delete(row)
+        else:
+            tx.put(replace(row, body=body))
+    if batch.through:
+        held = replace(held, generation=batch.generation, epoch=held.fence, through=batch.through)
+    if batch.trustees is not None:
+        held = replace(held, trustees=batch.trustees)
+    rows = tx.query(DepositedRow).where(region=held.region).limit(ROWS_CLEARED_AT_ONCE)
+    unused = rows.where(generation__lt=held.generation).all()
+    unused = unused or rows.where(generation__gt=batch.generation).all()
+    for row in unused:
+        tx.delete(row)
+    return tx.put(held), len(unused) == ROWS_CLEARED_AT_ONCE
+
+
+def _read(reader: Reader, place: Place) -> list[Row]:
+    held = _held(reader)
+    if (held.generation, held.through) != (place.generation, place.through):
+        raise Conflict("The deposit has changed while it was being read.")
+    rows = reader.query(DepositedRow).where(
+        region=held.region, generation=held.generation, key__gt=place.after
+    )
+    return first_page(((row.key, row.body) for row in rows), size_of)
+
+
+def first_page(items: Iterable[T], measure: Callable[[T], int]) -> list[T]:
+    return list(until_full(items, measure, PAGE_BYTES))
+
+
+def size_of(row: tuple[bytes, bytes | None]) -> int:
+    return len(row[0]) + len(row[1] or b"")

@@ -1,0 +1,251 @@
+"""A region that goes back in time gives nothing out twice, and waits for no cut site."""
+
+from functools import partial
+
+import pytest
+
+from skerry.models.quota import Account, Ledger, Rights
+from skerry.models.recovery import Deposit, DepositedRow, Trustees
+from skerry.models.servers import AffinityPin, KeyClaim
+from skerry.recovery import DEPOSITS
+from skerry.recovery.deposits import trustee
+from skerry.recovery.deposits.service import REVIEW_EVERY_S
+from tests.compute.test_groups import boot_member, site_of
+from tests.compute.test_placement import begin_member, new_group
+from tests.quota.probes import fill, remove
+from tests.quota.test_repair import give_up_sites
+from tests.quota.test_restored_projects import (
+    REGION,
+    by_accepted_loss,
+    by_restore,
+    holds_row,
+    tenant_homed_in,
+)
+
+CUT, OTHER = "site-004", "site-005"
+
+
+def reboot(fleet, *groups, images=()):
+    nodes = [node for group in groups for node in fleet.nodes(group)]
+    for node in nodes:
+        node.power_off()
+    for node, image in images:
+        node.drive.restore(image)
+    for node in nodes:
+        node.start()
+
+
+def images_of(fleet, *groups):
+    return [(node, node.drive.image()) for group in groups for node in fleet.nodes(group)]
+
+
+def by_reboot(fleet, region):
+    return partial(reboot, fleet, region)
+
+
+def by_old_disks(fleet, region):
+    return partial(reboot, fleet, region, images=images_of(fleet, region))
+
+
+every_way = pytest.mark.parametrize(
+    "prepare", [by_reboot, by_old_disks, by_restore, by_accepted_loss]
+)
+
+
+def store_of(fleet, group):
+    return fleet.leader(group).program.homes.local
+
+
+def trustees(fleet):
+    return store_of(fleet, REGION).get(Trustees, REGION).sites
+
+
+def each_node(fleet, groups, action):
+    for group in groups:
+        for node in fleet.nodes(group):
+            getattr(node, action)()
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    fleet = make_fleet(sites=5)
+    fleet.world.run_for(2)
+    return fleet
+
+
+@every_way
+def test_it_pays_exactly_what_a_cut_site_does_not_hold(fleet, prepare):
+    go_back = prepare(fleet, REGION)
+    tenant, unused = fleet.new_tenant("web", cores=12), fleet.new_tenant("unused", cores=3)
+    tenant.at(CUT).launch(8, CUT).expect(202)
+    fleet.cut(CUT)
+    go_back()
+    fleet.world.run_for(12)
+    assert len(fill(unused, OTHER)) == 3
+    fleet.admin.set_limits(unused.project_id, cores=1).expect(200)
+    fleet.admin.set_limits(tenant.project_id, cores=13).expect(200)
+    assert len(fill(tenant, OTHER, until=503)) == 5
+    fleet.heal()
+    fleet.world.run_for(10)
+    assert fill(tenant, CUT) == []
+
+
+@every_way
+def test_new_keys_and_groups_go_on_and_a_cut_site_keeps_its_own(fleet, prepare):
+    here, there = fleet.tenant.at(OTHER), fleet.tenant.at(CUT)
+    old, new = (new_group(fleet.tenant, "affinity") for _ in range(2))
+    go_back = prepare(fleet, REGION)
+    boot_member(there, old, availability_zone=CUT)
+    first = there.launch(key="old").expect(202).id
+    fleet.cut(CUT)
+    go_back()
+    fleet.world.run_for(5)
+    here.launch(key="new").expect(202)
+    assert site_of(here, boot_member(here, new)) == OTHER
+    here.launch(key="old").expect(503)
+    begin_member(here, old).result().expect(503, 504)
+    fleet.heal()
+    fleet.world.run_for(10)
+    assert here.launch(key="old").expect(202).id == first
+    assert site_of(here, boot_member(here, old)) == CUT
+
+
+def test_a_rebooted_region_pays_while_another_is_lost(make_fleet):
+    fleet = make_fleet(sites=6, regions=2)
+    tenant = tenant_homed_in(fleet, REGION, "web", cores=4)
+    fleet.world.run_for(3)
+    each_node(fleet, ["region-02"], "kill")
+    fleet.cut("site-006")
+    reboot(fleet, REGION)
+    fleet.world.run_for(5)
+    assert len(fill(tenant, "site-002")) == 4
+
+
+@pytest.mark.parametrize("gap_s", [0.1, 0.3, 0.6, 1, 2])
+def test_a_second_reboot_finds_the_copies_whole(fleet, monkeypatch, gap_s):
+    monkeypatch.setattr(trustee, "PAGE_BYTES", 1)
+    go_back = by_old_disks(fleet, REGION)
+    first = {key: fleet.tenant.launch(key=key).expect(202).id for key in "abcdef"}
+    fleet.cut(CUT)
+    go_back()
+    fleet.leader(REGION)
+    fleet.world.run_for(gap_s)
+    go_back()
+    fleet.world.run_for(10)
+    assert {key: fleet.tenant.at(OTHER).launch(key=key).expect(202).id for key in first} == first
+
+
+def test_nothing_counts_that_one_trustee_alone_has_stored(fleet):
+    tenant, group = fleet.new_tenant("web", cores=4).at(CUT), new_group(fleet.tenant, "affinity")
+    fleet.tenant.boot(1, CUT)
+    fleet.world.run_for(2)
+    each_node(fleet, others := sorted({*fleet.sites} - {CUT}), "pause")
+    fleet.tenant.at(CUT).launch(key="k").expect(503)
+    begin_member(fleet.tenant.at(CUT), group).result().expect(503)
+    tenant.launch(1, CUT).expect(503)
+    fleet.tenant.at(CUT).launch(1, CUT, key="named").expect(202)
+    assert b"cannot store its decisions" in fleet.tenant.at(CUT).launch(key="k").expect(503).body
+    each_node(fleet, others[:1], "resume")
+    fleet.world.run_for(8)
+    fleet.tenant.at(CUT).launch(key="k").expect(202)
+    tenant.launch(1, CUT).expect(202)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+@pytest.mark.parametrize("how", ["all disks", "two disks", "restored"])
+def test_a_trustee_that_went_back_too_is_not_believed(make_fleet, how, seed):
+    """Only it and the cut site stored the payment. With two disks, its third replica is behind."""
+    fleet = make_fleet(seed, sites=5)
+    tenant, unaware = fleet.new_tenant("web", cores=4), fleet.sites[:3]
+    fleet.world.run_for(3)
+    images, go_back = images_of(fleet, OTHER), by_old_disks(fleet, REGION)
+    restore = by_restore(fleet, OTHER)
+    if how == "two disks":
+        images.pop()[0].kill()
+    each_node(fleet, unaware, "kill")
+    fleet.world.run_for(3)
+    tenant.at(CUT).launch(4, CUT).expect(202)
+    fleet.cut(CUT)
+    each_node(fleet, [REGION], "kill")
+    fleet.agent(OTHER).kill()
+    if how == "restored":
+        restore()
+    else:
+        for node, image in images:
+            node.power_off()
+            node.drive.restore(image)
+        each_node(fleet, [OTHER], "start")
+    each_node(fleet, unaware, "start")
+    go_back()
+    fleet.world.run_for(20)
+    tenant.launch(1, "site-002").expect(503)
+    assert DEPOSITS.state(store_of(fleet, REGION)).awaited == (CUT,)
+
+
+def rows_at(fleet, site):
+    return store_of(fleet, site).query(DepositedRow).where(region=REGION).all()
+
+
+def test_a_silent_trustee_is_replaced_and_a_backup_need_not_know(make_fleet):
+    fleet = make_fleet(sites=9, replicas=1)
+    fleet.world.run_for(3)
+    go_back, first = by_restore(fleet, REGION), trustees(fleet)
+    for site in first[:4]:
+        fleet.cut(site)
+        fleet.world.run_for(REVIEW_EVERY_S + 10)
+    assert len({*trustees(fleet)} - {*first}) == 4
+    each_node(fleet, first[4:], "kill")
+    server = fleet.tenant.launch(key="k").expect(202).id
+    each_node(fleet, [REGION], "kill")
+    each_node(fleet, first[4:], "start")
+    fleet.heal()
+    go_back()
+    fleet.world.run_for(REVIEW_EVERY_S + 10)
+    assert fleet.tenant.at("site-002").launch(key="k").expect(202).id == server
+    assert trustees(fleet) == first == tuple(s for s in fleet.sites if rows_at(fleet, s))
+
+
+def test_a_trustee_that_rebooted_gets_an_exact_copy_again(fleet):
+    fleet.tenant.boot(key="k")
+    reboot(fleet, OTHER)
+    fleet.world.run_for(REVIEW_EVERY_S + 10)
+    kinds, own = (Ledger, Account, KeyClaim, AffinityPin), store_of(fleet, REGION)
+    keys = [kind.schema.key_of(row) for kind in kinds for row in own.query(kind)]
+    view = fleet.leader(REGION).program.homes.replica.view
+    assert [(r.key, r.body) for r in rows_at(fleet, OTHER)] == [
+        (key, view.get(key)) for key in sorted(keys)
+    ]
+    assert store_of(fleet, OTHER).get(Deposit, REGION).trustees == trustees(fleet)
+
+
+def test_a_site_keeps_a_deleted_projects_totals_while_its_ledger_could_come_back(
+    fleet, monkeypatch
+):
+    give_up_sites(fleet)
+    tenant = fleet.new_tenant("revived", cores=6)
+    remove(tenant, fill(tenant, "site-002"))
+    assert len(fill(tenant, CUT)) == 6
+    go_back = by_restore(fleet, REGION)
+    with monkeypatch.context() as stalled:
+        stalled.setattr("skerry.recovery.deposits.sender.Sender.wake", lambda _: None)
+        fleet.admin.delete(f"/identity/v3/projects/{tenant.project_id}").expect(204)
+        fleet.world.run_for(5)
+        assert holds_row(fleet, "site-002", Rights, tenant.project_id)
+    go_back()
+    fleet.world.run_for(10)
+    assert fill(tenant, "site-002") == []
+
+
+def test_the_trustees_show_a_loss_that_no_reboot_announced(fleet, monkeypatch):
+    monkeypatch.setattr("skerry.store.replica.Replica._announce_blackout", lambda *_: None)
+    tenant = fleet.new_tenant("web", cores=4)
+    fleet.world.run_for(3)
+    go_back = by_old_disks(fleet, REGION)
+    for key in range(30):
+        fleet.tenant.launch(key=str(key)).expect(202)
+    tenant.launch(4, CUT).expect(202)
+    fleet.cut(CUT)
+    go_back()
+    fleet.world.run_for(15)
+    tenant.launch(1, OTHER).expect(503)
+    assert store_of(fleet, REGION).restored_at
