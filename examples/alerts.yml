@@ -83,6 +83,33 @@ groups:
         annotations:
           summary: "{{ $labels.group }} has hosts whose agents are silent."
           action: Start the agent. If the host is dead, see `skerry host evacuate`.
+      - alert: SkerryHostsFailing
+        expr: max by (group) (skerry_hosts_failing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} has hosts that fail every boot."
+          action: Launches go around them. `skerry doctor` names each with its error.
+      - alert: SkerryHostSwitchedOff
+        expr: max by (group) (skerry_hosts_switched_off) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} has switched a dead host off."
+          action: Evacuate its other servers, or mend it and run `skerry host unfence`.
+      - alert: SkerryHostNotFenced
+        expr: max by (group) (skerry_hosts_not_fenced) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} has a silent host that it cannot fence."
+          action: Its servers are not being evacuated. `skerry doctor` says why.
+      - alert: SkerryBmcUnfit
+        expr: max by (group) (skerry_bmcs_unfit) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} has a BMC that fails its check."
+          action: That host would not be fenced. `skerry doctor` says why.
       - alert: SkerrySiteNearlyFull
         expr: max by (group) (skerry_used_vcpus / skerry_capacity_vcpus) > 0.9
         for: 30m

@@ -76,8 +76,9 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Real guests](design/real-guests.md)
 - [Keeping guests apart](design/isolation.md)
 - [A site believes one agent for each host](design/host-identity.md)
-- [Sick hosts](design/sick-hosts.md): Placement ranks by who is heard and whose boots fail. Only unsent boots move.
-- [Emptying hosts](design/emptying-hosts.md): A group's guests start only once all of its disks have arrived.
+- [Placing around dead and failing hosts](design/sick-hosts.md)
+- [Fencing with nobody on site](design/fencing.md)
+- [Emptying a rack, and moving an affinity group](design/emptying-hosts.md)
 - [Moving images and disks](design/moving-disks.md)
 
 ## Listings

@@ -18,7 +18,7 @@ from simulation.forks import Died, in_forks
 from simulation.knobs import shrunk_limits
 from simulation.world import World
 
-SCENARIOS = ("store", "failover", "fleet", "quota", "guests", "disks")
+SCENARIOS = ("store", "failover", "fleet", "quota", "guests", "disks", "hosts")
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
 FAILOVER_EVERY = 5
@@ -41,6 +41,8 @@ class Seed(NamedTuple):
             return cls("guests", number)
         if number % FLEET_EVERY in (FLEET_EVERY // 8, FLEET_EVERY * 5 // 8):
             return cls("disks", number)
+        if number % FLEET_EVERY == FLEET_EVERY * 3 // 8:
+            return cls("hosts", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)
 
     @property

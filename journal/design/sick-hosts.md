@@ -33,7 +33,7 @@ instruction can count as unsent.
 
 A boot that may have been sent cannot move, as two guests would then have one address. It ends in ERROR about two
 minutes after the death, and keeps its room, address and quota. For the same reason, a delete on a dead host waits for
-a report or a fence.
+a report or a [fence](fencing.md).
 
 ## Whose fault a failure is
 

@@ -14,6 +14,7 @@ from simulation.planted import (
     in_disks,
     in_fleet,
     in_guests,
+    in_hosts,
     in_listings,
     in_quota,
     in_repairs,
@@ -29,6 +30,7 @@ BUGS = {
         *in_access.BUGS,
         *in_guests.BUGS,
         *in_disks.BUGS,
+        *in_hosts.BUGS,
         *in_listings.BUGS,
         *in_quota.BUGS,
         *in_repairs.BUGS,
@@ -37,7 +39,7 @@ BUGS = {
         *in_deadlines.IN_STORE,
     )
 }
-MOST_SEEDS = {"store": 3000, "fleet": 600, "quota": 600, "guests": 600, "disks": 600}
+MOST_SEEDS = {"store": 3000, "fleet": 600, "quota": 600, "guests": 600, "disks": 600, "hosts": 300}
 
 
 def hunt(bug: Bug, jobs: int) -> tuple[int, Verdict | None]:

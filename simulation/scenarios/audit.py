@@ -60,6 +60,10 @@ class Audit:
         self.eventually(
             "hosts come back", lambda: [h for h in records.hosts.values() if not h.takes_guests]
         )
+        # With no launch left to try it, only an admin can say that a hypervisor works again.
+        for host in [host for host in records.hosts.values() if host.is_failing]:
+            url = f"{COMPUTE}/os-services/{host.id}"
+            self._insist(partial(fleet.admin.put, url, {"status": "enabled"}), 200)
         self.eventually("the doctor finds nothing", self._troubles)
         for tenant in tenants:
             self._end_reserves(tenant)

@@ -84,6 +84,8 @@ def test_launches_an_upsize_and_a_move_race_for_the_last_slot(make_site, scarce)
 def test_a_boot_that_fails_on_one_host_lands_on_another(site):
     site.misbehave(boot_fails_on=(HOST_1,))
     assert {site.host_of(site.tenant.boot(4)) for _ in range(4)} == {HOST_2}
+    assert [(found.kind, found.subject) for found in site.findings()] == [("failing", HOST_1)]
+    site.change(HOST_1, disabled=False)
     site.assert_books_balance()
 
 

@@ -7,9 +7,9 @@ import pytest
 from simulation.fleet.racks import add_rack
 from skerry.agent.driver import GuestFailure
 from skerry.agent.fake import Faults
-from skerry.compute.standing import FAILING_AT, LONGEST_REST_S, MOST_BOOTS
+from skerry.compute.standing import LONGEST_REST_S, MOST_BOOTS
 from skerry.compute.steps.books import MAX_TRIES
-from skerry.models.hosts import Claim, Host
+from skerry.models.hosts import FAILING_AT, Claim, Host
 from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, HOST_4, cores_used
 from tests.compute.test_placement import begin_member, new_group

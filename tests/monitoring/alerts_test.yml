@@ -36,6 +36,14 @@ tests:
       - {series: 'skerry_listing_age_seconds{region="b"}', values: 1x70}
       - {series: 'skerry_hosts_down{group="a"}', values: 1x70}
       - {series: 'skerry_hosts_down{group="b"}', values: 0x70}
+      - {series: 'skerry_hosts_failing{group="a"}', values: 1x70}
+      - {series: 'skerry_hosts_failing{group="b"}', values: 0x70}
+      - {series: 'skerry_hosts_switched_off{group="a"}', values: 1x70}
+      - {series: 'skerry_hosts_switched_off{group="b"}', values: 0x70}
+      - {series: 'skerry_hosts_not_fenced{group="a"}', values: 1x70}
+      - {series: 'skerry_hosts_not_fenced{group="b"}', values: 0x70}
+      - {series: 'skerry_bmcs_unfit{group="a"}', values: 1x70}
+      - {series: 'skerry_bmcs_unfit{group="b"}', values: 0x70}
       - {series: 'skerry_used_vcpus{group="a"}', values: 95x70}
       - {series: 'skerry_used_vcpus{group="b"}', values: 70x70}
       - {series: 'skerry_capacity_vcpus{group="a"}', values: 100x70}
@@ -55,7 +63,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 20}]
       - expr: ALERTS{group="b"} or ALERTS{region="b"}
         eval_time: 65m
         exp_samples: []

@@ -2,17 +2,19 @@
 
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import TextIO, TypeVar
 
 import click
 
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option, progress
 from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with_crew, yes_option
+from skerry.compute.fencing import bmcs
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Emptied, HostChange
 from skerry.models.hosts import Host
-from skerry.node.repair import emptying, removal
+from skerry.node.config import parse_address
+from skerry.node.repair import emptying, removal, versions
 from skerry.node.repair.crew import Crew
 
 T = TypeVar("T")
@@ -68,7 +70,7 @@ def disable(fleet_dir: Path, as_json: bool, names: tuple[str, ...], reason: str 
 @json_option
 @hosts_argument
 def enable(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> None:
-    """Let a disabled or drained HOST take guests again."""
+    """Let a disabled, drained or failing HOST take guests again."""
     _change(fleet_dir, as_json, names, HostChange(disabled=False))
 
 
@@ -89,7 +91,7 @@ def fence(
 ) -> None:
     """Declare that HOST is off, so that its guests may start elsewhere.
 
-    Skerry cannot turn it off. It refuses to evacuate a host whose agent answers. But if the host
+    This does not turn it off. A host whose agent answers is not evacuated. But if the host
     runs and is only cut off, an evacuated guest runs twice until the agent reaches its site again.
     """
     confirm(yes, f"Is {' and '.join(names)} powered off, or cut off from storage and the network?")
@@ -150,6 +152,78 @@ def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
     confirm(yes, f"Remove {name} for good?")
     with_crew(fleet_dir, lambda crew: removal.remove_host(crew, name))
     finish(as_json, f"Removed {name}.", removed=name)
+
+
+@host.command("set-bmc")
+@fleet_option
+@json_option
+@host_argument
+@click.option("--agent", required=True, type=click.Choice(list(bmcs.AGENTS)))
+@click.option(
+    "--option", "-o", "options", multiple=True, metavar="NAME=VALUE", help="One of the agent's."
+)
+@click.option(
+    "--probe",
+    required=True,
+    metavar="IP:PORT",
+    help="Where the site's nodes can reach HOST itself, such as its SSH port.",
+)
+@click.option(
+    "--password-file",
+    type=click.File(encoding="utf-8-sig"),
+    help="It has the BMC's password. Without it, the password is asked for.",
+)
+def set_bmc(
+    fleet_dir: Path,
+    as_json: bool,
+    name: str,
+    agent: str,
+    options: tuple[str, ...],
+    probe: str,
+    password_file: TextIO | None,
+) -> None:
+    """Let HOST's site switch it off if it dies, and then evacuate its servers with HA_Enabled=True.
+
+    The site first checks the BMC and the probe, so HOST must be up.
+
+    \b
+    Example:
+      skerry host set-bmc oslo-host-01 --probe 192.0.2.21:22 \\
+        --agent fence_ipmilan -o ip=192.0.2.121 -o username=skerry -o lanplus=1
+    """
+    try:
+        address = parse_address(probe)
+        password = (
+            password_file.read().rstrip("\n")
+            if password_file
+            else click.prompt("The BMC's password", hide_input=True, err=True)
+        )
+    except UnicodeDecodeError:
+        raise click.UsageError("The password's file is not UTF-8 text.") from None
+    except ValueError as fault:
+        raise click.BadParameter(str(fault), param_hint="--probe") from None
+    given = {key: value for key, _, value in (each.partition("=") for each in options)}
+
+    async def work(crew: Crew, _: HostAdmin, found: Host) -> Host:
+        nodes = await versions.of_nodes(crew, [crew.site(found.site)])
+        versions.require_present(nodes, "Fencing through a BMC")
+        order = bmcs.BmcOrder(found.name, agent, given, address, password.encode())
+        return await crew.rpc.call_group(found.site, bmcs.SET, order, bmcs.SET_TIMEOUT_S)
+
+    _echo_hosts(as_json, [_on_host(fleet_dir, name, work)])
+
+
+@host.command("forget-bmc")
+@fleet_option
+@json_option
+@host_argument
+def forget_bmc(fleet_dir: Path, as_json: bool, name: str) -> None:
+    """Leave it to an operator again to fence HOST."""
+
+    async def work(crew: Crew, _: HostAdmin, found: Host) -> Host:
+        return await crew.operator.homes.write(found.site, bmcs.FORGET, found.name)
+
+    _echo_hosts(as_json, [_on_host(fleet_dir, name, work)])
 
 
 @host.command("accept-disk")
@@ -218,16 +292,18 @@ def _echo_hosts(as_json: bool, hosts: list[Host]) -> None:
 
 def _row(found: Host) -> dict[str, object]:
     flags = {"fenced": found.fenced, "disabled": found.disabled, "down": not found.up}
+    flags["failing"] = found.is_failing
     return {
         "name": found.name,
         "site": found.site,
         "state": ",".join(flag for flag, is_set in flags.items() if is_set) or "up",
         "driver": found.driver,
         "kvm": found.hypervisor.has_kvm if found.hypervisor else None,
+        "bmc": found.bmc_state,
         "guests": found.guests,
         "vcpus_used": found.used.vcpus,
         "vcpus": found.capacity.vcpus,
         "ram_mb_used": found.used.ram_mb,
         "ram_mb": found.capacity.ram_mb,
-        "reason": found.trouble or found.disabled_reason,
+        "reason": found.trouble or found.disabled_reason or found.failure or found.bmc_note,
     }

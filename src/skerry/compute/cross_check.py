@@ -15,6 +15,9 @@ from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
 
 STUCK_AFTER_S = 120
+# The kind of finding for each state of a host's BMC.
+_SWITCHED_OFF = {"off": "switched_off", "on_again": "switched_off"}
+_NOT_FENCED = {"held": "fence_held", "failed": "fence_failed", "unfit": "bmc"}
 
 # None marks a step that found nothing, after which other work may run.
 Steps = Iterator[Finding | None]
@@ -77,6 +80,11 @@ def _host(reader: Reader, host: Host, now_ms: int) -> Steps:
     elif not host.up and not host.fenced:
         cause = host.trouble or "Its agent is silent"
         yield Finding("down", name, f"{cause}, and it holds {host.guests} guests.")
+    if host.failure:
+        yield Finding("failing", name, host.failure)
+    kind = (_SWITCHED_OFF if host.fenced else _NOT_FENCED).get(host.bmc_state or "")
+    if kind and host.bmc_note:
+        yield Finding(kind, name, host.bmc_note)
     for task, found in waits.items():
         since_ms, server_id = min(found)
         message = f"{server_id} has been {task} for {(now_ms - since_ms) // 1000} s"

@@ -13,6 +13,7 @@ from skerry.compute.aggregates import Aggregates, serve_aggregates
 from skerry.compute.blueprints import serve_blueprints
 from skerry.compute.consoles import CONSOLE, Consoles
 from skerry.compute.dead_boots import DeadBoots
+from skerry.compute.fencing.fencer import serve_fencing
 from skerry.compute.filters import FilterFeed
 from skerry.compute.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.images import serve_images
@@ -92,6 +93,7 @@ class Compute:
         serve_images(homes, gate, books)
         Consoles(homes, tokens)
         Upkeep(homes, books)
+        serve_fencing(homes, tokens, books, sessions)
         DeadBoots(homes, books, sessions)
         KeyLife(homes)
         KeyPasswords(homes, tokens)

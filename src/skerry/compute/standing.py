@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from skerry.mapper import Transaction
-from skerry.models.hosts import Host
+from skerry.models.hosts import FAILING_AT, Host
 
 # An agent asks for news again as soon as it is answered, which is at least every two seconds.
 ASKS_AGAIN_S = 2.5
@@ -18,8 +18,7 @@ ASKS_AGAIN_S = 2.5
 RETURNS_S = 8.0
 # A host with this many boots under way gets more only if the others have as many.
 MOST_BOOTS = 8
-# After this many failures in a row, a host rests before it is given one boot as a trial.
-FAILING_AT = 3
+# A failing host rests before it is given one boot as a trial.
 FIRST_REST_S, LONGEST_REST_S = 15.0, 600.0
 
 # The failures that count against a host, and its boots beyond its cap. Less is better.
@@ -34,10 +33,6 @@ class Contact:
     # The agent is silent if it has not spoken by then.
     due_by: float
     is_attached: bool = False
-
-
-def is_failing(host: Host) -> bool:
-    return host.failed_boots >= FAILING_AT
 
 
 class Standing:
@@ -89,7 +84,7 @@ class Standing:
             tx.put(host, failed_boots=0, boot_error=None)
 
     def _is_resting(self, host: Host) -> bool:
-        if not is_failing(host):
+        if not host.is_failing:
             return False
         rest_s = min(FIRST_REST_S * 2.0 ** min(host.failed_boots - FAILING_AT, 16), LONGEST_REST_S)
         return self._now() < self._failed_at.get(host.name, -math.inf) + rest_s

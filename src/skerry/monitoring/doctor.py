@@ -23,6 +23,7 @@ TIMEOUT_S = 5.0
 # The cross-check's other kinds mean that records contradict each other.
 _ROUTINE_FINDINGS = {"down", "fenced", "unchecked", "unknown_guest", "overcommit", "stuck"}
 _ROUTINE_FINDINGS |= {"fake_host", "fake_guest", "unfiltered", "split_group"}
+_ROUTINE_FINDINGS |= {"failing", "switched_off", "fence_held", "fence_failed", "bmc"}
 _UNFIT_TO_JUDGE = {"replica", "index"}
 
 

@@ -26,10 +26,15 @@ LAUNCH = ("POST", "/compute/v2.1/servers", 202)
 # An alert cannot see a counter rise from nothing, so these are reported from the start.
 ALWAYS_COUNTED = (
     "audit_entries_lost",
+    "boots_given_up",
+    "boots_moved",
+    "fences",
+    "fences_failed",
     "internal_errors",
     "quota_far_waits",
     "quota_spends",
     "quota_waits",
+    "servers_rescued",
     "store_terms_led",
 )
 UNITS = (("instances", "instances", 1), ("cores", "cores", 1), ("ram_bytes", "ram_mb", 1 << 20))
@@ -125,6 +130,8 @@ class Meter:
             room = Room.of(homes.local.query(Host).all())
             yield "hosts", room.hosts
             yield "hosts_down", room.hosts_down
+            for name in ("hosts_failing", "hosts_switched_off", "hosts_not_fenced", "bmcs_unfit"):
+                yield name, getattr(room, name)
             yield "guests", room.guests
             for name, shape in (("capacity", room.capacity), ("used", room.used)):
                 yield f"{name}_vcpus", shape.vcpus

@@ -211,6 +211,14 @@ def host_troubles(site: str, room: Room | None) -> Iterator[Trouble]:
     for state, count in (("down", room.hosts_down), ("fenced", room.hosts_fenced)):
         if count:
             yield Trouble("warning", state, site, f"{count} of its {room.hosts} hosts are {state}.")
+    for kind, count, what in (
+        ("failing", room.hosts_failing, "fail their boots"),
+        ("switched_off", room.hosts_switched_off, "were switched off by the site itself"),
+        ("fence_held", room.hosts_not_fenced, "are silent, and could not be fenced"),
+        ("bmc", room.bmcs_unfit, "have a BMC that fails its check"),
+    ):
+        if count:
+            yield Trouble("warning", kind, site, f"{count} of its {room.hosts} hosts {what}.")
 
 
 def heard_only_at(group: Group, report: GroupReport) -> str | None:

@@ -1,6 +1,7 @@
 """What a node and a group say of themselves when asked. Nothing here is sent unasked."""
 
 import asyncio
+from collections import Counter
 from contextlib import suppress
 
 from msgspec import Struct
@@ -37,10 +38,16 @@ class Room(Struct, frozen=True):
     # How many hosts take new guests, and the room left on those. None if the node did not say.
     hosts_open: int | None = None
     free: Shape | None = None
+    hosts_failing: int = 0
+    # Of those with a BMC: fenced by their site, silent but not fenced, and failing their check.
+    hosts_switched_off: int = 0
+    hosts_not_fenced: int = 0
+    bmcs_unfit: int = 0
 
     @classmethod
     def of(cls, hosts: list[Host]) -> "Room":
         open_hosts = [host for host in hosts if host.takes_guests]
+        bmcs = Counter((host.bmc_state, host.fenced) for host in hosts)
         return cls(
             hosts=len(hosts),
             hosts_down=sum(not host.up and not host.fenced for host in hosts),
@@ -50,6 +57,10 @@ class Room(Struct, frozen=True):
             hosts_fenced=sum(host.fenced for host in hosts),
             hosts_open=len(open_hosts),
             free=sum((host.free for host in open_hosts), Shape()),
+            hosts_failing=sum(host.is_failing for host in hosts),
+            hosts_switched_off=bmcs["off", True] + bmcs["on_again", True],
+            hosts_not_fenced=bmcs["held", False] + bmcs["failed", False],
+            bmcs_unfit=bmcs["unfit", False],
         )
 
 

@@ -43,6 +43,13 @@ ADVICE = {
     "fake_host": "Give it the libvirt driver, as docs/reference/guests.md says, or disable it.",
     "unfiltered": "Give it a guard and a system libvirt daemon, as docs/reference/guests.md says.",
     "fake_guest": "It has never run. Stop its host's agent, fence and evacuate it, or delete it.",
+    "failing": "Launches go around it. Mend it, and it is tried again within ten minutes, or at "
+    "once after `skerry host enable`.",
+    "switched_off": "Its servers with HA_Enabled=True are evacuated as room allows. Mend it, "
+    "switch it on, and run `skerry host unfence`.",
+    "fence_held": "Start its agent. If it is dead, switch it off and run `skerry host fence`.",
+    "fence_failed": "Its site keeps trying. Or switch it off, and run `skerry host fence`.",
+    "bmc": "Its site would not fence it. Mend that, or run `skerry host set-bmc` again.",
     "fenced": "See `skerry host evacuate`.",
     "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",
     "missing_guest": "Rebuild or delete the server.",

@@ -106,10 +106,13 @@ def _replica(name: str, site: str | None, node: NodeReport | str) -> dict[str, A
 
 def _host(host: Host) -> dict[str, Any]:
     states = {"fenced": host.fenced, "down": not host.up, "disabled": host.disabled}
+    states["failing"] = host.is_failing
     return {
         "name": host.name,
         "state": next((state for state, holds in states.items() if holds), "up"),
         "disabled_reason": host.disabled_reason,
+        "bmc": host.bmc_state,
+        "note": host.failure or host.bmc_note,
         "driver": host.driver,
         "has_kvm": host.hypervisor.has_kvm if host.hypervisor else None,
         "guests": host.guests,

@@ -100,15 +100,16 @@ function hosts(all) {
   const speed = { true: ", KVM", false: ", emulated" };
   const rows = all.map(({ name, state, guests, used, capacity, ...host }) => [
     name,
-    [badge(state), host.disabled_reason && span("note", ` ${host.disabled_reason}`)],
+    [badge(state), ...[host.disabled_reason, host.note].map((t) => t && span("note", ` ${t}`))],
     host.driver + (speed[host.has_kvm] ?? ""),
     number(guests),
     gauge(used.vcpus, capacity.vcpus),
     gauge(gib(used.ram_mb), gib(capacity.ram_mb)),
     gauge(used.disk_gb, capacity.disk_gb),
+    host.bmc?.replace("_", " "),
   ]);
   const headings = ["Host", "State", "Driver", "#Guests", "Cores", "Memory, GiB", "Disk, GB"];
-  return table(headings, rows, "No host has registered yet.");
+  return table([...headings, "BMC"], rows, "No host has registered yet.");
 }
 
 function changes(entries) {

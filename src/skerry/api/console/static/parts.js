@@ -5,7 +5,7 @@ const NEARLY_FULL = 0.9;
 const TONES = {
   good: ["ok", "up", "ACTIVE"],
   critical: ["critical", "down", "unreachable", "disk trouble", "no leader", "ERROR"],
-  warning: ["warning", "degraded", "recovering", "fenced", "disabled", "UNKNOWN"],
+  warning: ["warning", "degraded", "recovering", "fenced", "failing", "disabled", "UNKNOWN"],
 };
 
 export function el(tag, properties = {}, ...children) {

@@ -1,0 +1,112 @@
+"""An operator's word of a host's BMC, and the check that the site could fence that host."""
+
+from functools import partial
+
+import msgspec
+
+from skerry.compute import hosts
+from skerry.compute.fencing import neighbours, outside
+from skerry.compute.sessions import require_leader
+from skerry.directory import Tokens
+from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.models.fencing import Bmc
+from skerry.models.hosts import Host
+from skerry.net.rpc import Method, operators
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Conflict, Invalid
+
+MAX_VALUE_LENGTH = 255
+# For each agent, the options that it needs and those that it may have. Its others run programs or
+# write files. Without `systems_uri`, a chassis of several hosts would switch off its last one.
+AGENTS = {
+    "fence_ipmilan": (("ip", "username"), ("ipport", "lanplus", "cipher", "auth", "privlvl")),
+    "fence_redfish": (("ip", "username", "systems_uri"), ("ipport", "ssl_insecure")),
+}
+SET_TIMEOUT_S = outside.AGENT_TIMEOUT_S + 15
+
+
+class BmcOrder(msgspec.Struct, frozen=True):
+    host: str
+    agent: str
+    options: dict[str, str]
+    probe: tuple[str, int]
+    # As bytes, which the audit trail leaves out.
+    password: bytes
+
+
+SET = Method[BmcOrder, Host]("fencing.set_bmc", BmcOrder, Host)
+FORGET = Procedure[str, Host]("fencing.forget_bmc", str, Host)
+
+
+def serve_bmcs(homes: Homes, tokens: Tokens) -> None:
+    async def set_bmc(_: Identity, order: BmcOrder) -> Host:
+        require_leader(homes)
+        password = order.password.decode(errors="replace")
+        _check_options(order.agent, order.options, password)
+        bmc = Bmc(
+            host=order.host,
+            agent=order.agent,
+            options=order.options,
+            probe=neighbours.checked(order.probe),
+            sealed_password=tokens.seal(password),
+        )
+        _host_for(await homes.sync(), bmc)
+        if fault := await fault_of(homes, bmc, password):
+            raise Conflict(f"{fault.rstrip('.')}. Nothing was changed.")
+        return await homes.write_now(partial(_store, bmc))
+
+    homes.rpc.serve(SET, set_bmc, operators)
+    homes.serve_write(FORGET, _forget, operators)
+
+
+async def fault_of(homes: Homes, bmc: Bmc, password: str) -> str | None:
+    """For a host that is up. If nobody reaches it even then, silence would be the only sign."""
+    if len((await neighbours.look_for(homes, bmc.probe)).reached_by) < neighbours.WITNESSES:
+        return "The site's nodes cannot reach it at {}, port {}, though it is up.".format(
+            *bmc.probe
+        )
+    try:
+        is_on = await outside.is_on_after(bmc, password, "status")
+    except outside.BmcFailure as failure:
+        return str(failure)
+    return None if is_on else "Its BMC says that it is off, so that is another machine's BMC."
+
+
+def _check_options(agent: str, options: dict[str, str], password: str) -> None:
+    if agent not in AGENTS:
+        raise Invalid(f"The fence agent must be {' or '.join(AGENTS)}.")
+    needed, others = AGENTS[agent]
+    if not set(needed) <= options.keys() <= {*needed, *others}:
+        raise Invalid(f"{agent} needs {', '.join(needed)}, and may have {', '.join(others)}.")
+    for name, value in (options | {"password": password}).items():
+        if not (0 < len(value) <= MAX_VALUE_LENGTH and value.isprintable()):
+            raise Invalid(f"The {name} must be one line of 1 to {MAX_VALUE_LENGTH} characters.")
+
+
+def _host_for(reader: Reader, bmc: Bmc) -> Host:
+    host = hosts.existing(reader, bmc.host)
+    if not host.up or host.fenced:
+        raise Conflict(
+            f"{host.name} is down or fenced, so its BMC cannot be checked. Nothing was changed."
+        )
+    for other in reader.query(Bmc).keep(lambda other: other.host != bmc.host):
+        if _switch_of(other) == _switch_of(bmc) or other.probe == bmc.probe:
+            raise Conflict(f"{other.host} has that BMC or probe already. Nothing was changed.")
+    return host
+
+
+def _switch_of(bmc: Bmc) -> list[str | None]:
+    return [bmc.options.get(name) for name in ("ip", "ipport", "systems_uri")]
+
+
+def _store(bmc: Bmc, tx: Transaction) -> Host:
+    host, former = _host_for(tx, bmc), tx.get(Bmc, bmc.host)
+    tx.put(bmc, is_counted=former is not None and former.is_counted)
+    return tx.put(host, bmc_state="ready", bmc_note=None)
+
+
+def _forget(tx: Transaction, name: str) -> Host:
+    host = hosts.existing(tx, name)
+    if bmc := tx.get(Bmc, name):
+        tx.delete(bmc)
+    return tx.put(host, bmc_state=None, bmc_note=None)

@@ -1,0 +1,24 @@
+"""Evacuating, from a host that its site has switched off, the servers that asked for it."""
+
+from skerry.compute import claims, emptying, hosts
+from skerry.compute.orders import Emptied
+from skerry.compute.steps.books import Books
+from skerry.mapper import Reader, Transaction
+from skerry.models.hosts import Host
+from skerry.models.servers import Server
+
+# As with Masakari. It must be asked for, since an evacuation loses the server's disk.
+OPT_IN = "HA_Enabled"
+
+
+def awaiting_rescue(reader: Reader, name: str) -> list[Server]:
+    host = reader.get(Host, name)
+    if host is None or host.bmc_state != "off" or host.up or host.trouble:
+        return []
+    servers = hosts.servers_on(reader, name) if claims.is_declared_off(reader, host) else []
+    return [s for s in servers if s.host == name and s.metadata.get(OPT_IN, "").lower() == "true"]
+
+
+def rescue_some(tx: Transaction, books: Books, name: str, skip: tuple[str, ...]) -> Emptied:
+    order = emptying.EmptyingOrder(name, "", "", skip)
+    return emptying.rescue_each(tx, books, order, awaiting_rescue(tx, name))
