@@ -9,6 +9,9 @@ import msgspec
 
 from simulation.world import Pending, Process, TimedOut
 from skerry.api.messages import Request
+from skerry.api.request_reader import IMAGE_FILE
+from skerry.api.streams import Inflow, Outflow
+from skerry.runtime.errors import SkerryError
 
 if TYPE_CHECKING:
     from simulation.fleet.fleet import Fleet
@@ -210,8 +213,18 @@ async def _handle(fleet: "Fleet", process: Process, request: Request) -> Reply:
     if process.program is None:
         raise ConnectionRefusedError(f"{process.name} is still starting")
     answered = asyncio.get_running_loop().create_future()
+    if request.method == "PUT" and IMAGE_FILE.match(request.path):
+        request.inflow = inflow = Inflow()
+        inflow.put(request.body)
+        inflow.end()
+        request.body = b""
     door = process if process.parent else fleet.crews[process.name].pool
     door.handle(request, lambda r: answered.done() or answered.set_result(r))
     response = await answered
+    if isinstance(response, Outflow):
+        try:
+            response.body += b"".join([piece async for piece in response.rest])
+        except SkerryError as error:
+            raise ConnectionResetError(f"the download was broken off: {error}") from None
     headers = {name.lower(): value for name, value in response.headers.items()}
     return Reply(response.status, response.body, headers)

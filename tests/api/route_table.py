@@ -142,6 +142,7 @@ CASES = [
     _action("member", 202, "server", "forceDelete"),
     _action("member", 202, "server", "addSecurityGroup", {"name": "default"}),
     _action("member", 202, "server", "removeSecurityGroup", {"name": "default"}),
+    _action("member", 202, "server", "createImage", {"name": "a", "metadata": {"a": "b"}}),
     _action("member", 501, "server", "shelve"),
     _action("admin", 202, "server", "migrate", {"host": None}),
     _action("admin", 400, "server", "evacuate", {"host": None}),
@@ -150,13 +151,15 @@ CASES = [
     _compute("reader", 200, "GET", "/images/detail", microversion="2.35"),
     _compute("reader", 200, "GET", "/images/{own_image}", microversion="2.35", stranger=404),
     *(
-        _compute("reader", status, method, "/images/{own_image}/metadata" + item,
-                 microversion="2.38", stranger=404)
-        for status, method, item in (
-            (200, "GET", ""), (501, "POST", ""), (501, "PUT", ""),
-            (200, "GET", "/key"), (501, "PUT", "/key"), (501, "DELETE", "/key"),
+        _compute("reader" if method == "GET" else "member", status, method,
+                 "/images/{own_image}/metadata" + item, body, microversion="2.38", stranger=404)
+        for status, method, item, body in (
+            (200, "GET", "", None), (200, "GET", "/key", None), (204, "DELETE", "/key", None),
+            (200, "POST", "", {"metadata": {"a": "b"}}), (200, "PUT", "", {"metadata": {"a": "b"}}),
+            (200, "PUT", "/key", {"meta": {"key": "b"}}),
         )
     ),
+    _compute("member", 204, "DELETE", "/images/{own_image}", microversion="2.35", stranger=404),
     _compute("reader", 200, "GET", "/flavors"),
     _compute("reader", 200, "GET", "/flavors/detail"),
     _compute("admin", 200, "POST", "/flavors", {"flavor": _NEW_FLAVOR}),
@@ -333,7 +336,18 @@ CASES = [
     _image("member", 204, "DELETE", "/tags/tag"),
     _image("member", 204, "POST", "/actions/deactivate"),
     _image("member", 204, "POST", "/actions/reactivate"),
-    Case("reader", 400, "GET", "/image/v2/images/{own_image}/file", stranger=404),
+    _image("reader", 204, "GET", "/file"),
+    *(
+        Case(role, status, method, "/fleet/v1/images/{staged_image}/sites" + site, stranger=404)
+        for role, status, method, site in (
+            ("reader", 200, "GET", ""), ("reader", 200, "GET", "/site-001"),
+            ("member", 202, "PUT", "/site-001"), ("member", 204, "DELETE", "/site-001"),
+        )
+    ),
+    Case("reader", 200, "GET", "/image/v2/info/usage"),
+    Case("reader", 200, "GET", "/fleet/v1/quotas/{project}/images", stranger=403),
+    Case("admin", 200, "PUT", "/fleet/v1/quotas/{spare_project}/images",
+         {"images": {"limit_mb": 9}}),
     _image("member", 204, "PUT", "/file"),
     _image("member", 400, "PUT", "/stage"),
     _image("member", 400, "POST", "/import"),

@@ -8,6 +8,7 @@ import pytest
 
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.client import COMPUTE
+from simulation.fleet.images import begin_upload
 from simulation.world import World
 from skerry.api.compute import flavors, server_groups
 from skerry.api.compute import images as proxy
@@ -49,9 +50,13 @@ FILTERS = {
         "status=active": lambda row: row["status"] == "ACTIVE",
         "minRam=2": lambda row: row["minRam"] >= 2,
         "minDisk=2": lambda row: row["minDisk"] >= 2,
+        "server=s1": lambda row: row["metadata"].get("instance_uuid") == "s1",
+        "type=backup": lambda row: row["metadata"].get("image_type") == "backup",
         "changes-since=2200-01-01": lambda row: False,
     },
     "images": {
+        "size_min=3": lambda row: (row["size"] or 0) >= 3,
+        "size_max=2": lambda row: 0 < (row["size"] or 0) <= 2,
         "tag=a&tag=b": lambda row: {"a", "b"} <= set(row["tags"]),
         "name=eq:beta": lambda row: row["name"] == "beta",
         "name=alpha&name=beta": lambda row: row["name"] == "beta",
@@ -97,14 +102,19 @@ def crowd():
                 "min_ram": one,
                 "min_disk": two,
                 "os": f"v{at % 2}",
+                "instance_uuid": f"s{at % 2}",
+                "image_type": ("snapshot", "backup")[at // 2],
             }
             image |= {
                 "disk_format": ("raw", "iso")[at % 2],
-                "container_format": ("ova", None)[at // 2],
+                "container_format": ("bare", "ova", "bare", None)[at],
             }
             image |= {"protected": at == 3, "visibility": ("shared", "private")[at == 0]}
             image_id = tenant.post(IMAGES, image).expect(201).json["id"]
+            if at % 2 == 0:
+                begin_upload(tenant, image_id, bytes(3 - at)).result().expect(204)
             if at == 1:
+                tenant.put(f"{IMAGES}/{image_id}/file").expect(204)
                 tenant.post(f"{IMAGES}/{image_id}/actions/deactivate").expect(204)
             key_pair = {"name": f"{name} key", "public_key": PUBLIC_KEY}
             tenant.post(f"{COMPUTE}/os-keypairs", {"keypair": key_pair}).expect(201)

@@ -69,9 +69,9 @@ def test_a_hint_and_a_write_to_the_network_are_told_what_is_missing(fleet):
         assert cause in fleet.tenant.post(f"{NETWORK}/{path}", {}).expect(501).body
 
 
-def test_a_large_upload_is_not_told_that_a_smaller_one_would_do():
+def test_a_large_import_is_not_told_that_a_smaller_one_would_do():
     reader = RequestReader("http://api", {})
-    head = b"PUT /image/v2/images/any/file HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n"
+    head = b"PUT /image/v2/images/any/stage HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n"
     reader.feed(head % (MAX_BODY_BYTES + 1))
     refusal = reader.arrivals[0].refusal
-    assert refusal.status == 400 and b"no image data" in refusal.body
+    assert refusal.status == 400 and b"no import" in refusal.body

@@ -6,6 +6,7 @@ from typing import Any
 from simulation.fleet import Fleet
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client
 from simulation.fleet.fleet import PASSWORD
+from simulation.fleet.images import begin_new_image, begin_upload, staging_url
 
 IDENTITY = "/identity/v3"
 NETWORK = "/network/v2.0"
@@ -116,6 +117,13 @@ class Things:
         url = f"{IDENTITY}/users/{self.user}/application_credentials"
         reply = self._owner.post(url, {"application_credential": {"name": f"c-{self.label}"}})
         return reply.json["application_credential"]["id"]
+
+    @cached_property
+    def staged_image(self) -> str:
+        image_id = begin_new_image(self._owner).result().expect(201).json["id"]
+        begin_upload(self._owner, image_id, b"data").result().expect(204)
+        self._owner.put(staging_url(image_id, "site-001")).expect(202)
+        return image_id
 
     @cached_property
     def own_image(self) -> str:

@@ -1,5 +1,6 @@
 """What an agent needs of a hypervisor."""
 
+from collections.abc import AsyncGenerator
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -65,6 +66,9 @@ class Driver(Protocol):
 
     async def check_disk(self, host: str, wanted: Guest) -> None:
         """Fail that instruction as `apply` would, unless the guest's disk is there and opens."""
+
+    def read_disk(self, host: str, server_id: str) -> AsyncGenerator[bytes, None]:
+        """The guest's root disk as it is now, as a qcow2 file that needs no other."""
 
     async def console(self, host: str, server_id: str) -> bytes:
         """The end of the guest's log."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncGenerator, Iterator
 from pathlib import Path
 
 import msgspec
@@ -11,12 +11,15 @@ from skerry.agent.driver import GuestFailure, fits
 from skerry.agent.record import Event, RecordFile, read_events
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
+from skerry.images.formats import blank_qcow2
 from skerry.models.hosts import Guest, Ratios
 from skerry.models.servers import Shape
 
 MAX_OVERCOMMIT_ATTEMPTS_KEPT = 1000
 # The record is rewritten when it has this many lines more than it had after the last rewrite.
 COMPACT_AFTER_LINES = 100_000
+# Long enough for a client to see the image saving, as it would with a real disk.
+SNAPSHOT_S = 1.5
 
 
 class Faults(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -96,6 +99,10 @@ class FakeHypervisor:
 
     async def check_disk(self, host: str, wanted: Guest) -> None:
         """Its record is all that a guest has."""
+
+    async def read_disk(self, host: str, server_id: str) -> AsyncGenerator[bytes, None]:
+        await asyncio.sleep(SNAPSHOT_S)
+        yield blank_qcow2()
 
     async def console(self, host: str, server_id: str) -> bytes:
         return b""

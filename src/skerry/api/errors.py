@@ -7,11 +7,8 @@ from skerry.api.messages import MAX_BODY_BYTES, Response, json_response
 from skerry.runtime import errors
 
 RETRY_AFTER_S = 1
-NO_IMAGE_DATA = (
-    "Skerry keeps the image catalog, but no image data. An image is active once it is "
-    "created; an admin says where its data is with skerry_location and skerry_sha256."
-)
-_UPLOAD = re.compile(r"/image/v2/images/[^/]+/(file|stage)\b")
+NO_IMPORT = "Skerry has no import of images. Send the data with PUT /v2/images/ID/file."
+_IMPORT = re.compile(r"/image/v2/images/[^/]+/stage\b")
 
 
 class HttpRefusal(errors.Refused):
@@ -52,8 +49,8 @@ _NOVA_FAULTS = {
 
 def too_large(path: str) -> HttpRefusal:
     """A smaller image would be refused too."""
-    if _UPLOAD.match(path):
-        return HttpRefusal(400, NO_IMAGE_DATA)
+    if _IMPORT.match(path):
+        return HttpRefusal(400, NO_IMPORT)
     return HttpRefusal(413, f"A request body may have at most {MAX_BODY_BYTES} bytes.")
 
 

@@ -1,6 +1,6 @@
 """HTTP requests and responses, apart from any socket."""
 
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from functools import cached_property
 from typing import Any, TypeVar
 from urllib.parse import parse_qsl
@@ -39,6 +39,8 @@ class Request(msgspec.Struct, dict=True):
     reply_headers: dict[str, str] = {}
     # Behind earlier requests on its connection. That counts against its deadline.
     waited_s: float = 0.0
+    # An upload's data comes here, and not in `body`.
+    inflow: AsyncIterator[bytes] | None = None
 
     @property
     def caller(self) -> Caller:

@@ -11,6 +11,7 @@ import msgspec
 
 from skerry.api.errors import HttpRefusal, error_response, too_large
 from skerry.api.messages import MAX_BODY_BYTES, Request, Response
+from skerry.api.streams import Inflow
 
 MAX_HEAD_BYTES = 64 << 10
 MAX_HEADERS = 200
@@ -26,6 +27,7 @@ _SCHEME_AND_HOST = re.compile(r"https?://[^/?]*", re.IGNORECASE)
 # RFC 3986, 3.2.2. Two Host lines are joined by a comma and a space, and so do not match.
 _HOST = re.compile(r"(\[[\w.:%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?", re.ASCII)
 
+IMAGE_FILE = re.compile(r"/image/v2/images/[^/?]+/file/?(\?|\Z)")
 _PLAIN_LINE = re.compile(
     r"(GET|POST|PUT|DELETE) (/[\w./%-]*)(?:\?([\w.:/%=&+-]*))? HTTP/1\.1", re.ASCII
 ).fullmatch
@@ -52,6 +54,8 @@ class RequestReader:
         # Of the request that is still arriving.
         self.size, self.wants_continue = 0, False
         self.headers: dict[str, str] = {}
+        # An upload arrives with its head, and this then takes its body.
+        self.inflow: Inflow | None = None
         self._base_url, self._known, self._host = base_url, known, ""
         self._parser = httptools.HttpRequestParser(cast(Any, self))
         self._has_begun = self._has_head = False
@@ -76,7 +80,7 @@ class RequestReader:
     def _learn(self, lines: bytes, request: Request) -> None:
         # An older parser lets a bare CR or LF end a line, and so may have ended the head sooner.
         is_regular = lines.count(b"\r") == lines.count(b"\n") == lines.count(b"\r\n")
-        if is_regular and "transfer-encoding" not in request.headers:
+        if is_regular and "transfer-encoding" not in request.headers and not request.inflow:
             if len(self._known) >= MAX_KNOWN_HEADS:
                 self._known.clear()
             self._known[lines] = request.headers, len(request.body)
@@ -99,6 +103,8 @@ class RequestReader:
 
     def refuse(self, refusal: HttpRefusal) -> None:
         """Answer the request that is arriving with this, and read no more."""
+        if self.inflow:
+            return self.end_input(refusal)
         method = self._parser.get_method().decode() if self._url else ""
         request = Request(method, self._target())
         response = error_response(refusal, request.path)
@@ -107,9 +113,17 @@ class RequestReader:
         self.is_open = False
         self._start_afresh()
 
+    def end_input(self, refusal: HttpRefusal | None = None) -> None:
+        self.is_open = False
+        if self.inflow:
+            self.inflow.end(
+                refusal or HttpRefusal(400, "The body ended early. Nothing was stored.")
+            )
+            self._start_afresh()
+
     def close(self) -> None:
         self.arrivals.clear()
-        self.is_open = False
+        self.end_input()
         self._start_afresh()
         with suppress(AttributeError):
             del self._parser  # It refers back to this, and cycles cost the collector's pauses.
@@ -164,16 +178,24 @@ class RequestReader:
             if host is None or not _HOST.fullmatch(host):
                 raise HttpRefusal(400, "A request needs one Host header, with a host and its port.")
             self._host = host
-        if "content-length" in headers:
+        is_upload = self._parser.get_method() == b"PUT" and IMAGE_FILE.match(self._target())
+        if "content-length" in headers and not is_upload:
             self._check_body_size(int(headers["content-length"]))
         if (coding := headers.get("transfer-encoding")) is not None:
             _check_coding(coding, version)
         if "expect" in headers and version == "1.1":
             self.wants_continue = "100-continue" in headers["expect"].lower()
+        if is_upload and not self._parser.should_upgrade():
+            self._arrive(inflow := Inflow())
+            self.inflow = inflow
 
     def on_body(self, part: bytes) -> None:
-        self._check_body_size(len(self._body) + len(part))
-        self._body += part
+        if self.inflow:
+            self.inflow.put(part)
+            self.size = 1
+        else:
+            self._check_body_size(len(self._body) + len(part))
+            self._body += part
         if "transfer-encoding" in self.headers:
             self._count_part()
 
@@ -183,29 +205,35 @@ class RequestReader:
 
     def _count_part(self) -> None:
         self._parts += 1
-        if self._parts > MAX_SMALL_PARTS + len(self._body) // SMALL_PART_BYTES:
+        received = self.inflow.received if self.inflow else len(self._body)
+        if self._parts > MAX_SMALL_PARTS + received // SMALL_PART_BYTES:
             raise HttpRefusal(
                 413,
                 f"A body of over {MAX_SMALL_PARTS} chunks needs {SMALL_PART_BYTES} bytes in each.",
             )
 
     def on_message_complete(self) -> None:
+        if not self._parser.should_upgrade():
+            if self.inflow:
+                self.inflow.end()
+            else:
+                self._arrive()
+            self._start_afresh()
+
+    def _arrive(self, inflow: Inflow | None = None) -> None:
         parser = self._parser
-        if parser.should_upgrade():
-            return
         if len(self.arrivals) >= MAX_PIPELINED:
             raise HttpRefusal(429, f"At most {MAX_PIPELINED} requests may wait on one connection.")
         path, _, query = self._target().partition("?")
         method, body = parser.get_method().decode(), bytes(self._body)
-        request = Request(method, path, query, self.headers, body, self._base_url)
+        request = Request(method, path, query, self.headers, body, self._base_url, inflow=inflow)
         persistence = STAYS_OPEN if parser.get_http_version() == "1.1" else KEPT_ALIVE
         if not parser.should_keep_alive():
             persistence = CLOSES
         self.arrivals.append(Arrival(request, max(self.size, len(body)), persistence))
-        self._start_afresh()
 
     def _start_afresh(self) -> None:
-        self.size, self._url, self.headers = 0, b"", {}
+        self.size, self._url, self.headers, self.inflow = 0, b"", {}, None
         self._has_begun = self._has_head = self.wants_continue = False
         self._lines = self._parts = 0
         self._body.clear()

@@ -1,13 +1,15 @@
 """Puts the gateway on a socket: HTTP/1.1, with every size and wait bounded."""
 
 import asyncio
+import logging
 import socket
 import ssl
 import time
 import uuid
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import aclosing, suppress
+from contextvars import Context
 from email.utils import formatdate
 from functools import lru_cache
 from http import HTTPStatus
@@ -25,10 +27,12 @@ from skerry.api.request_reader import (
     KnownHeads,
     RequestReader,
 )
+from skerry.api.streams import Inflow, Outflow
 from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.listener import Listener, Lobby, share_of_files
 from skerry.runtime.errands import TIMEOUT_S
+from skerry.runtime.errors import SkerryError
 
 # It responds exactly once, either before it returns or later.
 Handle = Callable[[Request, Respond], None]
@@ -62,6 +66,8 @@ _WAITED_TOO_LONG = (
     "This request waited too long behind others on its connection. Nothing was done. Try again."
 )
 _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus}
+
+log = logging.getLogger(__name__)
 
 
 async def serve_http(
@@ -198,6 +204,8 @@ class _Connection(asyncio.Protocol):
         self._caller: Caller | None = None
         self._holder, self._held = "", 0
         self._counted_in = -1
+        # While a download is being answered: its task, and what that waits for before it writes.
+        self._pouring: tuple[asyncio.Task[None], asyncio.Event] | None = None
 
     @property
     def project_id(self) -> str:
@@ -239,11 +247,14 @@ class _Connection(asyncio.Protocol):
         self._connections.open.discard(self)
         self._reader.close()
         self._sending, self._reply = None, b""
+        if self._pouring:
+            self._pouring[1].set()
         self._hold()
 
     def eof_received(self) -> bool:
         # A client may close its half and still wait for the answer.
-        self._reader.is_open, self._has_hung_up = False, True
+        self._reader.end_input()
+        self._has_hung_up = True
         is_answering = bool(self._serving or self._sending)
         return is_answering and not self._transport.get_extra_info("sslcontext")
 
@@ -255,6 +266,8 @@ class _Connection(asyncio.Protocol):
         # A client that is slow to read uses up no deadline.
         for arrival in self._reader.arrivals:
             arrival.queued_at = self._waiting_since
+        if self._pouring:
+            self._pouring[1].set()
         # A transport may call this from within a write.
         self._connections.loop.call_soon(self._send_on)
 
@@ -267,6 +280,9 @@ class _Connection(asyncio.Protocol):
             self._waiting_since = self._connections.loop.time()
         is_large = reader.size + len(data) > UNCOUNTED_BYTES
         reader.feed(data)
+        if reader.inflow:
+            is_large = False
+            self._pace_upload(reader.inflow)
         if is_large and not self._hold():
             # Those that wait have not begun, so one refusal speaks for them all.
             reader.arrivals.clear()
@@ -276,6 +292,12 @@ class _Connection(asyncio.Protocol):
             self._queue()
         if not is_answering:
             self._answer_next()
+
+    def _pace_upload(self, inflow: Inflow) -> None:
+        inflow.on_demand, self._waiting_since = self._ask_for_more, self._connections.loop.time()
+        if inflow.is_full:
+            self._is_paused = True
+            self._transport.pause_reading()
 
     def _queue(self) -> None:
         reader, now = self._reader, self._connections.loop.time()
@@ -313,8 +335,11 @@ class _Connection(asyncio.Protocol):
             else:
                 self._handle(arrival.request, self._respond)
             return
-        if reader.wants_continue:
-            reader.wants_continue = False
+        self._ask_for_more()
+
+    def _ask_for_more(self) -> None:
+        if self._reader.wants_continue:
+            self._reader.wants_continue = False
             self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         self._read_again()
 
@@ -326,7 +351,14 @@ class _Connection(asyncio.Protocol):
     def _respond(self, response: Response) -> None:
         arrival, connections, reader = self._serving, self._connections, self._reader
         assert arrival is not None
+        if type(response) is Outflow:
+            pouring = self._pour(arrival, response, may_write := asyncio.Event())
+            self._pouring = connections.loop.create_task(pouring, context=Context()), may_write
+            return
         request, self._serving = arrival.request, None
+        if request.inflow and (reader.inflow is request.inflow or not reader.is_open):
+            reader.end_input()
+            arrival.refusal, arrival.persistence = response, CLOSES
         self._caller = request.authenticated or self._caller
         if self._transport.is_closing():
             self._hold()
@@ -356,6 +388,35 @@ class _Connection(asyncio.Protocol):
             self._reply = _as_bytes(_refusal(429, _HOLDS_TOO_MUCH, request), arrival)
         self._send_on()
 
+    async def _pour(self, arrival: Arrival, outflow: Outflow, may_write: asyncio.Event) -> None:
+        transport, is_whole = self._transport, False
+        if self._connections.is_draining:
+            arrival.persistence = CLOSES
+        piece = memoryview(_as_bytes(outflow, arrival))
+        try:
+            async with aclosing(outflow.rest) as rest:
+                while piece and not transport.is_closing():
+                    may_write.clear()
+                    transport.write(piece[:PIECE_BYTES])
+                    self._waiting_since = self._connections.loop.time()
+                    if not self._is_writable:
+                        await asyncio.wait_for(may_write.wait(), STALL_TIMEOUT_S)
+                    if not (piece := piece[PIECE_BYTES:]) and arrival.request.method != "HEAD":
+                        piece = memoryview(await anext(rest, b""))
+                is_whole = not piece
+        except (SkerryError, TimeoutError) as error:
+            log.info(
+                "%s was broken off: %s", arrival.request.id, str(error) or "its client stalled"
+            )
+        finally:
+            self._serving, self._pouring = None, None
+            self._hold()
+            if is_whole:
+                self._sending, self._reply, self._sent = arrival, b"", 0
+                self._send_on()
+            else:
+                self.drop()
+
     def _send_on(self) -> None:
         """A piece at a time, or TLS would copy it all into buffers that nobody counts."""
         arrival, transport, reply = self._sending, self._transport, self._reply
@@ -374,9 +435,11 @@ class _Connection(asyncio.Protocol):
         self._sending, self._reply, reader = None, b"", self._reader
         if self._held:
             self._hold()
-        if arrival.refusal and not self._has_hung_up and transport.can_write_eof():
+        can_end_half = transport.can_write_eof()
+        if arrival.refusal and not self._has_hung_up and (can_end_half or arrival.request.inflow):
             # Closing with input unread would reset the connection and lose the refusal.
-            transport.write_eof()
+            if can_end_half:
+                transport.write_eof()
             self._read_again()
         elif arrival.persistence is CLOSES or not (reader.is_open or reader.arrivals):
             reader.arrivals.clear()
@@ -401,7 +464,8 @@ def _as_bytes(response: Response, arrival: Arrival) -> bytes:
     status, body = response.status, response.body
     headers = {"Date": _date(time.time() // 1), **response.headers}
     if status not in (204, 304):
-        headers["Content-Type"], headers["Content-Length"] = response.content_type, f"{len(body)}"
+        length = response.length if type(response) is Outflow else len(body)
+        headers["Content-Type"], headers["Content-Length"] = response.content_type, f"{length}"
     # A value may hold a user's text, which must not start a new line.
     if not "".join(headers.values()).isprintable():
         headers = {name: v if v.isprintable() else ascii(v) for name, v in headers.items()}

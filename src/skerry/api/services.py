@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from skerry.compute.service import Compute
 from skerry.directory import Directory, Tokens
+from skerry.images.service import ImageData
 from skerry.listing import SiteListing
 from skerry.mapper import Homes
 from skerry.monitoring.service import Monitoring
@@ -19,3 +20,4 @@ class Services:
     listing: SiteListing
     compute: Compute
     monitoring: Monitoring
+    image_data: ImageData

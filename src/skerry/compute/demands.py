@@ -69,7 +69,8 @@ def _check(whose: str, items: dict[str, str]) -> None:
 
 
 def minimum_of(image: Image) -> Shape:
-    return Shape(0, image.min_ram_mb, image.min_disk_gb)
+    disk_gb = -(-image.file.virtual_size >> 30) if image.file else 0
+    return Shape(0, image.min_ram_mb, max(image.min_disk_gb, disk_gb))
 
 
 def image_fits(flavor: ServerFlavor, minimum: Shape) -> bool:
@@ -81,7 +82,7 @@ def check_has_disk(flavor: ServerFlavor) -> None:
     """For an image with data, whose size no site knows before a host has fetched it."""
     if flavor.disk_gb == 0:
         raise Invalid(
-            f"Flavor {flavor.name} has no root disk, which an image with a location needs. "
+            f"Flavor {flavor.name} has no root disk, which an image with data needs. "
             "Nothing was done. Choose a flavor with a disk."
         )
 

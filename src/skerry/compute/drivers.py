@@ -1,6 +1,7 @@
 """Which kind of host a guest needs.
 
-No real image or disk may meet the fake driver, and no real host is sent what it cannot boot.
+No real host is sent what it cannot boot. No real disk, and no image with a location, may meet the
+fake driver. An image that the fleet keeps does so only at a site with no real host.
 """
 
 from collections.abc import Iterable
@@ -15,7 +16,7 @@ from skerry.models.servers import Server, ServerFlavor
 RunsOn = Literal["", "fake", "real", "networked"]
 
 DESCRIPTIONS: dict[RunsOn, str] = {
-    "": "the fake driver, which alone takes an image with no location",
+    "": "the fake driver, which alone takes an image with no data and no location",
     "fake": "the fake driver",
     "real": "the libvirt driver",
     "networked": "the libvirt driver and a `bridge` that it can filter",
@@ -48,12 +49,16 @@ def for_real_guest(has_address: bool) -> RunsOn:
     return "networked" if has_address else "real"
 
 
+def has_real_hosts(reader: Reader) -> bool:
+    return any(host.real_guests for host in reader.query(Host))
+
+
 def for_boot(reader: Reader, server: Server, has_data: bool | None = None) -> RunsOn:
     """Unless the caller knows whether the image has data, one that is deleted or has yet to arrive
     is taken for real wherever it may be."""
     if has_data is None:
-        image, hosts = reader.get(Image, server.image_id), reader.query(Host)
-        has_data = bool(image.location) if image else any(host.real_guests for host in hosts)
+        image = reader.get(Image, server.image_id)
+        has_data = bool(image.location) if image and not image.file else has_real_hosts(reader)
     return for_real_guest(server.has_nic) if has_data else ""
 
 

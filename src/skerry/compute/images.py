@@ -62,6 +62,8 @@ def serve_images(homes: Homes, gate: AdminGate, books: Books) -> None:
 
 
 def source_of(image: Image | None) -> ImageSource | None:
+    if image and image.file and image.disk_format:
+        return ImageSource("", image.file.sha256, image.disk_format, file=image.file)
     if image and image.location and image.sha256 and image.disk_format:
         return ImageSource(image.location, image.sha256, image.disk_format)
     return None
@@ -85,10 +87,11 @@ def at_site(reader: Reader) -> list[SiteImage]:
     staged = {record.image_id: record for record in reader.query(StagedImage)}
     found = []
     for image in reader.query(Image) if staged or counts else ():
-        if image.location and (image.id in staged or counts[image.sha256]):
-            row = SiteImage(image.id, image.name, image.id in staged, counts[image.sha256])
-            if image.id in staged and image.sha256:
-                row = _with_progress(row, image.sha256, staged[image.id], suppliers)
+        sha256 = source.sha256 if (source := source_of(image)) else ""
+        if sha256 and (image.id in staged or counts[sha256]):
+            row = SiteImage(image.id, image.name, image.id in staged, counts[sha256])
+            if image.id in staged:
+                row = _with_progress(row, sha256, staged[image.id], suppliers)
             found.append(row)
     return sorted(found, key=lambda row: (row.name or "", row.id))
 
@@ -169,10 +172,12 @@ def _record(books: Books, stock: Stock, tx: Transaction) -> None:
 def _stage(tx: Transaction, wanted: str) -> str | None:
     """Staging it again makes the hosts that failed try again at once."""
     image, hosts = _named(tx, wanted), tx.query(Host).all()
-    if image.location is None and not any(host.real_guests for host in hosts):
+    if source_of(image) is None and not any(host.real_guests for host in hosts):
         return None
     if source_of(image) is None:
-        raise Invalid(f"Image {wanted} has no location to fetch it from. Nothing was done.")
+        raise Invalid(
+            f"Image {wanted} has no data, and no location to fetch it from. Nothing was done."
+        )
     if not _suppliers(tx):
         raise Conflict("No host with the libvirt driver is up at the site. Nothing was done.")
     tx.put(StagedImage(image_id=image.id))
@@ -188,11 +193,12 @@ def _unstage(tx: Transaction, wanted: str) -> str:
 
 
 def _named(reader: Reader, wanted: str) -> Image:
-    """Any tenant may take a name, but only an admin gives an image a location."""
+    """Any tenant may take a name, so one with data of its own is found only by id."""
     if image := reader.get(Image, wanted):
         return image
     named = reader.query(Image).keep(lambda image: image.name == wanted).all()
-    real = [image for image in named if image.location]
+    named = [image for image in named if not image.file or image.visibility == "public"]
+    real = [image for image in named if source_of(image)]
     if len(real) > 1:
         raise Invalid(f"{len(real)} images are named {wanted}. Nothing was done. Give an id.")
     if not named:

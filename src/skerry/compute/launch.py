@@ -7,7 +7,7 @@ import msgspec
 from skerry.compute import affinity, attachments, keys
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.claims import host_named
-from skerry.compute.drivers import RunsOn
+from skerry.compute.drivers import RunsOn, has_real_hosts
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.placement import Need, Scheduler
@@ -175,6 +175,8 @@ class Launches:
         site = SiteFacts(self._site_number, reconciled_settings(tx, self._site))
         if launch.group is not None and launch.group.policy == "affinity":
             affinity.check_turn(tx, self._site, launch.group.id, launch.turn)
+        if launch.has_stored_image and not has_real_hosts(tx):
+            launch = msgspec.structs.replace(launch, runs_on="")
         need = Need(launch.flavor, launch.group, order.host, None, (), launch.runs_on)
         if order.max_count > MAX_LIGHT_COUNT:
             tx.take_long_turn(caller.project_id)
@@ -249,6 +251,7 @@ class Launches:
             has_user_data=order.user_data is not None,
             has_setup=has_setup,
             image_minimum=launch.image_minimum,
+            has_stored_image=launch.has_stored_image,
             launch_key=order.idempotency_key,
             left_default_group=bool(groups) and DEFAULT_GROUP not in groups,
             other_groups=groups and tuple(name for name in groups if name != DEFAULT_GROUP),

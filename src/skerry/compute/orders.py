@@ -119,6 +119,10 @@ class Evacuate(msgspec.Struct, frozen=True, tag=True):
     host: str | None = None
 
 
+class Snapshot(msgspec.Struct, frozen=True, tag=True):
+    image_id: str
+
+
 class Lock(msgspec.Struct, frozen=True, tag=True):
     reason: str | None = None
 
@@ -144,6 +148,7 @@ Action = (
     | RevertResize
     | Migrate
     | Evacuate
+    | Snapshot
     | Lock
     | Unlock
     | ResetState

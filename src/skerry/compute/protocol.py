@@ -10,6 +10,7 @@ import msgspec
 
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, HostImages, Ratios
+from skerry.models.images import ImageFile
 from skerry.models.ports import NicSetup
 from skerry.models.servers import Power
 from skerry.net.rpc import Method
@@ -141,6 +142,8 @@ class ImageSource(msgspec.Struct, frozen=True):
     disk_format: str
     # The site's hosts that hold it.
     neighbours: tuple[Neighbour, ...] = ()
+    # In place of a location, if the site's nodes can give it.
+    file: ImageFile | None = None
 
 
 class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
@@ -162,6 +165,8 @@ class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
     goes_to: str | None = None
     # The generation with which its guest stopped for that move. A leader of 0.6.0 gives none.
     left_with: int = 0
+    # How the name of its snapshot's file must begin. Empty unless an image waits for one.
+    snapshot_stem: str = ""
     # Its NICs beside that of `Guest.address`.
     ports: tuple[NicSetup, ...] = ()
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from skerry.directory import revocations, ticks
+from skerry.directory import image_rules, revocations, ticks
 from skerry.directory.caller import Caller
 from skerry.directory.placement import home_of
 from skerry.directory.quota_class import logged_limit
@@ -72,6 +72,9 @@ def vet(
         for record in (before, after):
             if record is not None:
                 rule(context, record, record is after and before is None)
+        if isinstance(after, Image):
+            stored = before if isinstance(before, Image) else None
+            image_rules.check_edit(context.tx, context.topology, stored, after)
         if isinstance(after, ApplicationCredential) and before is None and context.caller:
             return replace(after, project_sequence=context.caller.claims.project_sequence)
         if isinstance(after, Revocation):
@@ -216,7 +219,7 @@ def _image(context: Context, image: Image, is_new: bool) -> None:
     if not context.is_admin and _source(image) != _source(context.tx.get(Image, image.id)):
         raise Forbidden("Only an admin may say where an image's data is, or what it must be.")
     if _source(image) and not (
-        image.location and image.sha256 and image.disk_format in ("qcow2", "raw")
+        image.location and image.sha256 and image.disk_format in image_rules.DISK_FORMATS
     ):
         raise Invalid(
             "An image with data needs skerry_location, skerry_sha256, and a disk_format of "

@@ -65,6 +65,8 @@ REVERT = Operation("resize_reverting", "cleanly", disk="undo_growth")
 ARRIVE = Operation("resize_finish", disk="fetch", proves_disk=True)
 RETURN = Operation("resize_returning", proves_disk=True)
 CONFIRM = Operation("resize_confirming", proves_disk=True)
+# Copies its disk into an image, and changes nothing of the guest.
+SNAPSHOT = Operation("image_snapshot")
 REMOVE = Operation("deleting")
 # Cuts the power of a copy that is not, or no longer, its server's own, and changes nothing else.
 SET_ASIDE = Operation("setting_aside")

@@ -154,7 +154,7 @@ class _Forecaster:
         """Of those that boot here. It reads no further than one that any flavor fits."""
         found: set[Shape] = set()
         for image in among:
-            if image.status == "active" and (self._has_real_guests or not image.location):
+            if image.shown_status == "active" and (self._has_real_guests or not image.location):
                 found.add(minimum_of(image))
                 if Shape() in found:
                     break

@@ -27,6 +27,7 @@ from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
 from skerry.agent.identity import DirectoryIdentity
 from skerry.api.server import HttpServer
+from skerry.images.shelf import Shelf
 from skerry.net.addresses import facing
 from skerry.net.certificates import key_from_pem
 from skerry.net.rpc import Rpc
@@ -188,6 +189,7 @@ async def _node(
         withdrawn=why_held(config.data_dir),
         before_leading=briefings.store,
         on_revoked=partial(remember_revocation, config, topology, network),
+        shelf=Shelf.at(config.data_dir / "images") if network.identity.role == "site" else None,
     )
     node.monitoring.trail.keep_in(config.data_dir / "audit")
     caretaker = NodeCaretaker(node, network, config, path, https, briefings)

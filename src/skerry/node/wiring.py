@@ -22,6 +22,9 @@ from skerry.compute.service import Compute
 from skerry.compute.settings import SERVERS, awaited_host, unheard_host
 from skerry.directory import Directory, Tokens, ticks
 from skerry.directory.taking_back import serve_taking_back
+from skerry.images.service import ImageData
+from skerry.images.settling import serve_settling
+from skerry.images.shelf import Shelf
 from skerry.listing import RegionListing, SiteListing, TenantFile
 from skerry.listing.polling.witness import Witness
 from skerry.mapper import Homes, Transaction
@@ -54,6 +57,7 @@ class SiteNode(Node):
     listing: SiteListing
     compute: Compute
     api: Gateway
+    shelf: Shelf
 
 
 @dataclass(frozen=True)
@@ -74,10 +78,12 @@ async def start_node(
     withdrawn: str | None = None,
     before_leading: Callable[[Homes, Transaction], None] | None = None,
     on_revoked: Callable[[], None] = lambda: None,
+    shelf: Shelf | None = None,
 ) -> SiteNode | RegionNode:
     """Start the member that the network's certificate names, listening on its `lan` address.
 
-    `withdrawn` is the reason, if any, why its replica must take no part in its group.
+    `withdrawn` is the reason, if any, why its replica must take no part in its group. With no
+    `shelf`, a site's node keeps images on `disk`.
     """
     member = topology.member(network.identity.name)
     if member is None:
@@ -107,11 +113,13 @@ async def start_node(
         serve_key_claims(homes, deposits)
         KeyLife(homes)
         serve_outlines(homes, tokens)
+        serve_settling(homes)
         node = RegionNode(*shared, RegionQuota(homes, tokens, deposits), index)
     else:
         serve_as_trustee(homes)
-        site = _site_services(homes, tokens, directory, monitoring, disk)
-        node = SiteNode(*shared, site.quota, site.listing, site.compute, _gateway(site))
+        shelf = shelf or Shelf(disk)
+        site = _site_services(homes, tokens, directory, monitoring, disk, shelf)
+        node = SiteNode(*shared, site.quota, site.listing, site.compute, _gateway(site), shelf)
     await rpc.listen(listen or member.lan)
     return node
 
@@ -129,6 +137,7 @@ def _site_services(
     directory: Directory,
     monitoring: Monitoring,
     disk: Disk | None = None,
+    shelf: Shelf | None = None,
 ) -> Services:
     quota = SiteQuota(
         homes,
@@ -138,7 +147,8 @@ def _site_services(
     )
     listing = SiteListing(homes, tokens, disk, SERVERS.is_pending)
     compute = Compute(homes, tokens, directory, quota, listing)
-    return Services(homes, tokens, directory, quota, listing, compute, monitoring)
+    image_data = ImageData(homes, tokens, directory, shelf)
+    return Services(homes, tokens, directory, quota, listing, compute, monitoring, image_data)
 
 
 def _gateway(services: Services) -> Gateway:

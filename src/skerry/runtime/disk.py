@@ -14,6 +14,7 @@ PARTIAL_SUFFIX = ".partial"
 # A large file is synced as it grows, or its one final sync would hold up the log's for as long.
 SYNC_EVERY_BYTES = 4 << 20
 MAX_MARK_BYTES = 64
+MAX_OPEN_FILES = 32
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -103,6 +104,8 @@ class DirectoryDisk:
         (name, _, _, done), (descriptor, error) = self._writes.popleft(), ending
         if descriptor >= 0:
             self._open[name] = descriptor
+            if len(self._open) > MAX_OPEN_FILES:
+                self._close(next(iter(self._open.copy())))
         if self._writes:
             self._start_write(syncer)
         if done.done():

@@ -68,15 +68,15 @@ def test_pages_cover_each_image_once_in_order(cloud):
 
 
 @pytest.mark.parametrize(
-    "query", ["limit=-1", "marker=x", "sort=size", "sort_dir=up", "size_min=1"]
+    "query", ["limit=-1", "marker=x", "sort=min_ram", "sort_dir=up", "size_min=a", "min_ram_min=1"]
 )
 def test_a_list_that_cannot_be_answered_is_refused(cloud, query):
     cloud.tenant.get(f"{IMAGES}?{query}").expect(400)
 
 
-def test_image_data_is_refused_rather_than_dropped(cloud):
-    refusal = cloud.admin.put(f"{IMAGES}/{IMAGE_ID}/file", b"bits").expect(400)
-    assert b"no image data" in refusal.body
+def test_image_data_that_is_sent_another_way_is_refused_rather_than_dropped(cloud):
+    cloud.admin.put(f"{IMAGES}/{IMAGE_ID}/file", b"bits").expect(415)
+    assert b"no import" in cloud.admin.put(f"{IMAGES}/{IMAGE_ID}/stage", b"bits").expect(400).body
 
 
 def test_the_empty_upload_of_a_client_without_a_terminal_is_accepted(cloud):

@@ -14,6 +14,9 @@ from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.error import HTTPError
 
+from skerry.agent.stored_images import read_patiently
+from skerry.models.images import ImageFile
+from skerry.net.rpc import Rpc
 from skerry.runtime.errors import SkerryError
 
 CHUNK_BYTES = 1 << 20
@@ -92,6 +95,12 @@ def _write(draft: Path, chunk: Chunk) -> None:
         file.seek(chunk.offset)
         file.write(chunk.data)
         file.truncate()
+
+
+async def from_site(rpc: Rpc, file: ImageFile, offset: int) -> AsyncGenerator[Chunk, None]:
+    async for data in read_patiently(rpc, file, offset):
+        yield Chunk(offset, data, file.size)
+        offset += len(data)
 
 
 async def from_web(

@@ -18,25 +18,16 @@ import msgspec
 
 from skerry.agent.driver import GuestFailure
 from skerry.compute.protocol import MAX_CONSOLE_BYTES
+from skerry.images import formats
 from skerry.models.hosts import Guest
 from skerry.runtime.disk import sync_directory
+from skerry.runtime.errors import Invalid
 
 QEMU_IMG_TIMEOUT_S = 300
 BASE = "image-"
 BEFORE_RESIZE = "before-resize-"
-# How files begin that are often registered as raw, which is the clients' default.
-NOT_RAW = {
-    b"QFI\xfb": "qcow2",
-    b"KDMV": "VMDK",
-    b"vhdxfile": "VHDX",
-    b"conectix": "VHD",
-    b"<<< ": "VDI",
-    b"\x1f\x8b\x08": "gzip",
-    b"\xfd7zXZ": "xz",
-    b"\x28\xb5\x2f\xfd": "zstd",
-    b"BZh": "bzip2",
-    b"PK\x03\x04": "zip",
-}
+# A tenant's file may be made to keep it busy. These are far more than a sound one needs.
+_LIMITED = "prlimit", f"--as={1 << 30}", "--cpu=30"
 
 
 class Footprint(NamedTuple):
@@ -127,20 +118,20 @@ class GuestFiles:
     def draft_arrival(self, incoming: "GuestFiles", image: Path, size_gb: int) -> None:
         """Take the disks that another host sent as the drafts. The sender keeps its own."""
         base = self._hold(image)
-        found = _checked_info(incoming.disk, "qcow2", base.name)
+        found = _checked_info(incoming.disk, base.name)
         if (image_format := found.get("backing-filename-format")) not in ("raw", "qcow2"):
             raise GuestFailure("The disk does not say what format its image has.")
-        _checked_info(base, image_format, None)
+        _image_size(base, image_format)
         if 0 < size_gb << 30 < found["virtual-size"]:
             raise GuestFailure("A real guest's disk cannot shrink.")
         incoming.config_drive.replace(_draft_of(self.config_drive))
         incoming.disk.replace(_draft_of(self.disk))
         if size_gb << 30 > found["virtual-size"]:
-            _qemu_img("resize", "-f", "qcow2", _draft_of(self.disk), f"{size_gb}G")
+            qemu_img("resize", "-f", "qcow2", _draft_of(self.disk), f"{size_gb}G")
 
     def check_disks(self) -> None:
         """The record can outlive them."""
-        _qemu_img("info", "--backing-chain", "--force-share", "-f", "qcow2", self.disk)
+        qemu_img("info", "--backing-chain", "--force-share", "-f", "qcow2", self.disk)
         if _info(self.disk)["format-specific"]["data"].get("corrupt"):
             raise GuestFailure("QEMU has marked the disk as corrupt.")
         # A cluster that a running QEMU adds during a check looks damaged, but to that check only.
@@ -154,6 +145,9 @@ class GuestFiles:
 
     def image_sha256(self) -> str:
         return str(_info(self.disk)["backing-filename"]).removeprefix(BASE)
+
+    def virtual_size(self) -> int:
+        return int(_info(self.disk)["virtual-size"])
 
     def footprint(self, of_draft: bool = False) -> Footprint:
         disk = _draft_of(self.disk) if of_draft else self.disk
@@ -183,12 +177,12 @@ class GuestFiles:
             self.keep_growth()
             if size_gb << 30 < _info(self.disk)["virtual-size"]:
                 raise GuestFailure("A real guest's disk cannot shrink.")
-            _qemu_img("snapshot", "-c", f"{BEFORE_RESIZE}{generation}", self.disk)
+            qemu_img("snapshot", "-c", f"{BEFORE_RESIZE}{generation}", self.disk)
         self.extend_disk(size_gb)
 
     def extend_disk(self, size_gb: int) -> None:
         if size_gb << 30 > _info(self.disk)["virtual-size"]:
-            _qemu_img("resize", "-f", "qcow2", self.disk, f"{size_gb}G")
+            qemu_img("resize", "-f", "qcow2", self.disk, f"{size_gb}G")
 
     def has_grown(self, generation: int) -> bool:
         return f"{BEFORE_RESIZE}{generation}" in self._snapshots()
@@ -203,14 +197,14 @@ class GuestFiles:
         for name in self._snapshots():
             self._going_back.touch()
             sync_directory(self.directory)
-            _qemu_img("snapshot", "-a", name, self.disk)
+            qemu_img("snapshot", "-a", name, self.disk)
         self._going_back.unlink(missing_ok=True)
         sync_directory(self.directory)
         self.keep_growth()
 
     def keep_growth(self) -> None:
         for name in self._snapshots():
-            _qemu_img("snapshot", "-d", name, self.disk)
+            qemu_img("snapshot", "-d", name, self.disk)
 
     def read_console(self) -> bytes:
         """The log's end. libvirt bounds the log by moving its older part to another file."""
@@ -256,40 +250,42 @@ def _overwrite(path: Path, data: bytes) -> None:
 
 
 def _create_overlay(disk: Path, base: Path, image_format: str, size_gb: int) -> None:
-    if image_format == "raw":
-        _check_is_raw(base)
-    found = _checked_info(base, image_format, None)
-    if 0 < size_gb << 30 < found["virtual-size"]:
+    image_size = _image_size(base, image_format)
+    if 0 < size_gb << 30 < image_size:
         raise GuestFailure(f"The image is larger than the flavor's disk of {size_gb} GB.")
-    size = size_gb << 30 or found["virtual-size"]
-    _qemu_img("create", "-f", "qcow2", "-b", base.name, "-F", image_format, disk, str(size))
+    size = size_gb << 30 or image_size
+    qemu_img("create", "-f", "qcow2", "-b", base.name, "-F", image_format, disk, str(size))
 
 
-def _check_is_raw(image: Path) -> None:
+def _image_size(image: Path, image_format: str) -> int:
+    """Of the disk in a file that anybody may have made. Its header is read before QEMU opens it."""
     with image.open("rb") as file:
-        start = file.read(16)
-    for magic, kind in NOT_RAW.items():
-        if start.startswith(magic):
-            raise GuestFailure(f"The image is registered as raw, but it is a {kind} file.")
+        head = file.read(formats.HEAD_BYTES)
+    try:
+        size = formats.virtual_size(head, image_format, image.stat().st_size)
+    except Invalid as flaw:
+        raise GuestFailure(flaw.message) from None
+    _run_qemu_img("info", "--force-share", "-f", image_format, image, passes=(0,), under=_LIMITED)
+    return size
 
 
-def _checked_info(path: Path, image_format: str, base: str | None) -> Any:
+def _checked_info(path: Path, base: str) -> Any:
     """For a file that was made elsewhere, and may refer to no other but `base`."""
-    found = _info(path, image_format)
+    found = _info(path)
     specific = found.get("format-specific", {}).get("data", {})
     if found.get("backing-filename") != base or "data-file" in specific:
         raise GuestFailure("The image refers to another file, which a guest may not read.")
     return found
 
 
-def _info(path: Path, image_format: str = "qcow2") -> Any:
+def _info(path: Path) -> Any:
     """The format is never guessed: a raw disk may begin with any header."""
-    return json.loads(_qemu_img("info", "--output=json", "--force-share", "-f", image_format, path))
+    return json.loads(qemu_img("info", "--output=json", "--force-share", "-f", "qcow2", path))
 
 
 def _data_end(disk: Path) -> int:
     """Where the last data that its tables name should end in the file."""
-    extents = json.loads(_qemu_img("map", "-U", "--output=json", "-f", "qcow2", disk))
+    extents = json.loads(qemu_img("map", "-U", "--output=json", "-f", "qcow2", disk))
     own = (each for each in extents if each["depth"] == 0 and each["data"] and "offset" in each)
     return max((each["offset"] + each["length"] for each in own), default=0)
 
@@ -302,16 +298,19 @@ def _damage(disk: Path) -> set[str]:
     return {line for line in done.stderr.splitlines() if line.startswith("ERROR")} or {"unnamed"}
 
 
-def _qemu_img(*arguments: str | Path) -> str:
+def qemu_img(*arguments: str | Path) -> str:
     return _run_qemu_img(*arguments, passes=(0,)).stdout
 
 
 def _run_qemu_img(
-    *arguments: str | Path, passes: tuple[int, ...]
+    *arguments: str | Path, passes: tuple[int, ...], under: tuple[str, ...] = ()
 ) -> subprocess.CompletedProcess[str]:
     try:
         done = subprocess.run(
-            ["qemu-img", *arguments], capture_output=True, text=True, timeout=QEMU_IMG_TIMEOUT_S
+            [*under, "qemu-img", *arguments],
+            capture_output=True,
+            text=True,
+            timeout=QEMU_IMG_TIMEOUT_S,
         )
     except subprocess.TimeoutExpired:
         raise GuestFailure(f"qemu-img {arguments[0]} did not end.") from None

@@ -14,8 +14,8 @@ import asyncio
 import logging
 import re
 import shutil
-from collections.abc import Callable, Coroutine
-from contextlib import AsyncExitStack, suppress
+from collections.abc import AsyncGenerator, Callable, Coroutine
+from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -27,6 +27,7 @@ from skerry.agent.libvirt.census import defined_for, foreign_size
 from skerry.agent.libvirt.config_drive import config_drive
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
+from skerry.agent.libvirt.downloads import from_site
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.images import ImageCache
 from skerry.agent.libvirt.neighbours import Neighbours
@@ -35,6 +36,7 @@ from skerry.agent.libvirt.power import Key, PowerSwitch
 from skerry.agent.libvirt.records import Records
 from skerry.agent.libvirt.room import Room
 from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.agent.libvirt.snapshots import read_copy
 from skerry.agent.libvirt.staging import Staging
 from skerry.compute.drivers import beyond_libvirt
 from skerry.compute.orders import HostSpec
@@ -142,6 +144,7 @@ class LibvirtHypervisor:
 
     async def join(self, rpc: Rpc) -> None:
         """Begin to follow the site's filters, and to exchange images and disks with its hosts."""
+        self._cache.from_site = lambda file: partial(from_site, rpc, file)
         self._neighbours = Neighbours(rpc, self._cache, self.guest, self._files)
         try:
             self._address = await self._neighbours.listen(
@@ -186,6 +189,17 @@ class LibvirtHypervisor:
         if (host, server_id) not in self._guests:
             return b""
         return await in_thread(self._files((host, server_id)).read_console)
+
+    async def read_disk(self, host: str, server_id: str) -> AsyncGenerator[bytes, None]:
+        key = host, server_id
+        scratch = self._directory / "incoming" / f"copy-{self._runtime.secret_bytes(8).hex()}"
+        parts = read_copy(self._daemon, self._room, key, self._files(key), scratch)
+        try:
+            async with aclosing(parts):
+                async for part in parts:
+                    yield part
+        except GuestFailure as failure:
+            raise self._for_tenant(key, failure) from None
 
     async def settle(self, host: str, server_id: str, then: Guest | None = None) -> None:
         cuts_power = then is not None and (then.power == "absent" or then.operation is HARD_REBOOT)

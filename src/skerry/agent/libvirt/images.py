@@ -21,6 +21,7 @@ from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.downloads import FAILURES, Chunk, Source, checksum, download, from_web
 from skerry.agent.libvirt.patience import patiently
 from skerry.compute.protocol import ImageSource, Neighbour
+from skerry.models.images import ImageFile
 from skerry.runtime import Runtime
 
 NEIGHBOURS_TRIED = 4
@@ -59,6 +60,7 @@ class ImageCache:
         self._source_host = source_host
         self.demands: dict[str, Demand] = {}
         self.from_neighbour: Callable[[Neighbour, str], Source] | None = None
+        self.from_site: Callable[[ImageFile], Source] | None = None
         # What the machine's guests leave of its disk. It lowers the bound.
         self.spare_bytes: Callable[[], int] = lambda: limit_bytes
         self.has_changed = asyncio.Event()
@@ -154,6 +156,8 @@ class ImageCache:
             count = min(NEIGHBOURS_TRIED, len(image.neighbours))
             neighbours = self._runtime.random.sample(image.neighbours, count)
             sources = [(self.from_neighbour(each, image.sha256), False) for each in neighbours]
+        if image.file and self.from_site is not None:
+            sources.append((self.from_site(image.file), False))
         if image.location:
             sources.append((partial(from_web, image.location, self._source_host), True))
         return sources

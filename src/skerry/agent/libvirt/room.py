@@ -1,6 +1,7 @@
 """Whether a guest fits on its host, and on the file system that it shares with the images."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from skerry.agent.driver import GuestFailure, fits
 from skerry.agent.libvirt.images import ImageCache
@@ -31,6 +32,7 @@ class Room:
         offered = (sum(host.shape.disk_gb for host in hosts) << 30) + (cache_mb << 20)
         # For disks, snapshots and images together.
         self._total_bytes = min(offered, file_system_bytes)
+        self._copy_bytes = 0
         cache.spare_bytes = self._spare_bytes
 
     def check(self, key: Key, wanted: Shape) -> None:
@@ -48,6 +50,16 @@ class Room:
             raise GuestFailure(f"{_NO_ROOM} It lacks room to keep the old disk for a revert.")
         self._records.snapshot_bytes[key] = size
 
+    @contextmanager
+    def holding_copy(self, size: int) -> Iterator[None]:
+        if not self._cache.make_room(size):
+            raise GuestFailure("Its host has no room for a copy of the disk.")
+        self._copy_bytes += size
+        try:
+            yield
+        finally:
+            self._copy_bytes -= size
+
     def _held(self) -> dict[Key, Shape]:
         held = {key: guest.shape for key, guest in self._records.guests.items()}
         for key, room in (*self._records.true_shapes.items(), *self._needs().items()):
@@ -57,7 +69,8 @@ class Room:
     def _spare_bytes(self) -> int:
         """What would be left for images, if every guest filled its disk."""
         disks = self._bytes_for(sum(shape.disk_gb for shape in self._held().values()))
-        return self._total_bytes - disks - sum(self._records.snapshot_bytes.values())
+        copies = self._copy_bytes + sum(self._records.snapshot_bytes.values())
+        return self._total_bytes - disks - copies
 
     def _bytes_for(self, disk_gb: int) -> int:
         return int((disk_gb << 30) / max(1, self.ratios.disk))

@@ -42,6 +42,13 @@ def admit(files: GuestFiles) -> int:
     return user
 
 
+def admit_to_copy(server_id: str, copy: Path) -> None:
+    """Let its QEMU write a snapshot to DATA/incoming/DIRECTORY/FILE."""
+    _add_mode(copy.parents[1], stat.S_IXOTH)
+    _allow(copy.parent, user_of(server_id), _SEARCH)
+    _allow(copy, user_of(server_id), _READ | _WRITE)
+
+
 def admit_probe(disk: Path) -> int:
     _add_mode(disk.parent, stat.S_IXOTH)
     _allow(disk, PROBE_USER, _READ | _WRITE)

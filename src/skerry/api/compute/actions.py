@@ -7,6 +7,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from msgspec import UNSET, Raw, UnsetType, field
 
+from skerry.api.compute import snapshots
 from skerry.api.compute.calls import Call, ComputeRoutes, after
 from skerry.api.compute.fields import (
     DiskConfig,
@@ -185,7 +186,7 @@ ADMIN_ACTIONS = ("migrate", "evacuate", "os-resetState")
 UNSUPPORTED_ACTIONS = {
     name: feature
     for feature, names in {
-        "snapshots and backups": "createImage createBackup",
+        "rotating backups; use createImage": "createBackup",
         "shelving": "shelve shelveOffload unshelve",
         "rescue mode": "rescue unrescue",
         "live migration": "os-migrateLive",
@@ -210,6 +211,8 @@ async def run_action(call: Call) -> Response:
     ((name, argument),) = body.items()
     if name == "os-getConsoleOutput":
         return await _console_output(call, argument)
+    if name == "createImage":
+        return await snapshots.create(call, _read(argument, snapshots.NewSnapshot))
     if name in ("addSecurityGroup", "removeSecurityGroup"):
         return await _change_group(call, argument, is_leaving=name.startswith("remove"))
     if name not in ACTIONS:

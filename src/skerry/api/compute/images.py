@@ -1,4 +1,4 @@
-"""Nova's read-only view of the image catalog. It ended with 2.35, but older clients use it."""
+"""Nova's view of the image catalog. It ended with 2.35, but older clients use it."""
 
 from collections.abc import Callable
 from functools import partial
@@ -8,37 +8,64 @@ from urllib.parse import quote
 from msgspec import UNSET, field
 
 from skerry.api.compute.calls import Call, ComputeRoutes
-from skerry.api.compute.fields import Count, Text, query, show_time, time_window_ms, unsupported
+from skerry.api.compute.fields import (
+    Count,
+    Fields,
+    Metadata,
+    Text,
+    query,
+    reference,
+    show_time,
+    time_window_ms,
+)
 from skerry.api.compute.paging import Paged, rendered_page
+from skerry.api.image.document import with_properties
 from skerry.api.image.listing import Descending
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.models.directory import Image
-from skerry.runtime.errors import NotFound
+from skerry.runtime.errors import Invalid, NotFound
 
 LAST_VERSION = 35
 LAST_WITH_METADATA = 38
+_PROGRESS = {"queued": 25, "saving": 50, "active": 100}
 
 
 class _Filters(Paged):
     name: Text | None = None
     status: Text | None = None
+    server: Text | None = None
+    type: Text | None = None
     min_ram: Count = field(default=0, name="minRam")
     min_disk: Count = field(default=0, name="minDisk")
     changes_since: Text | None = field(default=None, name="changes-since")
+
+
+class _Metadata(Fields):
+    metadata: Metadata
+
+
+class _Item(Fields):
+    meta: Metadata
 
 
 def add_routes(routes: ComputeRoutes) -> None:
     routes.add("GET", "/images", list_brief, Access.READER, until=LAST_VERSION, takes=None)
     routes.add("GET", "/images/detail", list_detail, Access.READER, until=LAST_VERSION, takes=None)
     routes.add("GET", "/images/{image}", show, Access.READER, until=LAST_VERSION)
+    routes.add("DELETE", "/images/{image}", delete, Access.MEMBER, until=LAST_VERSION)
     metadata = "/images/{image}/metadata"
     routes.add("GET", metadata, list_metadata, Access.READER, until=LAST_WITH_METADATA)
     item = metadata + "/{key}"
     routes.add("GET", item, show_item, Access.READER, until=LAST_WITH_METADATA)
-    for method, path in (("POST", metadata), ("PUT", metadata), ("PUT", item), ("DELETE", item)):
-        routes.add(method, path, refuse_change, Access.READER, until=LAST_WITH_METADATA)
+    for method, path, handler in (
+        ("POST", metadata, change_metadata),
+        ("PUT", metadata, change_metadata),
+        ("PUT", item, set_item),
+        ("DELETE", item, delete_item),
+    ):
+        routes.add(method, path, handler, Access.MEMBER, until=LAST_WITH_METADATA)
 
 
 async def list_brief(call: Call) -> Response:
@@ -59,14 +86,47 @@ async def list_metadata(call: Call) -> Response:
 
 async def show_item(call: Call) -> Response:
     properties, key = (await _fetch(call)).properties, call.request.params["key"]
+    return json_response({"meta": {key: _having(properties, key)[key]}})
+
+
+async def delete(call: Call) -> Response:
+    await call.services.directory.images.delete(call.request.caller, (await _fetch(call)).id)
+    return Response(204)
+
+
+async def change_metadata(call: Call) -> Response:
+    """A POST keeps the items that it does not name."""
+    items, keeps = call.request.json(_Metadata).metadata, call.request.method == "POST"
+    image = await _change(call, lambda old: old | items if keeps else items)
+    return json_response({"metadata": image.properties})
+
+
+async def set_item(call: Call) -> Response:
+    item = call.request.json(_Item).meta
+    if list(item) != [call.request.params["key"]]:
+        raise Invalid("The body must have exactly the item that the path names.")
+    await _change(call, lambda old: old | item)
+    return json_response({"meta": item})
+
+
+async def delete_item(call: Call) -> Response:
+    key = call.request.params["key"]
+    await _change(call, lambda old: {k: v for k, v in _having(old, key).items() if k != key})
+    return Response(204)
+
+
+def _having(properties: Metadata, key: str) -> Metadata:
     if key not in properties:
         raise NotFound(f"The image has no metadata item {key[:255]!r}.")
-    return json_response({"meta": {key: properties[key]}})
+    return properties
 
 
-async def refuse_change(call: Call) -> Response:
-    await _fetch(call)
-    raise unsupported("changing an image through Nova; use the image API")
+async def _change(call: Call, change: Callable[[Metadata], Metadata]) -> Image:
+    return await call.services.directory.images.update(
+        call.request.caller,
+        (await _fetch(call)).id,
+        lambda old: with_properties(old, change(old.properties)),
+    )
 
 
 async def _fetch(call: Call) -> Image:
@@ -77,12 +137,15 @@ async def _fetch(call: Call) -> Image:
 async def _list(call: Call, render: Callable[[Call, Image], dict[str, Any]]) -> Response:
     wanted = query(call.request, _Filters)
     since_ms, _ = time_window_ms(wanted.changes_since, UNSET)
+    server_id = None if wanted.server is None else reference(wanted.server)
 
     def is_wanted(image: Image) -> bool:
         return (
             not image.hidden
             and wanted.name in (None, image.name)
             and (wanted.status is None or wanted.status.upper() == _status(image))
+            and server_id in (None, image.properties.get("instance_uuid"))
+            and wanted.type in (None, image.properties.get("image_type"))
             and image.min_ram_mb >= wanted.min_ram
             and image.min_disk_gb >= wanted.min_disk
             and (since_ms is None or image.updated_at >= since_ms)
@@ -101,7 +164,7 @@ async def _list(call: Call, render: Callable[[Call, Image], dict[str, Any]]) -> 
 
 def _status(image: Image) -> str:
     """Nova has no word for a deactivated image."""
-    return "ACTIVE" if image.status == "active" else "UNKNOWN"
+    return {"active": "ACTIVE", "deactivated": "UNKNOWN"}.get(image.shown_status, "SAVING")
 
 
 def _brief(call: Call, image: Image) -> dict[str, Any]:
@@ -112,7 +175,8 @@ def _brief(call: Call, image: Image) -> dict[str, Any]:
 def _detail(call: Call, image: Image) -> dict[str, Any]:
     return _brief(call, image) | {
         "status": _status(image),
-        "progress": 100 if image.status == "active" else 0,
+        "progress": _PROGRESS.get(image.shown_status, 0),
+        "OS-EXT-IMG-SIZE:size": image.file.size if image.file else 0,
         "minRam": image.min_ram_mb,
         "minDisk": image.min_disk_gb,
         "metadata": image.properties,

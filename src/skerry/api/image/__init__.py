@@ -1,5 +1,6 @@
-"""Glance's v2 API, as a catalog: Skerry stores no image data."""
+"""Glance's v2 API."""
 
+from skerry.api.image.data import DataRoutes
 from skerry.api.image.routes import ImageRoutes
 from skerry.api.routing import Routes
 from skerry.api.services import Services
@@ -7,3 +8,4 @@ from skerry.api.services import Services
 
 def add_routes(routes: Routes, services: Services) -> None:
     ImageRoutes(services.directory.images, services.homes.runtime.long_work).add_to(routes)
+    DataRoutes(services).add_to(routes)

@@ -7,6 +7,7 @@ import msgspec
 
 from skerry.mapper import replace
 from skerry.models.directory import (
+    MAX_PROPERTIES,
     Count,
     Image,
     Location,
@@ -17,7 +18,7 @@ from skerry.models.directory import (
     Text,
     Visibility,
 )
-from skerry.runtime.errors import Conflict, Forbidden, Invalid
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, OverQuota
 
 Json = dict[str, Any]
 
@@ -81,10 +82,9 @@ def view(image: Image) -> Json:
     path = f"/v2/images/{image.id}"
     return {
         **_writable(image),
-        **_NO_DATA,
-        **({"os_hash_algo": "sha256", "os_hash_value": image.sha256} if image.sha256 else {}),
+        **_of_data(image),
         "id": image.id,
-        "status": image.status,
+        "status": image.shown_status,
         "created_at": _timestamp(image.created_at),
         "updated_at": _timestamp(image.updated_at),
         "self": path,
@@ -95,7 +95,9 @@ def view(image: Image) -> Json:
 
 def member(image: Image, name: str) -> Any:
     """One member of its view, or None."""
-    is_plain = name in _ATTRIBUTES or name in ("id", "status")
+    if name == "status":
+        return image.shown_status
+    is_plain = name in _ATTRIBUTES or name == "id"
     return getattr(image, _ATTRIBUTES.get(name, name)) if is_plain else view(image).get(name)
 
 
@@ -110,7 +112,18 @@ def filled(image: Image, members: Json) -> Image:
     except msgspec.ValidationError as error:
         raise Invalid(f"Invalid image attribute or property: {error}") from None
     attributes.tags = tuple(dict.fromkeys(attributes.tags))
+    image = replace(image, awaits_data=image.awaits_data and not attributes.location)
     return replace(image, **msgspec.structs.asdict(attributes), properties=properties)
+
+
+def with_properties(image: Image, properties: dict[str, str]) -> Image:
+    """For Nova's metadata, which may set no attribute."""
+    for name in properties:
+        if name in _ATTRIBUTES or name in _READ_ONLY or name.startswith("os_glance"):
+            raise Invalid(f"{name} is an attribute of an image, and cannot be set as metadata.")
+    if len(properties) > MAX_PROPERTIES:
+        raise OverQuota(f"An image may have at most {MAX_PROPERTIES} properties.")
+    return replace(image, properties=properties)
 
 
 def patched(image: Image, operations: list[Operation]) -> Image:
@@ -128,6 +141,14 @@ def patched(image: Image, operations: list[Operation]) -> Image:
         else:
             del members[name]
     return filled(image, members)
+
+
+def _of_data(image: Image) -> Json:
+    members, sha256 = _NO_DATA.copy(), image.sha256
+    if file := image.file:
+        members |= {"size": file.size, "virtual_size": file.virtual_size, "checksum": file.md5}
+        sha256 = file.sha256
+    return members | ({"os_hash_algo": "sha256", "os_hash_value": sha256} if sha256 else {})
 
 
 def _writable(image: Image) -> Json:

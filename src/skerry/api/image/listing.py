@@ -16,10 +16,10 @@ from skerry.runtime.long_work import LongWork
 
 DEFAULT_PAGE = 200
 MAX_PAGE = 1000
-_SORT_KEYS = ("name", "status", "container_format", "disk_format", "id", "created_at", "updated_at")
 _TAKES_IN = ("id", "name", "status", "container_format", "disk_format")
+_SORT_KEYS = (*_TAKES_IN, "size", "created_at", "updated_at")
 _NOT_FILTERS = ("limit", "marker", "sort", "sort_key", "sort_dir", "member_status", "deleted")
-_NUMBERS = ("size", "virtual_size", "min_ram", "min_disk")
+_NUMBERS = ("virtual_size", "min_ram", "min_disk")
 _UNSUPPORTED = (
     *("created_at", "updated_at", "changes-since", "tags"),
     *(name + end for name in _NUMBERS for end in ("_min", "_max")),
@@ -54,7 +54,7 @@ async def page(images: Images, long_work: LongWork, caller: Caller, query: Pairs
             raise Invalid(f"{name} is one of {', '.join(_CHOICES[name])}.")
         if name not in _NOT_FILTERS and (name, value) != ("visibility", "all"):
             filters.append(_filter(name, value))
-    limit = _limit(args.get("limit", str(DEFAULT_PAGE)))
+    limit = min(_number("limit", args.get("limit", str(DEFAULT_PAGE))), MAX_PAGE)
     found = await images.page(
         caller,
         lambda image: all(passes(image) for passes in filters),
@@ -72,13 +72,22 @@ async def page(images: Images, long_work: LongWork, caller: Caller, query: Pairs
 
 
 def _place(image: Image, key: str, is_rising: bool) -> int | str:
-    value: int | str = getattr(image, key) or (0 if key.endswith("_at") else "")
-    if isinstance(value, int):
-        return value // 1000 * (1 if is_rising else -1)  # Times are shown in whole seconds.
+    if key == "size" or key.endswith("_at"):
+        # Times are shown in whole seconds.
+        number: int = _size(image) if key == "size" else getattr(image, key) // 1000
+        return number if is_rising else -number
+    value: str = member(image, key) or ""
     return value if is_rising else Descending(value)
 
 
+def _size(image: Image) -> int:
+    return image.file.size if image.file else 0
+
+
 def _filter(name: str, value: str) -> Callable[[Image], bool]:
+    if name in ("size_min", "size_max"):
+        bound, sign = _number(name, value), 1 if name == "size_min" else -1
+        return lambda image: image.file is not None and sign * (image.file.size - bound) >= 0
     if name == "tag":
         return lambda image: value in image.tags
     if name in _TAKES_IN and value.startswith("in:"):
@@ -123,10 +132,10 @@ def _sort_terms(query: Pairs) -> list[tuple[str, bool]]:
     return rising + [(key, all(rises for _, rises in rising)) for key in ("created_at", "id")]
 
 
-def _limit(text: str) -> int:
+def _number(name: str, text: str) -> int:
     if not (text.isascii() and text.isdigit() and len(text) < 20):
-        raise Invalid("limit must be a whole number, 0 or more.")
-    return min(int(text), MAX_PAGE)
+        raise Invalid(f"{name} must be a whole number, 0 or more.")
+    return int(text)
 
 
 def _link(query: Pairs) -> str:

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from skerry.api.errors import NO_IMAGE_DATA, HttpRefusal
+from skerry.api.errors import NO_IMPORT, HttpRefusal
 from skerry.api.image import document, listing
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
@@ -39,10 +39,8 @@ class ImageRoutes:
             ("DELETE", f"{one}/tags/{{tag}}", self._remove_tag, Access.MEMBER),
             ("POST", f"{one}/actions/deactivate", self._deactivate, Access.MEMBER),
             ("POST", f"{one}/actions/reactivate", self._reactivate, Access.MEMBER),
-            ("GET", f"{one}/file", self._download, Access.READER),
-            ("PUT", f"{one}/file", self._upload, Access.MEMBER),
-            ("PUT", f"{one}/stage", _no_data, Access.MEMBER),
-            ("POST", f"{one}/import", _no_data, Access.MEMBER),
+            ("PUT", f"{one}/stage", _no_import, Access.MEMBER),
+            ("POST", f"{one}/import", _no_import, Access.MEMBER),
             ("GET", f"{one}/members", self._list_members, Access.READER),
             ("POST", f"{one}/members", _no_members, Access.MEMBER),
         ):
@@ -64,7 +62,11 @@ class ImageRoutes:
         if image_id != "" and not (isinstance(image_id, str) and UUID_ID.fullmatch(image_id)):
             raise Invalid("An image's id must be a UUID in lower case.")
         draft = document.filled(Image(id=image_id, owner=""), members)
-        image = await self._images.create(request.caller, draft)
+        # A public image with no location, or any with no format, is a name for fake hosts to boot.
+        awaits_data = bool(draft.disk_format) and not (
+            draft.location or draft.visibility == "public"
+        )
+        image = await self._images.create(request.caller, replace(draft, awaits_data=awaits_data))
         location = {"Location": f"{request.base_url}{IMAGES}/{image.id}"}
         return json_response(document.view(image), 201, location)
 
@@ -97,11 +99,11 @@ class ImageRoutes:
         return Response(204)
 
     async def _deactivate(self, request: Request) -> Response:
-        await self._update(request, lambda old: replace(old, status="deactivated"))
+        await self._update(request, partial(_with_status, "deactivated"))
         return Response(204)
 
     async def _reactivate(self, request: Request) -> Response:
-        await self._update(request, lambda old: replace(old, status="active"))
+        await self._update(request, partial(_with_status, "active"))
         return Response(204)
 
     async def _list_members(self, request: Request) -> Response:
@@ -111,19 +113,14 @@ class ImageRoutes:
             raise Forbidden("Only an image whose visibility is shared has members.")
         return json_response({"members": [], "schema": "/v2/schemas/members"})
 
-    async def _download(self, request: Request) -> Response:
-        await self._images.get(request.caller, request.params["id"])
-        return await _no_data(request)
-
-    async def _upload(self, request: Request) -> Response:
-        """Without a terminal, `openstack image create` uploads its empty standard input."""
-        if request.body:
-            return await _no_data(request)
-        await self._images.get(request.caller, request.params["id"])
-        return Response(204)
-
     async def _update(self, request: Request, change: Callable[[Image], Image]) -> Image:
         return await self._images.update(request.caller, request.params["id"], change)
+
+
+def _with_status(status: str, image: Image) -> Image:
+    if image.shown_status != image.status:
+        raise Forbidden(f"An image that is {image.shown_status} cannot be made {status}.")
+    return replace(image, status=status)
 
 
 def _with_tags(image: Image, tags: list[str]) -> Image:
@@ -157,12 +154,12 @@ async def _schema(name: str, item: Callable[[], document.Json], request: Request
 
 
 async def _import_methods(request: Request) -> Response:
-    methods = {"description": "Skerry imports no image data.", "type": "array", "value": []}
+    methods = {"description": "Skerry takes only direct uploads.", "type": "array", "value": []}
     return json_response({"import-methods": methods})
 
 
-async def _no_data(request: Request) -> Response:
-    raise HttpRefusal(400, NO_IMAGE_DATA)
+async def _no_import(request: Request) -> Response:
+    raise HttpRefusal(400, NO_IMPORT)
 
 
 async def _no_members(request: Request) -> Response:

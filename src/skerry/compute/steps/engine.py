@@ -12,6 +12,7 @@ from skerry.compute.steps import (
     power,
     rebuild,
     revert,
+    snapshot,
     together,
     upgrade,
 )
@@ -22,7 +23,7 @@ from skerry.models import operations
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server
 
-_KINDS = (boot, power, rebuild, move, together, confirm, revert, delete, upgrade)
+_KINDS = (boot, power, rebuild, move, together, confirm, revert, snapshot, delete, upgrade)
 _UNLESS_LISTED: dict[Event, Follow] = {"forgotten": found.drop_task}
 STAGES = {stage.name: stage for kind in _KINDS for stage in kind.NEXT}
 NEXT: dict[tuple[str, Event], Follow] = {

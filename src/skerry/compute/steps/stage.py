@@ -81,6 +81,8 @@ def guest_of(
             server.mac_step,
             tuple((port.id, port.mac) for port in server.ports),
         )
+    if server.has_stored_image:
+        options = replace(options or GuestOptions(), has_stored_image=True)
     return Guest(
         server.id,
         server.project_id,

@@ -17,6 +17,7 @@ import msgspec
 from skerry.api.errors import error_response
 from skerry.api.gateway import GRACE_S, out_of_time
 from skerry.api.messages import Request, Respond, Response
+from skerry.api.request_reader import IMAGE_FILE
 from skerry.listing.endpoint.forwarded import Note
 from skerry.mapper import Homes
 from skerry.monitoring.audit.entries import Entry
@@ -29,7 +30,7 @@ from skerry.node.workers.relay import Questions, RelayedRpc, RelayedStore
 from skerry.node.workers.replica import BorrowedReplica
 from skerry.runtime import Runtime
 from skerry.runtime.errands import TIMEOUT_S, errand
-from skerry.runtime.errors import Refused, SkerryError
+from skerry.runtime.errors import Refused, SkerryError, Unavailable
 from skerry.store.waiting import settle
 
 # Logins need the signing key and one count of wrong passwords, and /fleet and /healthz speak of
@@ -43,6 +44,7 @@ MAX_HELD_S = 0.02
 # By then every request has had its answer, and the clients are better off at another node.
 NODE_SILENT_S = TIMEOUT_S + 2 * GRACE_S
 LOAD_TIMEOUT_S = 60.0
+_NOT_LEVEL = "This node cannot confirm its copy of the directory. Nothing was done. Try again."
 
 _decode = msgspec.msgpack.Decoder(list[messages.ToWorker]).decode
 _encode_json = msgspec.json.Encoder().encode
@@ -130,6 +132,8 @@ class Worker:
         if failure:
             return respond(_refusal(failure, request))
         if not self._replica.has_standing:
+            if IMAGE_FILE.match(request.path):  # Its data cannot be passed on.
+                return respond(_refusal(Unavailable(_NOT_LEVEL), request))
             return self._pass_on(request, respond, began_at)
         self.api.serve(request, partial(self._finish, request, respond, began_at), began_at)
 

@@ -1,0 +1,103 @@
+"""Copying a guest's root disk, with its image, into one qcow2 file.
+
+QEMU copies a disk that is in use as it was at one moment, while the guest runs on.
+"""
+
+import asyncio
+import contextlib
+import json
+import shutil
+import time
+from collections.abc import AsyncGenerator
+from functools import partial
+from pathlib import Path
+from xml.sax.saxutils import quoteattr
+
+import libvirt
+
+from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt import users
+from skerry.agent.libvirt.daemon import Daemon, in_thread
+from skerry.agent.libvirt.domains import Domains
+from skerry.agent.libvirt.files import GuestFiles, qemu_img
+from skerry.agent.libvirt.power import Key
+from skerry.agent.libvirt.room import Room
+from skerry.images.protocol import PIECE_BYTES
+
+LOOK_EVERY_S = 0.2
+ANSWER_WITHIN_S = 60.0
+
+
+async def read_copy(
+    daemon: Daemon, room: Room, key: Key, files: GuestFiles, scratch: Path
+) -> AsyncGenerator[bytes, None]:
+    """`scratch` is a directory of its own, which it makes and removes."""
+    copy = scratch / "snapshot.qcow2"
+    measure = "measure", "--output=json", "-U", "-f", "qcow2", "-O", "qcow2", files.disk
+    with room.holding_copy(json.loads(await in_thread(qemu_img, *measure))["required"]):
+        try:
+            await in_thread(partial(scratch.mkdir, parents=True, exist_ok=True))
+            if await daemon.call(Domains.has_qemu, *key):
+                await _copy_in_use(daemon, key, files, copy)
+            else:
+                await _copy_at_rest(files, copy)
+            with await in_thread(lambda: copy.open("rb")) as file:
+                while data := await in_thread(file.read, PIECE_BYTES):
+                    yield data
+        finally:
+            await in_thread(shutil.rmtree, scratch, True)
+
+
+async def _copy_at_rest(files: GuestFiles, copy: Path) -> None:
+    """It may take long, so a delete ends it."""
+    command = "qemu-img", "convert", "-f", "qcow2", "-O", "qcow2", files.disk, copy
+    process = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
+    try:
+        _, errors = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.kill()
+    if process.returncode:
+        raise GuestFailure(f"Cannot copy the disk: {errors.decode(errors='replace').strip()}")
+
+
+async def _copy_in_use(daemon: Daemon, key: Key, files: GuestFiles, copy: Path) -> None:
+    try:
+        await asyncio.wait_for(daemon.call(_begin, key[1], files, copy), ANSWER_WITHIN_S)
+        while not await asyncio.wait_for(daemon.call(_has_ended, key[1]), ANSWER_WITHIN_S):
+            await asyncio.sleep(LOOK_EVERY_S)
+    except TimeoutError:
+        raise GuestFailure("Cannot copy the disk, as the guest's QEMU does not answer.") from None
+
+
+def _begin(domains: Domains, server_id: str, files: GuestFiles, copy: Path) -> None:
+    domain = domains.connection.lookupByUUIDString(server_id)
+    if _is_copying(domain):  # For an agent that was killed.
+        with contextlib.suppress(libvirt.libvirtError):
+            domain.abortJob()
+        while _is_copying(domain):
+            time.sleep(LOOK_EVERY_S)
+    copy.unlink(missing_ok=True)
+    qemu_img("create", "-f", "qcow2", copy, str(files.virtual_size()))
+    if domains.has_users():
+        users.admit_to_copy(server_id, copy)
+    xml = f"""
+        <domainbackup><disks><disk name="vda" type="file">
+          <driver type="qcow2"/>
+          <target file={quoteattr(str(copy))}><seclabel model="dac" relabel="no"/></target>
+        </disk></disks></domainbackup>"""
+    domain.backupBegin(xml, None, libvirt.VIR_DOMAIN_BACKUP_BEGIN_REUSE_EXTERNAL)
+
+
+def _has_ended(domains: Domains, server_id: str) -> bool:
+    domain = domains.connection.lookupByUUIDString(server_id)
+    if _is_copying(domain):
+        return False
+    outcome = domain.jobStats(libvirt.VIR_DOMAIN_JOB_STATS_COMPLETED)
+    if outcome.get("type") != libvirt.VIR_DOMAIN_JOB_COMPLETED:
+        raise GuestFailure(f"Cannot copy the disk: {outcome.get('errmsg', 'QEMU gave up')}.")
+    return True
+
+
+def _is_copying(domain: libvirt.virDomain) -> bool:
+    return bool(domain.jobInfo()[0] != libvirt.VIR_DOMAIN_JOB_NONE)

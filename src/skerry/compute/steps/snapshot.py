@@ -1,0 +1,41 @@
+"""Copying a server's root disk into an image. The guest is left as it is, whatever the outcome.
+
+The step ends once the site's nodes have the file. `images/unfinished.py` then activates the image,
+or deletes it if they have none.
+"""
+
+from skerry.compute import history
+from skerry.compute.lifecycle import NO_GUEST
+from skerry.compute.steps.books import Books
+from skerry.compute.steps.stage import (
+    Answer,
+    Table,
+    at_rest,
+    in_error,
+    instructed,
+    only_stage,
+    starting,
+)
+from skerry.mapper import Transaction, replace
+from skerry.models import operations
+from skerry.models.servers import Server
+
+COPYING = only_stage("snapshot", operations.SNAPSHOT)
+
+
+def start(tx: Transaction, server: Server, image_id: str) -> Server:
+    assert server.host is not None
+    copying = replace(starting(server, "snapshot"), snapshot_id=image_id)
+    return instructed(tx, copying, COPYING, server.host, server.power)
+
+
+def _end(tx: Transaction, _: Books, server: Server, answer: Answer) -> Server:
+    server = replace(server, power=answer.power)
+    if answer.power == "absent":
+        return in_error(tx, server, NO_GUEST)
+    if answer.error:
+        history.record_failure(tx, server, answer.error)
+    return at_rest(server)
+
+
+NEXT: Table = {COPYING: {"done": _end, "failed": _end}}

@@ -1,0 +1,92 @@
+"""What a disk file's first bytes say, checked before any of QEMU's code may open it.
+
+Even `qemu-img info` opens the other files that a qcow2 header names. The layout is that of QEMU's
+docs/interop/qcow2.rst.
+"""
+
+import struct
+from typing import NamedTuple
+
+from skerry.runtime.errors import Invalid
+
+HEAD_BYTES = 512
+MAX_VIRTUAL_BYTES = 1 << 44
+# How files begin that are often registered as raw, which is the clients' default.
+_NOT_RAW = {
+    b"QFI\xfb": "qcow2",
+    b"QED\0": "QED",
+    b"KDMV": "VMDK",
+    b"vhdxfile": "VHDX",
+    b"conectix": "VHD",
+    b"<<< ": "VDI",
+    b"\x1f\x8b\x08": "gzip",
+    b"\xfd7zXZ": "xz",
+    b"\x28\xb5\x2f\xfd": "zstd",
+    b"BZh": "bzip2",
+    b"PK\x03\x04": "zip",
+}
+_QCOW2 = struct.Struct(">4sIQIIQIIQQIIQQ")
+_DIRTY, _CORRUPT, _DATA_FILE, _COMPRESSION, _SUBCLUSTERS = 1, 2, 4, 8, 16
+
+
+class _Header(NamedTuple):
+    magic: bytes
+    version: int
+    backing_offset: int
+    backing_length: int
+    cluster_bits: int
+    virtual_size: int
+    encryption: int
+    l1_entries: int
+    l1_offset: int
+    refcounts_offset: int
+    refcounts_clusters: int
+    snapshots: int
+    snapshots_offset: int
+    features: int
+
+
+def check_head(head: bytes, disk_format: str) -> None:
+    """For a file whose size is not known yet."""
+    virtual_size(head, disk_format, 1 << 63)
+
+
+def virtual_size(head: bytes, disk_format: str, file_size: int) -> int:
+    """Raises Invalid unless the file has that format, and is a whole disk by itself."""
+    kind = next((kind for magic, kind in _NOT_RAW.items() if head.startswith(magic)), "raw")
+    if kind != disk_format:
+        raise Invalid(f"The image is registered as {disk_format}, but it is a {kind} file.")
+    if kind == "raw":
+        return file_size
+    header = _Header(*_QCOW2.unpack_from(head.ljust(_QCOW2.size, b"\0")))
+    if flaw := _flaw_in(header, file_size):
+        raise Invalid(f"The image {flaw}.")
+    return header.virtual_size
+
+
+def blank_qcow2() -> bytes:
+    """An empty disk of 1 MiB. Its clusters are the header, two of refcounts, and the L1 table."""
+    header = _Header(b"QFI\xfb", 2, 0, 0, 9, 1 << 20, 0, 32, 3 * 512, 512, 1, 0, 0, 0)
+    clusters = _QCOW2.pack(*header), (2 * 512).to_bytes(8), (1).to_bytes(2) * 4, b""
+    return b"".join(cluster.ljust(512, b"\0") for cluster in clusters)
+
+
+def _flaw_in(header: _Header, file_size: int) -> str | None:
+    features = header.features if header.version == 3 else 0
+    if header.backing_offset or features & _DATA_FILE:
+        return "refers to another file, which a guest may not read"
+    if header.version not in (2, 3) or not 9 <= header.cluster_bits <= 21:
+        return "has a damaged qcow2 header"
+    if header.encryption:
+        return "is encrypted, and no host has its key"
+    if features & _CORRUPT:
+        return "is marked as corrupt"
+    if features & ~(_DIRTY | _COMPRESSION | _SUBCLUSTERS):
+        return "uses a feature of qcow2 that Skerry does not know"
+    cluster = 1 << header.cluster_bits
+    mapped = header.l1_entries * cluster * cluster // (16 if features & _SUBCLUSTERS else 8)
+    if not 0 < header.virtual_size <= min(mapped, MAX_VIRTUAL_BYTES):
+        return f"claims a size of {header.virtual_size} bytes, which it cannot have"
+    if max(header.l1_offset + 8 * header.l1_entries, header.refcounts_offset) > file_size:
+        return "has been cut short"
+    return None

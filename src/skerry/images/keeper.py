@@ -1,0 +1,149 @@
+"""Makes a node's shelf match the directory: it copies, mends and removes files.
+
+Every node of a site that an image names keeps its file. Only the leader fetches it across the WAN.
+A file is removed only on the word of its image's region, once a restore could not undo that word.
+"""
+
+import asyncio
+import hashlib
+import logging
+from contextlib import suppress
+
+from skerry.directory.copy import Copy
+from skerry.directory.editor import Editor, not_found
+from skerry.images import settling
+from skerry.images.protocol import PIECE_BLOCKS, Range
+from skerry.images.shelf import Shelf, blocks_in
+from skerry.images.sources import Sources
+from skerry.images.transfer import Pace
+from skerry.images.unfinished import Unfinished
+from skerry.mapper import Homes
+from skerry.mapper.large_tables import LocalIndex
+from skerry.models.directory import Image
+from skerry.models.images import ImageFile, image_id_of, stem_of
+from skerry.runtime.backoff import Backoff
+from skerry.runtime.errors import SkerryError, Unavailable
+
+FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
+AFTER_WRONG_SUM_S = 600.0
+# Every file is read again this often, so that damage is mended while other copies are sound.
+CHECK_EVERY_S = 86_400.0
+COPIES_AT_ONCE = 2
+
+log = logging.getLogger(__name__)
+
+
+class Keeper:
+    def __init__(self, homes: Homes, copy: Copy, shelf: Shelf, sources: Sources) -> None:
+        self._homes, self._runtime, self._shelf, self._sources = (
+            homes,
+            homes.runtime,
+            shelf,
+            sources,
+        )
+        self._editor, self._unfinished = Editor(homes, copy), Unfinished(homes, copy)
+        self._ours = LocalIndex(homes, Image, lambda image: self._concerns_us(image) or None)
+        self._copies: dict[str, asyncio.Task[None]] = {}
+        self._turns = asyncio.Semaphore(COPIES_AT_ONCE)
+        self._has_news = asyncio.Event()
+        shelf.on_change = self._has_news.set
+        homes.watch(Image, lambda _: self._has_news.set())
+        homes.topology.watch(lambda _: self._has_news.set())
+        homes.while_leading(self._note_leadership)
+        self._runtime.spawn(self._run(), "keep images")
+
+    async def _note_leadership(self) -> None:
+        self._has_news.set()
+
+    def _concerns_us(self, image: Image) -> bool:
+        site = self._homes.site
+        return site in image.sites or (image.upload is not None and image.upload.site == site)
+
+    async def _run(self) -> None:
+        now, pause_s = self._runtime.clock.monotonic, FIRST_RETRY_S
+        check_at = now() + CHECK_EVERY_S
+        while True:
+            self._has_news.clear()
+            if checks_all := now() >= check_at:
+                check_at = now() + CHECK_EVERY_S
+            try:
+                is_done = await self._look(checks_all)
+            except SkerryError:
+                is_done = False
+            try:
+                async with asyncio.timeout(check_at - now() if is_done else pause_s):
+                    await self._has_news.wait()
+                await asyncio.sleep(pause_s := FIRST_RETRY_S)
+            except TimeoutError:
+                pause_s = min(2 * pause_s, LAST_RETRY_S)
+
+    async def _look(self, checks_all: bool) -> bool:
+        """Returns whether nothing is left to try again."""
+        homes, shelf = self._homes, self._shelf
+        await shelf.open()
+        images = list(await self._ours.find(True))
+        wanted = {image.file.name: image.file for image in images if image.file}
+        for name, task in list(self._copies.items()):
+            if task.done() or name not in wanted:
+                self._copies.pop(name).cancel()
+        for name, file in wanted.items():
+            is_sound = shelf.is_whole(name) and shelf.files[name] == file
+            if name not in self._copies and (checks_all or not is_sound):
+                self._copies[name] = self._runtime.spawn(self._keep(file), "copy an image")
+        chores = [self._remove(name) for name in shelf.files if not self._is_wanted(name)]
+        if homes.is_leader:
+            chores += [self._choose_keepers(image) for image in images if image.file]
+        chores.append(self._unfinished.end([i for i in images if i.upload and homes.is_leader]))
+        return all(await asyncio.gather(*chores))
+
+    def _is_wanted(self, name: str) -> bool:
+        image = self._homes.local.get(Image, image_id_of(name))
+        if image is None or not self._concerns_us(image):
+            return False
+        return image.file.name == name if image.file else image.upload_stem == stem_of(name)
+
+    async def _remove(self, name: str) -> bool:
+        image_id = image_id_of(name)
+        with suppress(SkerryError):
+            stands = self._editor.before_refusal(Image, (image_id,))
+            if await stands(not_found(Image, image_id)) and not self._is_wanted(name):
+                await self._shelf.remove(name)
+        return name not in self._shelf.files or self._is_wanted(name)
+
+    async def _choose_keepers(self, image: Image) -> bool:
+        if settling.keepers_for(self._homes.topology, image) == image.keepers:
+            return True
+        with suppress(SkerryError):
+            await settling.choose_keepers(self._homes, image)
+        return False
+
+    async def _keep(self, file: ImageFile) -> None:
+        backoff = Backoff(self._runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
+        while True:
+            try:
+                async with self._turns:
+                    if await self._complete(file) == file.sha256:
+                        return await self._shelf.seal(file)
+                log.warning("the copy of %s has a wrong SHA-256, so it is made again", file.name)
+                await self._shelf.remove(file.name)
+                await asyncio.sleep(AFTER_WRONG_SUM_S)
+            except SkerryError as error:
+                log.debug("cannot copy %s yet: %s", file.name, error)
+                await backoff.pause()
+
+    async def _complete(self, file: ImageFile) -> str:
+        """Fetch every block that is missing or bad. Returns the SHA-256 of the whole."""
+        homes, shelf, first, total = self._homes, self._shelf, 0, hashlib.sha256()
+        pace = Pace(self._runtime.clock)
+        if file.name not in shelf.files:
+            shelf.require_room(file.size)
+        while first < blocks_in(file.size):
+            if not (data := await shelf.read(file, first, PIECE_BLOCKS)):
+                if (image := homes.local.get(Image, image_id_of(file.name))) is None:
+                    raise Unavailable("The image is deleted.")
+                sites = self._sources.sites_for(image) if homes.is_leader else [homes.site]
+                data = await pace.time(self._sources.fetch(Range(file, first, pace.blocks), sites))
+                await shelf.write(file.name, first, data)
+            await self._runtime.offload(total.update, data)
+            first += blocks_in(len(data))
+        return total.hexdigest()

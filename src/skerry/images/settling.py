@@ -1,0 +1,103 @@
+"""The changes to an image's record that a site makes by itself, with no user's token.
+
+It ends an upload that the record says is at that site, and it replaces a keeper that has retired.
+"""
+
+from functools import partial
+
+import msgspec
+
+from skerry.directory import image_rules, log
+from skerry.directory.home import require_restored
+from skerry.directory.placement import home_of
+from skerry.images.intake import REPLACED
+from skerry.images.protocol import site_nodes
+from skerry.mapper import Homes, Procedure, Transaction, replace
+from skerry.models.directory import Image
+from skerry.models.images import ImageFile, Ticket, stem_of
+from skerry.net.topology import Topology
+from skerry.runtime.errors import Conflict, Invalid, PackedError, TooLarge
+
+# One site may be cut or lost, and the image still boots everywhere else.
+KEEPING_SITES = 2
+
+
+class Ending(msgspec.Struct, frozen=True, array_like=True):
+    image_id: str
+    ticket: Ticket
+    # None if the upload has failed.
+    file: ImageFile | None
+
+
+# A file that is refused ends its upload too, so that refusal is a result.
+_END = Procedure[Ending, PackedError | None]("images.end_upload", Ending, PackedError | None)
+_KEEP = Procedure[str, None]("images.choose_keepers", str, None)
+_CAN_END = Procedure[None, None]("images.can_end_uploads", None, None)
+
+
+async def require_upgraded(homes: Homes, image_or_project_id: str) -> None:
+    """A region of 0.6.0 would drop an upload from its image's record."""
+    await homes.read(home_of(homes.topology, image_or_project_id).name, _CAN_END, None)
+
+
+async def end_upload(homes: Homes, image: Image, file: ImageFile | None) -> None:
+    assert image.upload is not None
+    ending = Ending(image.id, image.upload.ticket, file)
+    if refusal := await homes.write(home_of(homes.topology, image.id).name, _END, ending):
+        raise refusal.unpack()
+
+
+async def choose_keepers(homes: Homes, image: Image) -> None:
+    await homes.write(home_of(homes.topology, image.id).name, _KEEP, image.id)
+
+
+def keepers_for(topology: Topology, image: Image) -> tuple[str, ...]:
+    """Those that it has and that are not retired, and then the nearest to them."""
+    kept = [name for name in image.sites if not ((site := topology.find(name)) and site.retired)]
+    if 0 < len(kept) < KEEPING_SITES and topology.find(kept[0]):
+        others = (site for site in topology.served_sites() if site.name not in kept)
+        kept += [site.name for site in topology.nearest(kept[0], others)]
+    return tuple(kept[:KEEPING_SITES]) or image.keepers
+
+
+def serve_settling(homes: Homes) -> None:
+    homes.serve_read(_CAN_END, lambda *_: None, site_nodes)
+    homes.serve_write(_END, partial(_end, homes), site_nodes)
+    homes.serve_write(_KEEP, partial(_keep, homes), site_nodes)
+
+
+def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
+    image, file, refusal = _own(homes, tx, ending.image_id), ending.file, None
+    upload = image.upload if image else None
+    if not (image and upload and (upload.ticket, upload.site) == (ending.ticket, tx.peer.site)):
+        if file and not (image and image.file == file):
+            raise Conflict(REPLACED)
+        return None
+    ended = replace(image, upload=None, updated_at=tx.now_ms)
+    if file and stem_of(file.name) == image.upload_stem:
+        stored = replace(ended, file=file, awaits_data=False, keepers=(upload.site,))
+        try:
+            image_rules.check_growth(tx, homes.topology, image, stored)
+        except (TooLarge, Conflict) as error:
+            refusal = PackedError.of(error)
+        else:
+            ended = replace(stored, keepers=keepers_for(homes.topology, stored))
+    _store(homes, tx, image.id, None if upload.server_id and not ended.file else ended)
+    return refusal
+
+
+def _keep(homes: Homes, tx: Transaction, image_id: str) -> None:
+    image = _own(homes, tx, image_id)
+    if image and (keepers := keepers_for(homes.topology, image)) != image.keepers:
+        _store(homes, tx, image.id, replace(image, keepers=keepers))
+
+
+def _own(homes: Homes, tx: Transaction, image_id: str) -> Image | None:
+    require_restored(tx)
+    if home_of(homes.topology, image_id).name != homes.group:
+        raise Invalid("This region is not the home of that image.")
+    return tx.get(Image, image_id)
+
+
+def _store(homes: Homes, tx: Transaction, image_id: str, image: Image | None) -> None:
+    log.append(tx, homes.topology.group(homes.group).number, Image, (image_id,), image)

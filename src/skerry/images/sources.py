@@ -1,0 +1,127 @@
+"""Reading an image's file: from this node's disk, or else from the nearest node that has it."""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+
+from skerry.directory.copy import Copy
+from skerry.directory.editor import not_found
+from skerry.directory.nearby import first_answer
+from skerry.images.protocol import (
+    CALL_TIMEOUT_S,
+    HAS_BLOCK,
+    IS_WHOLE,
+    READ,
+    READ_OWN,
+    Range,
+    site_nodes,
+    within,
+)
+from skerry.images.shelf import BLOCK_BYTES, Shelf, blocks_in
+from skerry.mapper import Homes
+from skerry.mapper.ages import some_of
+from skerry.models.directory import Image
+from skerry.models.images import image_id_of
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Conflict, SkerryError, Unavailable
+
+# Besides the image's keepers.
+STAGED_SITES_TRIED = 2
+SEARCH_TIMEOUT_S = 4.0
+# Under loss each link is slow by itself. One more carries everything else.
+BULK_LINKS = 4
+SOURCES_REMEMBERED = 256
+
+
+class Sources:
+    def __init__(self, homes: Homes, copy: Copy, shelf: Shelf) -> None:
+        self._homes, self._rpc, self._copy, self._shelf = homes, homes.rpc, copy, shelf
+        # The node that last gave a part of each file.
+        self._last: dict[str, str] = {}
+        homes.rpc.serve(READ, self._read, within(homes.site))
+        homes.rpc.serve(READ_OWN, self._read_own, site_nodes)
+        homes.rpc.serve(HAS_BLOCK, self._has_block, site_nodes)
+        homes.rpc.serve(IS_WHOLE, self._is_whole, site_nodes)
+
+    def sites_for(self, image: Image) -> list[str]:
+        """Those worth asking, the nearest first."""
+        topology, here = self._homes.topology, self._homes.site
+        sites = [site for site in map(topology.find, image.sites) if site and not site.retired]
+        nearest = [site.name for site in topology.nearest(here, sites)]
+        return [s for i, s in enumerate(nearest) if i < STAGED_SITES_TRIED or s in image.keepers]
+
+    async def fetch(self, wanted: Range, sites: Sequence[str]) -> bytes:
+        """At least its first block, from another node at one of those sites."""
+        name, data = wanted.file.name, b""
+        if node := self._last.pop(name, None):
+            data = await self._fetch_from(node, wanted)
+        if not data:
+            data = await self._fetch_from(node := await self._find(wanted, sites), wanted)
+        if not (node and data):
+            raise Unavailable(f"{node} stopped sending the image.")
+        self._last[name] = node
+        if len(self._last) > SOURCES_REMEMBERED:
+            del self._last[next(iter(self._last))]
+        self._homes.runtime.counts["image_bytes_fetched"] += len(data)
+        return data
+
+    async def _find(self, wanted: Range, sites: Sequence[str]) -> str:
+        rpc = self._rpc
+
+        async def ask(node: str) -> str:
+            if not await rpc.call(node, HAS_BLOCK, wanted, SEARCH_TIMEOUT_S):
+                raise Unavailable(f"{node} lacks it.")
+            return node
+
+        nodes = [node for site in sites for node in rpc.topology.names_in(site) if node != rpc.name]
+        try:
+            return await first_answer([partial(ask, node) for node in nodes], SEARCH_TIMEOUT_S)
+        except Unavailable:
+            raise Unavailable(
+                f"The image's data is kept at {some_of(sites)}, from where {rpc.site} cannot read "
+                "it now. Stage an image at each site that must boot it during a cut."
+            ) from None
+
+    async def _fetch_from(self, node: str, wanted: Range) -> bytes:
+        """Across the WAN each block is a call, so that no frame holds up a link for long."""
+        rpc, file, ranges = self._rpc, wanted.file, [wanted]
+        if node not in rpc.topology.names_in(rpc.site):
+            last = min(wanted.first + wanted.count, blocks_in(file.size))
+            ranges = [Range(file, block) for block in range(wanted.first, last)]
+            rpc.widen(node, 1 + min(len(ranges), BULK_LINKS))
+
+        async def ask(part: Range) -> bytes:
+            with suppress(SkerryError):
+                return await rpc.call(node, READ_OWN, part, CALL_TIMEOUT_S)
+            return b""
+
+        parts = await asyncio.gather(*map(ask, ranges))
+        data = b"".join(parts[: parts.index(b"")] if b"" in parts else parts)
+        left = file.size - wanted.first * BLOCK_BYTES
+        return data[:left] if len(data) >= left else data[: len(data) - len(data) % BLOCK_BYTES]
+
+    async def _read(self, _: Identity, wanted: Range) -> bytes:
+        if data := await self._shelf.read(wanted.file, wanted.first, wanted.count):
+            return data
+        image_id = image_id_of(wanted.file.name)
+        image = await self._copy.find(Image, image_id)
+        if image is None:
+            raise not_found(Image, image_id)
+        if image.file != wanted.file:
+            raise Unavailable(f"{self._rpc.name} has yet to hear of the image's data.")
+        try:
+            return await self.fetch(wanted, self.sites_for(image))
+        except Unavailable as error:
+            # As Unavailable, it would have each of the site's nodes search as long again.
+            raise Conflict(error.message) from None
+
+    async def _read_own(self, _: Identity, wanted: Range) -> bytes:
+        return await self._shelf.read(wanted.file, wanted.first, wanted.count)
+
+    async def _has_block(self, _: Identity, wanted: Range) -> bool:
+        return bool(await self._shelf.read(wanted.file, wanted.first, 1))
+
+    async def _is_whole(self, _: Identity, name: str) -> bool:
+        self._shelf.require_open()
+        return self._shelf.is_whole(name)

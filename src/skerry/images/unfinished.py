@@ -1,0 +1,65 @@
+"""The leader ends the uploads at its site that nobody else will.
+
+A snapshot's host only has its file sealed, so that a cut does not hold up its server. An endpoint
+may die at any point of an upload.
+"""
+
+import asyncio
+from collections import Counter
+from contextlib import suppress
+
+from skerry.directory.copy import Copy
+from skerry.directory.placement import home_of
+from skerry.images.intake import SILENCE_S
+from skerry.images.protocol import CALL_TIMEOUT_S, LEAST_COPIES, PROGRESS
+from skerry.images.settling import end_upload
+from skerry.mapper import Homes
+from skerry.models.directory import Image
+from skerry.models.images import ImageFile
+from skerry.models.operations import SNAPSHOT
+from skerry.models.servers import Server
+from skerry.runtime.errors import SkerryError
+
+
+class Unfinished:
+    def __init__(self, homes: Homes, copy: Copy) -> None:
+        self._homes, self._copy, self._now = homes, copy, homes.runtime.clock.monotonic
+        # By the stem of each upload's names.
+        self._first_seen: dict[str, float] = {}
+
+    async def end(self, images: list[Image]) -> bool:
+        """Returns whether none of their uploads is left."""
+        seen, now = self._first_seen, self._now()
+        self._first_seen = {i.upload_stem: seen.get(i.upload_stem, now) for i in images}
+        return all(await asyncio.gather(*map(self._end, images)))
+
+    async def _end(self, image: Image) -> bool:
+        homes = self._homes
+        with suppress(SkerryError):
+            # In this order, as a snapshot's file is sealed before its step ends.
+            is_awaited = await self._is_awaited(image)
+            asked = (self._ask(node, image) for node in homes.topology.names_in(homes.site))
+            answers = await asyncio.gather(*asked)
+            seals = Counter(file for _, sealed in answers for file in sealed)
+            file, count = seals.most_common(1)[0] if seals else (None, 0)
+            may_seal = sum(is_arriving for is_arriving, _ in answers)
+            if count < LEAST_COPIES and (is_awaited or count + may_seal >= LEAST_COPIES):
+                return False
+            await end_upload(homes, image, file if count >= LEAST_COPIES else None)
+            await self._copy.catch_up(home_of(homes.topology, image.id))
+            return True
+        return False
+
+    async def _is_awaited(self, image: Image) -> bool:
+        """Whether its sender may have yet to begin."""
+        if image.upload and image.upload.server_id:
+            server = (await self._homes.sync()).get(Server, image.upload.server_id)
+            if server is None or server.snapshot_id == image.id:
+                return server is not None and server.task == SNAPSHOT.code
+        return self._now() - self._first_seen[image.upload_stem] < SILENCE_S
+
+    async def _ask(self, node: str, image: Image) -> tuple[bool, list[ImageFile]]:
+        """A silent node may have anything."""
+        with suppress(SkerryError):
+            return await self._homes.rpc.call(node, PROGRESS, image.upload_stem, CALL_TIMEOUT_S)
+        return True, []

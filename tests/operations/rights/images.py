@@ -1,0 +1,17 @@
+from tests.operations.rights.callers import OWN_AGENT, PEER, SITES
+
+RIGHTS = {
+    # Inside one site. The caller must know a name that the directory holds.
+    "images.write": PEER | OWN_AGENT,
+    "images.seal": PEER | OWN_AGENT,
+    "images.read": PEER | OWN_AGENT,
+    "images.progress": PEER,
+    # Any site may have to boot any image.
+    "images.read_own": PEER | SITES,
+    "images.has_block": PEER | SITES,
+    "images.is_whole": PEER | SITES,
+    # A site ends only an upload that its image's record places there.
+    "images.end_upload": SITES,
+    "images.can_end_uploads": SITES,
+    "images.choose_keepers": SITES,
+}
