@@ -71,6 +71,16 @@ def test_the_same_key_with_another_body_is_another_request_through_another_site(
     assert through(fleet, 3).launch(1, key="k").expect(202).id == first
 
 
+@pytest.mark.parametrize("named", [None, "site-002"])
+def test_a_repeat_gets_its_first_answer_where_another_request_has_used_its_key(fleet, named):
+    first = through(fleet, 1).launch(1, key="k").expect(202).id
+    second = through(fleet, 2).launch(2, named, key="k").expect(202).id
+    for site in (1, 2, 3, 3):
+        assert through(fleet, site).launch(1, key="k").expect(202).id == first
+        assert through(fleet, site).launch(2, named, key="k").expect(202).id == second
+        through(fleet, site).launch(4, key="k").expect(409)
+
+
 def test_a_repeat_through_another_site_outlives_its_flavor(fleet):
     first = through(fleet, 1).launch(2, key="k").expect(202).id
     fleet.admin.delete(f"{COMPUTE}/flavors/c2").expect(202)

@@ -303,15 +303,22 @@ class Compute:
         ask = Recall(caller.token, order, keys.fingerprint(order))
         if order.site is not None:
             return await recall_at(homes, order.site, ask, time_left())
-        here = await homes.sync(time_left())
+        here, reused = await homes.sync(time_left()), None
         for name in keys.homes_tried(here, caller.project_id, key, homes.site):
-            if first := await recall_at(homes, name, ask, time_left()):
-                return first
+            try:
+                if first := await recall_at(homes, name, ask, time_left()):
+                    return first
+            except Conflict as error:
+                reused = error  # There it is another request's. This one may have landed elsewhere.
         claim = None
-        if asks_region:
+        if asks_region or reused:
             with suppress(Unavailable):  # The order's own refusal is then true enough.
                 claim = await self._key_claims.find(caller.project_id, key, ask.fingerprint)
-        return await recall_at(homes, claim.sent_to, ask, time_left()) if claim else None
+        if claim and (first := await recall_at(homes, claim.sent_to, ask, time_left())):
+            return first
+        if reused:
+            raise reused
+        return None
 
     async def _send(self, caller: Caller, launch: Launch) -> Launched:
         wanted, rule, key = launch.order.site, launch.group, launch.order.idempotency_key
