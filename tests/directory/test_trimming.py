@@ -3,8 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.directory import log, trimming
-from skerry.directory.procedures import APPLY
+from skerry.directory import log, sweeping, trimming
 from skerry.models.directory import Flavor, Grant, LogEntry, Project, User
 from tests.directory.test_copies import V3, create_project, name_homed_in
 from tests.directory.test_restore import back_up_then_change_then_restore, everywhere
@@ -16,6 +15,12 @@ ROUND_S = 10.0
 def short_rounds(monkeypatch):
     monkeypatch.setattr(trimming, "ROUND_S", ROUND_S)
     monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 3)
+
+
+@pytest.fixture(params=[2, sweeping.PAGE_RECORDS], ids=["in pages", "at once"])
+def any_pages(request, monkeypatch):
+    monkeypatch.setattr(sweeping, "PAGE_RECORDS", request.param)
+    monkeypatch.setattr(sweeping, "PAGES_A_POLL", 2)
 
 
 def local(fleet, group):
@@ -43,7 +48,9 @@ def test_regions_forget_deletions_while_a_site_is_cut(wide):
 
 
 @pytest.mark.parametrize("away", [slice(3, 4), slice(4, 8)], ids=["a site", "a region"])
-def test_a_group_that_missed_trimmed_deletions_drops_those_records_and_no_other(wide, away):
+def test_a_group_that_missed_trimmed_deletions_drops_those_records_and_no_other(
+    wide, away, any_pages
+):
     admin, sites = wide.admin, wide.sites[away]
     names = [name_homed_in(wide, "region-01", stem) for stem in "abcdefghi"]
     gone, kept = wide.new_tenant(names[0]), wide.new_tenant(names[1])
@@ -100,7 +107,9 @@ def test_a_copy_that_skipped_deletions_is_not_settled_by_a_source_that_names_no_
     assert (cursor.settled, cursor.floor) == (at + 9, at + 10)
 
 
-def test_a_restored_region_does_not_bring_back_what_the_others_have_forgotten(wide, monkeypatch):
+def test_a_restored_region_does_not_bring_back_what_the_others_have_forgotten(
+    wide, monkeypatch, any_pages
+):
     run_for = wide.world.run_for
     monkeypatch.setattr(wide.world, "run_for", lambda _: run_for(2 * ROUND_S + 2))
     _, made = back_up_then_change_then_restore(wide)
@@ -133,11 +142,12 @@ def test_a_record_that_changed_twice_survives_a_catch_up_from_two_sources(wide, 
     describe("third")
 
     def ask(source):
-        return log.read(local(wide, source), [log.Cursor.at(local(wide, site), origin)])
+        cursors = [log.Cursor.at(local(wide, site), origin)]
+        return sweeping.read_log(wide.operator.program.topology, local(wide, source), cursors)
 
     def take(batches):
         leader = wide.leader(site)
-        leader.run(leader.program.homes.write(site, APPLY, batches))
+        leader.run(leader.program.tokens.copy.store(batches))
         return batches[-1]
 
     early = ask("region-02")

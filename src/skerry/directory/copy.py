@@ -7,17 +7,27 @@ While the copy is not level with its group's, a look-up is made at a node where 
 """
 
 import asyncio
-from collections.abc import Set
 from typing import TypeVar
 
-from skerry.directory import log, passed_over, unconfirmed
+import msgspec
+
+from skerry.directory import log, sweeping, unconfirmed
 from skerry.directory.cascades import Cascades
-from skerry.directory.log import Cursor, LogBatch
+from skerry.directory.log import Cursor, LogBatch, Span
 from skerry.directory.placement import home_of
-from skerry.directory.procedures import APPLY, CLAIMANT, COPY_NOW, READ_LOG, Address, may_read
+from skerry.directory.procedures import (
+    APPLY,
+    CLAIMANT,
+    COPY_NOW,
+    DROP,
+    READ_LOG,
+    Address,
+    Casualty,
+    may_read,
+)
 from skerry.directory.standing import Standing
-from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record
-from skerry.models.directory import DirectoryRecord, DuePurge, LogEntry, Project, User
+from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record, replace
+from skerry.models.directory import DirectoryRecord, LogEntry, Project, User
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errands import deadline_within
@@ -28,6 +38,9 @@ R = TypeVar("R", bound=DirectoryRecord)
 STEP_TIMEOUT_S = 3.0
 CATCH_UP_TIMEOUT_S = 4.0
 POLL_S = 0.05
+DROPS_AT_ONCE = 100
+_BEGUN = Span(b"", b"\0")
+"""It holds no record, and only says that the copy has every entry that is as old as the floor."""
 
 _FIND = Method[Address, bytes | None]("directory.find", Address, bytes | None)
 _FIND_NAMED = Method[Address, bytes | None]("directory.find_named", Address, bytes | None)
@@ -40,6 +53,7 @@ class Copy:
         # For each home that is being asked: the round that has not started yet, if any waits.
         self._next_round: dict[str, asyncio.Future[SkerryError | None] | None] = {}
         homes.serve_write(APPLY, self._apply, homes.rpc.own_group)
+        homes.serve_write(DROP, self._drop, homes.rpc.own_group)
         homes.rpc.serve(COPY_NOW, self._copy_now, may_read)
         self.cascades = Cascades(homes)
         self.standing = Standing(homes)
@@ -161,10 +175,28 @@ class Copy:
         return [Cursor.at(local, origin.number, wants_preview) for origin in origins]
 
     async def store(self, batches: list[LogBatch]) -> None:
-        await self._homes.write(self._group.name, APPLY, batches, STEP_TIMEOUT_S)
+        """The leader is sent no survivors, as one of 0.6.0 would take a page for the whole."""
+        pages = [batch for batch in batches if batch.survivors is not None]
+        entries = [
+            b if b.survivors is None else replace(b, settled=None, survivors=None, span=_BEGUN)
+            for b in batches
+        ]
+        await self._homes.write(self._group.name, APPLY, entries, STEP_TIMEOUT_S)
+        if pages:
+            await self._sweep(pages)
         self._homes.runtime.counts["directory_changes_copied"] += sum(
             len(batch.entries) for batch in batches
         )
+
+    async def _sweep(self, pages: list[LogBatch]) -> None:
+        homes, group = self._homes, self._group.name
+        local = await homes.sync(STEP_TIMEOUT_S)
+        pages = [page for page in pages if not log.news(local, page)]
+        gone = await sweeping.casualties(homes, pages)
+        for first in range(0, len(gone), DROPS_AT_ONCE):
+            await homes.write(group, DROP, gone[first : first + DROPS_AT_ONCE], STEP_TIMEOUT_S)
+        swept = [replace(p, entries=[], survivors=None, span=sweeping.span_of(p)) for p in pages]
+        await homes.write(group, APPLY, swept, STEP_TIMEOUT_S)
 
     async def _run_rounds(self, home: Group) -> None:
         """One read at a time for each home, shared by all who began to wait before it."""
@@ -201,36 +233,15 @@ class Copy:
                 self.cascades.before(tx, batch)
             is_own = is_region and batch.origin == self._group.number
             for entry in log.apply(tx, batch, keep_log=is_region, is_own=is_own):
-                if entry.kind == log.PURGE:
-                    floor = int(log.entry_key(entry)[0])
-                    tx.put(DuePurge(origin=entry.origin, sequence=entry.sequence, floor=floor))
-                elif entry.kind == User.schema.name and entry.body is None:
+                if entry.kind == User.schema.name and entry.body is None:
                     self.cascades.after_deletion(tx, log.entry_key(entry)[0])
-            held = log.position(tx, batch.origin)
-            if batch.survivors is not None and batch.floor <= held.sequence:
-                survivors = passed_over.tags(tx).union(batch.survivors)
-                self._keep_only(tx, batch.origin, batch.floor, survivors)
-            due = tx.get(DuePurge, batch.origin)
-            if due and held.settled >= due.sequence:
-                self._purge(tx, due.origin, due.floor)
-                tx.delete(due)
 
-    def _keep_only(self, tx: Transaction, origin: int, floor: int, survivors: Set[int]) -> None:
-        """Carry out the deletions that were trimmed before this copy heard of them."""
-        for record in self._purge(tx, origin, floor, survivors):
-            self.cascades.after_trim(tx, record, floor)
-        log.note_trim(tx, origin, floor)
-        old = tx.query(LogEntry).where(origin=origin, sequence__lte=floor)
-        for entry in old.keep(
-            lambda entry: log.tag_of(entry.kind, entry.key) not in survivors
-        ).all():
-            tx.delete(entry)
-
-    def _purge(
-        self, tx: Transaction, origin: int, floor: int, survivors: Set[int] = frozenset()
-    ) -> list[DirectoryRecord]:
-        old = (r for r in log.homed_in(self._homes.topology, tx, origin) if r.sequence <= floor)
-        gone = [record for record in old if log.tag_of_record(record) not in survivors]
-        for record in gone:
-            tx.delete(record)
-        return gone
+    def _drop(self, tx: Transaction, gone: list[Casualty]) -> None:
+        for each in gone:
+            name, key = each.address.kind, each.address.key
+            record = tx.get(log.KINDS[name], *key) if name in log.KINDS else None
+            if record and record.sequence <= each.floor:
+                tx.delete(record)
+                if entry := tx.get(LogEntry, name, msgspec.msgpack.encode(key)):
+                    tx.delete(entry)
+                self.cascades.after_trim(tx, record, each.floor)

@@ -19,7 +19,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
-from skerry.directory import log
+from skerry.directory import log, sweeping
 from skerry.directory.copy import Copy
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.nearby import first_answer, first_region, other_regions
@@ -65,7 +65,7 @@ class FeedSource:
         homes.watch(LogPosition, lambda changes: self._wake())
 
     async def _poll(self, _peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
-        if batches := self._read(cursors):
+        if batches := await self._read(cursors):
             return batches
         news: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._waiting[news] = cursors
@@ -73,17 +73,17 @@ class FeedSource:
             await asyncio.wait([news], timeout=HOLD_S)
         finally:
             del self._waiting[news]
-        return self._read(cursors)
+        return await self._read(cursors)
 
-    def _read(self, cursors: list[Cursor]) -> list[LogBatch]:
+    async def _read(self, cursors: list[Cursor]) -> list[LogBatch]:
         homes = self._homes
         if log.is_restoring(homes.local):  # Its own log is not whole until it is logged again.
             own = homes.topology.group(homes.group).number
             cursors = [cursor for cursor in cursors if cursor.origin != own]
-        batches = log.read(homes.local, cursors)
+        batches = sweeping.read_log(homes.topology, homes.local, cursors)
         if not (batches or homes.is_leader):
             raise Elsewhere(f"{homes.rpc.name} does not lead its region.", hint=homes.leader)
-        return batches
+        return await sweeping.lengthened(homes, batches)
 
     def _wake(self) -> None:
         if self._waiting:

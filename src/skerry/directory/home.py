@@ -8,7 +8,7 @@ that dies half-way blocks nothing, and a late one cannot take a name that was gi
 
 import msgspec
 
-from skerry.directory import log, rules
+from skerry.directory import log, rules, sweeping
 from skerry.directory.editor import name_taken
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
@@ -49,7 +49,7 @@ class DirectoryHome:
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
             require_restored(reader)
-        return log.read(reader, cursors)
+        return sweeping.read_log(self._topology, reader, cursors)
 
     def _fetch(self, reader: Reader, address: Address) -> Stored:
         require_restored(reader)

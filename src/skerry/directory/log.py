@@ -9,7 +9,7 @@ without it. A slower source still has it there, behind the reader. So a copy set
 source that is settled as far as any of its earlier sources had got, which is its horizon.
 
 Old deletions are trimmed. A copy that may have missed some is not settled past them until it has
-been told which records survive, and has dropped every other that is as old.
+been told which records survive, and has dropped every other that is as old (`sweeping.py`).
 
 Tenants can write more than a link carries. So while a reader lacks more than a batch, the entries
 that only an admin can write, or that end somebody's access, are also sent ahead in a preview.
@@ -17,14 +17,12 @@ So is a little of what each tenant writes, so that one who writes much holds up 
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
-from hashlib import blake2b
+from collections.abc import Iterable, Mapping
 from itertools import chain
 
 import msgspec
 
 from skerry.directory import unconfirmed
-from skerry.directory.placement import home_of
 from skerry.mapper import Reader, Transaction, carried_over, decode_record, encode_record, replace
 from skerry.models import directory as models
 from skerry.models.directory import (
@@ -36,7 +34,6 @@ from skerry.models.directory import (
     Republication,
 )
 from skerry.models.plans import NetworkNames
-from skerry.net.topology import Topology
 from skerry.runtime.batches import until_full
 
 MAX_BATCH_ENTRIES = 500
@@ -45,11 +42,10 @@ MAX_BATCH_BYTES = 96 << 10
 MAX_PREVIEW_SCAN = 2000
 PREVIEW_BYTES_A_TENANT, PREVIEW_BYTES_ALL_TENANTS = 2 << 10, 8 << 10
 """Besides the urgent entries, which that delays by an eighth of a second on the worst link."""
-TAG_BYTES = 8
 PURGE = "purge"
-"""The kind of an entry that deletes all of its origin's records up to the sequence in its key."""
+"""The kind of an entry that ends a restore. What that undid counts as a trimmed deletion."""
 
-END = 2**63 - 1
+END, LAST_KEY = 2**63 - 1, b"\xff"
 
 Key = tuple[str, ...]
 
@@ -99,16 +95,18 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     previewed: int | None = None
     """How far past `sequence` it has had previews. None if it wants none."""
     unconfirmed_after: int | None = None
+    swept_to: bytes | None = None
+    """Its LogTrim's, with `floor`. None from a reader of 0.6.0."""
 
     @classmethod
     def at(cls, reader: Reader, origin: int, wants_preview: bool = False) -> "Cursor":
-        held, floor = position(reader, origin), trimmed_to(reader, origin)
+        held, trim = position(reader, origin), trim_of(reader, origin)
         # A copy's first load would only be sent twice.
         wants_preview = wants_preview and held.settled > 0
         ahead = max(held.previewed - held.sequence, 0) if wants_preview else None
         unsettled = held.sequence - held.settled
-        floor *= floor > held.settled
-        return cls(origin, held.sequence, unsettled, floor, ahead, held.unconfirmed_after)
+        floor, swept_to = (trim.floor, trim.swept_to) if trim.floor > held.settled else (0, b"")
+        return cls(origin, held.sequence, unsettled, floor, ahead, held.unconfirmed_after, swept_to)
 
     @classmethod
     def past_the_end(cls, reader: Reader, origin: int) -> "Cursor":
@@ -119,15 +117,14 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def settled(self) -> int:
         return self.sequence - self.unsettled
 
-    def moved_to(self, sequence: int) -> "Cursor":
-        return replace(self, sequence=sequence, unsettled=sequence - self.settled)
+    def afresh(self) -> "Cursor":
+        """For a reader that trusts only what is settled, and then keeps to one source."""
+        return Cursor(self.origin, self.settled, 0, self.floor, swept_to=b"")
 
-    def past(self, batch: "LogBatch") -> "Cursor":
-        """For a reader that keeps to one source."""
+    def past(self, batch: "LogBatch", floor: int) -> "Cursor":
         sequence = batch.entries[-1].sequence if batch.entries else self.sequence
-        settled = max(self.settled, batch.settled or 0)
-        sequence = max(sequence, settled)
-        return Cursor(self.origin, sequence, sequence - settled, max(self.floor, batch.floor))
+        moved = replace(self, sequence=sequence, unsettled=sequence - self.settled, floor=floor)
+        return replace(moved, swept_to=batch.span.end) if batch.span else moved
 
     def is_behind(self, other: LogPosition | None) -> bool:
         return other is not None and (
@@ -148,6 +145,14 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.previewed is not None and through > self.sequence + self.previewed
 
 
+class Span(msgspec.Struct, frozen=True, array_like=True):
+    """The records of these kinds whose keys in the store are after `start`, and up to `end`."""
+
+    start: bytes
+    end: bytes
+    kinds: list[str] = []
+
+
 class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     """The entries of one log after a sequence, in order."""
 
@@ -159,7 +164,7 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     floor: int = 0
     """If not 0, the reader may lack deletions up to this sequence."""
     survivors: list[int] | None = None
-    """The `tag_of` each record that lives, in a last batch from a source that is sure.
+    """A tag for each record in `span` that lives, from a sure source with no more entries.
 
     Not their sequences: a reader that has changed sources may hold an older version than this one.
     """
@@ -170,34 +175,23 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     """How far the source, or any of its own sources, had got. A source of 0.6.0 does not say."""
     confirmed: int = END
     """No restore can undo the changes up to this sequence."""
+    span: Span | None = None
 
 
 def key_of(record: DirectoryRecord) -> Key:
     return record.schema.primary.values(record)
 
 
-def tag_of(kind: str, packed_key: bytes) -> int:
-    return int.from_bytes(blake2b(kind.encode() + packed_key, digest_size=TAG_BYTES).digest())
-
-
-def tag_of_record(record: DirectoryRecord) -> int:
-    return tag_of(record.schema.name, msgspec.msgpack.encode(key_of(record)))
-
-
-def homed_in(topology: Topology, reader: Reader, origin: int) -> Iterator[DirectoryRecord]:
-    for kind in KINDS.values():
-        yield from reader.query(kind).keep(
-            lambda record: home_of(topology, key_of(record)[0]).number == origin
-        )
-
-
 def position(reader: Reader, origin: int) -> LogPosition:
     return reader.get(LogPosition, origin) or LogPosition(origin=origin)
 
 
+def trim_of(reader: Reader, origin: int) -> LogTrim:
+    return reader.get(LogTrim, origin) or LogTrim(origin=origin, floor=0)
+
+
 def trimmed_to(reader: Reader, origin: int) -> int:
-    trim = reader.get(LogTrim, origin)
-    return trim.floor if trim else 0
+    return trim_of(reader, origin).floor
 
 
 def note_trim(tx: Transaction, origin: int, floor: int) -> None:
@@ -330,11 +324,7 @@ def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
             batch.entries.append(entry)
             room_entries -= 1
             room_bytes -= len(entry.key) + len(entry.body or b"")
-        survivors = None
-        if 0 < floor <= held.settled and cursor.sequence != END:
-            survivors = [tag_of(e.kind, e.key) for e in whole if e.body or e.kind not in KINDS]
-            room_bytes -= (1 + TAG_BYTES) * len(survivors)
-        batches.append(replace(batch, settled=held.settled, survivors=survivors))
+        batches.append(replace(batch, settled=held.settled))
     return batches
 
 
@@ -366,8 +356,9 @@ def _lacked(reader: Reader, batch: LogBatch, is_own: bool) -> list[LogEntry]:
     held = position(reader, batch.origin)
 
     def was_skipped(entry: LogEntry) -> bool:
-        logged = reader.get(LogEntry, entry.kind, entry.key)
-        return entry.sequence > max(held.settled, logged.sequence if logged else 0)
+        logged, trim = reader.get(LogEntry, entry.kind, entry.key), trim_of(reader, entry.origin)
+        whole_to = max(held.settled, trim.floor if trim.swept_to else 0)
+        return entry.sequence > max(whole_to, logged.sequence if logged else 0)
 
     return [e for e in batch.entries if e.sequence > held.sequence or (is_own and was_skipped(e))]
 
@@ -421,14 +412,13 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
     for entry in fresh if keep_log else ():
         tx.put(entry)
     # The log may end in a deletion that was trimmed.
-    sequence = max(fresh[-1].sequence if fresh else held.sequence, batch.settled or 0)
-    if batch.floor > held.settled:
-        note_trim(tx, batch.origin, batch.floor)
-    settled, floor = max(held.settled, batch.settled or 0), trimmed_to(tx, batch.origin)
+    ends = (fresh[-1].sequence if fresh else 0, batch.settled or 0, batch.floor * bool(batch.span))
+    sequence, trim = max(held.sequence, *ends), _note_trims(tx, batch, fresh)
+    settled = max(held.settled, batch.settled or 0)
     if settled < held.horizon and not is_own:
         settled = held.settled
-    if floor > held.settled and (batch.survivors is None or batch.floor < floor):
-        settled = min(settled, floor - 1)
+    if trim.floor > held.settled and trim.swept_to != LAST_KEY:
+        settled = min(settled, trim.floor - 1)
     previewed, horizon = max(held.previewed, batch.previewed), max(held.horizon, batch.horizon)
     moved = replace(held, sequence=sequence, settled=settled, previewed=previewed, horizon=horizon)
     # A restore waits for every other region, so what one of those holds is confirmed.
@@ -438,6 +428,20 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
         for early in tx.query(EarlyEntry).where(origin=held.origin, sequence__lte=sequence).all():
             tx.delete(early)
     return fresh
+
+
+def _note_trims(tx: Transaction, batch: LogBatch, fresh: list[LogEntry]) -> LogTrim:
+    """The batch's span has been swept."""
+    floors = [batch.floor, *(entry.sequence for entry in fresh if entry.kind == PURGE)]
+    if due := tx.get(models.DuePurge, batch.origin):
+        floors.append(due.sequence)
+        tx.delete(due)
+    if max(floors) > position(tx, batch.origin).settled:
+        note_trim(tx, batch.origin, max(floors))
+    trim, span = trim_of(tx, batch.origin), batch.span
+    if span and 0 < trim.floor <= batch.floor and span.start <= trim.swept_to < span.end:
+        return tx.put(replace(trim, swept_to=span.end))
+    return trim
 
 
 def confirmed_to(held: LogPosition, sequence: int) -> LogPosition:
@@ -452,7 +456,7 @@ def _within_room(reader: Reader, batch: LogBatch, confirmed: int) -> LogBatch:
         return len((kind and reader.row(kind, *entry_key(entry))) or b"")
 
     if len(entries := list(until_full(batch.entries, kept_bytes))) < len(batch.entries):
-        return replace(batch, entries=entries, settled=None, survivors=None)
+        return replace(batch, entries=entries, settled=None, span=None)
     if len(early := list(until_full(batch.early, kept_bytes))) < len(batch.early):
         return replace(batch, early=early, previewed=early[-1].sequence)
     return batch

@@ -61,8 +61,9 @@ async def store(homes: Homes, entries: list[LogEntry]) -> None:
         await homes.write_now(put)
 
 
-def tags(reader: Reader) -> set[int]:
-    return {log.tag_of_record(record) for kind in KINDS for record in reader.query(kind)}
+def lacks_any(reader: Reader) -> bool:
+    """At a region, until its new leader has stored them."""
+    return bool(missing(reader, _logged(reader, [])))
 
 
 async def _fetch(homes: Homes) -> None:
@@ -82,7 +83,7 @@ async def _latest_entries(homes: Homes) -> list[LogEntry]:
 
 
 def _logged(reader: Reader, held: list[LogPosition]) -> list[LogEntry]:
-    if any(log.position(reader, each.origin).sequence < _reach(each) for each in held):
+    if any(log.position(reader, each.origin).sequence < each.reach for each in held):
         raise Unavailable("This region is behind the site that asks.")
     of_kinds = (reader.query(LogEntry).where(kind=kind.schema.name) for kind in KINDS)
     return [entry for found in of_kinds for entry in found if not _is_undone(reader, entry)]
@@ -110,7 +111,7 @@ def missing(reader: Reader, entries: list[LogEntry]) -> list[LogEntry]:
         if (kind := log.KINDS.get(entry.kind)) not in KINDS or kind is None:
             return False
         held = reader.get(kind, *log.entry_key(entry))
-        reach = _reach(log.position(reader, entry.origin))
+        reach = log.position(reader, entry.origin).reach
         return (held.sequence if held else 0) < entry.sequence <= reach
 
     return [entry for entry in entries if is_missing(entry) and not _is_undone(reader, entry)]
@@ -122,10 +123,6 @@ def _is_undone(reader: Reader, entry: LogEntry) -> bool:
         purge.origin == entry.origin and entry.sequence <= int(log.entry_key(purge)[0])
         for purge in reader.query(LogEntry).where(kind=log.PURGE)
     )
-
-
-def _reach(held: LogPosition) -> int:
-    return max(held.sequence, held.previewed)
 
 
 def _is_region(homes: Homes) -> bool:

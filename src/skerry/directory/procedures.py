@@ -46,6 +46,13 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     lapsed: Holder | None = None
 
 
+class Casualty(msgspec.Struct, frozen=True, array_like=True):
+    """A record to drop from a copy, unless it is newer than `floor` by then."""
+
+    address: Address
+    floor: int
+
+
 FETCH = Procedure[Address, Stored]("directory.fetch", Address, Stored)
 CHANGE = Procedure[Change, bytes | None]("directory.change", Change, bytes | None)
 CLAIM = Procedure[Claim, None]("directory.claim", Claim, None)
@@ -55,6 +62,7 @@ READ_LOG = Procedure[list[Cursor], list[LogBatch]](
     "directory.read_log", list[Cursor], list[LogBatch]
 )
 APPLY = Procedure[list[LogBatch], None]("directory.apply", list[LogBatch], None)
+DROP = Procedure[list[Casualty], None]("directory.drop", list[Casualty], None)
 POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
 # It returns once the group's copy has all that the named region had logged, with its end.
 COPY_NOW = Method[str, int]("directory.copy_now", str, int)

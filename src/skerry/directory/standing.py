@@ -171,7 +171,7 @@ class Standing:
         while ahead := [
             b for b in ahead if not log.holds(homes.local, b, self._now() > backlog_at)
         ]:
-            if (now_held := [log.position(homes.local, b.origin) for b in ahead]) != held:
+            if (now_held := [log.Cursor.at(homes.local, b.origin) for b in ahead]) != held:
                 held, give_up_at = now_held, self._now() + NO_HEADWAY_S
             elif self._now() > give_up_at:
                 return False

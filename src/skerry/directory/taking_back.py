@@ -12,13 +12,13 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import suppress
 from functools import partial
-from operator import attrgetter
 
 import msgspec
 
-from skerry.directory import log, passed_over
+from skerry.directory import log, passed_over, sweeping
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
+from skerry.directory.giving_back import CopyAsLog
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.migration import Gaps, has_outlived_old_endpoints, stranded_sites
 from skerry.directory.procedures import POSITION, may_read
@@ -100,36 +100,11 @@ def serve_taking_back(homes: Homes) -> None:
     homes.serve_read(POSITION, log.position, may_read)
     homes.serve_read(_TAKE_EARLY, _read_early, regions)
     if homes.rpc.identity.role == "region":
-        homes.serve_read(_TAKE_BACK, log.read, regions)
+        homes.serve_read(_TAKE_BACK, partial(sweeping.read_log, homes.topology), regions)
         homes.serve_write(GIVE_WORD, _give_word, operators)
     else:
-        homes.serve_read(_TAKE_BACK, partial(_read_copy, homes.topology), regions)
+        homes.serve_read(_TAKE_BACK, CopyAsLog(homes).read, regions)
         homes.serve_read(_SHARE, _share, regions)
-
-
-def _read_copy(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
-    """A site keeps no log, but its records are one whose deletions have all been trimmed."""
-    return [_as_log(topology, reader, cursor) for cursor in cursors[:1]]
-
-
-def _as_log(topology: Topology, reader: Reader, cursor: Cursor) -> LogBatch:
-    """Without what came early: that would take the region past entries that this site lacks."""
-    origin, held = cursor.origin, log.position(reader, cursor.origin)
-    floor = held.settled
-    records = sorted(log.homed_in(topology, reader, origin), key=attrgetter("sequence"))
-    batch = log.begin_batch(held, cursor, floor)
-    entries, room_bytes = batch.entries, log.MAX_BATCH_BYTES
-    for record in (each for each in records if cursor.sequence < each.sequence <= held.sequence):
-        if room_bytes <= 0 or len(entries) >= log.MAX_BATCH_ENTRIES:
-            return batch
-        kind, key = record.schema.name, msgspec.msgpack.encode(log.key_of(record))
-        body = reader.row(type(record), *log.key_of(record)) or b""
-        entries.append(
-            LogEntry(kind=kind, key=key, origin=origin, sequence=record.sequence, body=body)
-        )
-        room_bytes -= len(key) + len(body)
-    survivors = list(map(log.tag_of_record, records)) if floor else None
-    return replace(batch, settled=held.settled, survivors=survivors)
 
 
 def _read_early(reader: Reader, cursor: Cursor) -> list[EarlyEntry]:
@@ -264,20 +239,32 @@ class Search:
         with suppress(SkerryError):
             # Read first, as a group drops a preview once its turn has come.
             previews = [preview async for preview in self._previews(group)]
-            own = Cursor.at(self._homes.local, self._region.number)
-            others = [origin for origin in origins if origin.number != own.origin]
-            # Not from its log's end, as this source may have an entry that another had moved.
-            own = own.moved_to(own.settled)
-            while batches := await self._homes.read(
-                group, _TAKE_BACK, [own, *self._copy.cursors(others)], STEP_TIMEOUT_S
-            ):
-                await self._copy.store(batches)
-                own = own.past(batches[0]) if batches[0].origin == own.origin else own
+            await self._take_own_log(group)
+            others = [origin for origin in origins if origin.name != self._region.name]
+            while others and (batches := await self._take_some(group, self._copy.cursors(others))):
                 if batches[-1].settled is not None:
                     break
             for preview in previews:
                 await self._copy.store([preview])
             self._taken.add(group)
+
+    async def _take_own_log(self, group: str) -> None:
+        """Not from its end, as this source may have an entry that another had moved."""
+        stored = partial(Cursor.at, self._homes.local, self._region.number)
+        cursor = stored().afresh()
+        while batches := await self._take_some(group, [cursor]):
+            batch, floor = batches[-1], stored().floor
+            if batch.settled is None:
+                cursor = cursor.past(batch, floor)
+            elif 0 < floor <= batch.settled:  # It brought an earlier restore's end.
+                cursor = stored().afresh()
+            else:
+                return
+
+    async def _take_some(self, group: str, cursors: list[Cursor]) -> list[LogBatch]:
+        if batches := await self._homes.read(group, _TAKE_BACK, cursors, STEP_TIMEOUT_S):
+            await self._copy.store(batches)
+        return batches
 
 
 def _note(

@@ -43,6 +43,7 @@ class Query(Generic[R]):
         self._reverse = False
         self._tests: tuple[Callable[[R], bool], ...] = ()
         self._limit: int | None = None
+        self._stored_in: tuple[bytes, bytes] | None = None
 
     def __copy__(self) -> Self:
         """Several times quicker than the general way."""
@@ -67,6 +68,12 @@ class Query(Generic[R]):
     def keep(self, test: Callable[[R], bool]) -> Self:
         query = copy(self)
         query._tests += (test,)
+        return query
+
+    def stored_in(self, after: bytes, through: bytes) -> Self:
+        """Of a whole table, the rows whose keys in the store lie in that range."""
+        query = copy(self)
+        query._stored_in = after + b"\0", through + b"\0"
         return query
 
     def order_by(self, *fields: str) -> Self:
@@ -148,6 +155,8 @@ class Query(Generic[R]):
             )
         prefix = index.prefix + pack([self._equal[f] for f in index.fields[: len(self._equal)]])
         start, end = prefix, range_end(prefix)
+        if self._stored_in:
+            start, end = max(start, self._stored_in[0]), min(end, self._stored_in[1])
         for _, comparison, value in self._bounds:
             edge = prefix + pack([value])
             if comparison in ("gt", "lte"):

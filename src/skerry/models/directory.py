@@ -368,15 +368,13 @@ class LogTrim(Record, kw_only=True, frozen=True):
 
     origin: int
     floor: int
+    swept_to: bytes = b""
+    """Up to this key of the store, it has dropped the records that those deletions ended."""
 
 
 @model("directory_purge", home="any", key=("origin",))
 class DuePurge(Record, kw_only=True, frozen=True):
-    """A restored region's order to drop its records up to `floor`.
-
-    It waits until this copy is settled through `sequence`: a record that changed after the order
-    comes later in the log, and until then looks as old as those that must go.
-    """
+    """A restored region's order to drop its old records, which 0.6.0 had yet to carry out."""
 
     origin: int
     sequence: int

@@ -6,6 +6,7 @@ RIGHTS = {
     "directory.carry": OPERATOR,
     # Inside one group.
     "directory.apply": PEER,
+    "directory.drop": PEER,
     "directory.read_for_leader": PEER,
     "directory.host_heard_ago": PEER,
     # For an admin.

@@ -1,0 +1,142 @@
+"""A copy that has missed deletions learns which records survive, a page at a time.
+
+A page is a range of the store's keys, so it is true by itself, whichever source sends the next.
+The reader drops its other records in that range that are as old as the missed deletions
+(journal/design/swept-in-pages.md).
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from hashlib import blake2b
+from itertools import islice
+
+import msgspec
+
+from skerry.directory import log, passed_over
+from skerry.directory.log import LAST_KEY, Cursor, LogBatch, Span
+from skerry.directory.placement import home_of
+from skerry.directory.procedures import Address, Casualty
+from skerry.mapper import Homes, Reader, replace
+from skerry.mapper.large_tables import resumable
+from skerry.models.directory import DirectoryRecord
+from skerry.net.topology import Topology
+
+PAGE_RECORDS, PAGES_A_POLL = 1000, 10
+
+_Survivor = tuple[int, int, bytes]
+"""Its origin, its tag and its key in the store."""
+
+
+def read_log(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
+    """At a region: what it has past these cursors, with the survivors that they need."""
+    batches = log.read(reader, cursors)
+    is_unsure = any(batch.floor for batch in batches) and passed_over.lacks_any(reader)
+    return with_survivors(topology, reader, cursors, batches, passed_over.KINDS * is_unsure)
+
+
+def with_survivors(
+    topology: Topology,
+    reader: Reader,
+    cursors: list[Cursor],
+    batches: list[LogBatch],
+    unsure_of: Collection[type[DirectoryRecord]],
+) -> list[LogBatch]:
+    """One page serves every log, as their records lie mixed."""
+    swept_to = {each.origin: each.swept_to for each in cursors if each.sequence != log.END}
+    starts = {
+        batch.origin: swept_to[batch.origin]
+        for batch in batches
+        if 0 < batch.floor <= (batch.settled or 0)
+        and swept_to.get(batch.origin, LAST_KEY) != LAST_KEY
+    }
+    if not starts:
+        return batches
+    start = min(each or b"" for each in starts.values())
+    kinds = [name for name, kind in log.KINDS.items() if kind not in unsure_of]
+    # A reader of 0.6.0 takes any list for the whole.
+    size = None if None in starts.values() else PAGE_RECORDS
+    rest = Span(start, LAST_KEY, kinds)
+    begun = [
+        replace(batch, survivors=[], span=rest) if batch.origin in starts else batch
+        for batch in batches
+    ]
+    return _with_more(reader, begun, list(islice(_survivors(topology, reader, rest), size)), size)
+
+
+async def lengthened(homes: Homes, batches: list[LogBatch]) -> list[LogBatch]:
+    """Fill a page that was just read to a batch's worth, in slices, which saves round trips."""
+    span = next((batch.span for batch in batches if batch.span), None)
+    if span is None or span.end == LAST_KEY:
+        return batches
+    reader = Reader(homes.replica.view.frozen(), homes.rpc.identity)
+    rest = _survivors(homes.topology, reader, Span(span.end, LAST_KEY, span.kinds))
+    size = (PAGES_A_POLL - 1) * PAGE_RECORDS
+    more = await homes.runtime.long_work.collect("survivors", islice(rest, size))
+    return _with_more(reader, batches, more, size)
+
+
+def _survivors(topology: Topology, reader: Reader, span: Span) -> Iterator[_Survivor]:
+    for record in records_in(reader, span):
+        yield origin_of(topology, record), _tag_of(record), record.schema.key_of(record)
+
+
+def _with_more(
+    reader: Reader, batches: list[LogBatch], found: list[_Survivor], most: int | None
+) -> list[LogBatch]:
+    """Those that are unfinished come last, as a reader pauses after a last one that is settled."""
+    end, tags = found[-1][2] if len(found) == most else LAST_KEY, defaultdict[int, list[int]](list)
+    for origin, tag, _ in found:
+        tags[origin].append(tag)
+
+    def extended(batch: LogBatch) -> LogBatch:
+        if batch.span is None or batch.survivors is None:
+            return batch
+        settled = log.position(reader, batch.origin).settled if end == LAST_KEY else None
+        survivors, span = batch.survivors + tags[batch.origin], replace(batch.span, end=end)
+        return replace(batch, settled=settled, survivors=survivors, span=span)
+
+    return sorted(map(extended, batches), key=lambda b: b.settled is None and not b.previewed)
+
+
+async def casualties(homes: Homes, pages: list[LogBatch]) -> list[Casualty]:
+    """This copy's records that those pages show to be deleted."""
+
+    def steps(span: Span) -> Iterator[Casualty | None]:
+        known = {p.origin: (p.floor, set(p.survivors or ())) for p in pages if span_of(p) == span}
+        for record in records_in(homes.local, span):
+            floor, survivors = known.get(origin_of(homes.topology, record), (-1, set()))
+            is_gone = record.sequence <= floor and _tag_of(record) not in survivors
+            yield (
+                Casualty(Address(record.schema.name, log.key_of(record)), floor)
+                if is_gone
+                else None
+            )
+
+    spans = list(map(span_of, pages))
+    distinct = (span for place, span in enumerate(spans) if spans.index(span) == place)
+    found = (step for span in distinct for step in steps(span))
+    return await homes.runtime.long_work.collect("sweep", found)
+
+
+def span_of(page: LogBatch) -> Span:
+    """A source of 0.6.0 lists every survivor at once."""
+    return page.span or everything()
+
+
+def everything() -> Span:
+    return Span(b"", LAST_KEY, list(log.KINDS))
+
+
+def records_in(reader: Reader, span: Span) -> Iterator[DirectoryRecord]:
+    """In the store's order. It may be paused."""
+    for name in sorted(log.KINDS.keys() & span.kinds):
+        yield from resumable(reader.query(log.KINDS[name]).stored_in(span.start, span.end))
+
+
+def origin_of(topology: Topology, record: DirectoryRecord) -> int:
+    return home_of(topology, log.key_of(record)[0]).number
+
+
+def _tag_of(record: DirectoryRecord) -> int:
+    named = record.schema.name.encode() + msgspec.msgpack.encode(log.key_of(record))
+    return int.from_bytes(blake2b(named, digest_size=8).digest())
