@@ -2,6 +2,7 @@
 
 import pytest
 
+from simulation.fleet import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory import unconfirmed
 from skerry.models.directory import Former, User
@@ -19,6 +20,7 @@ from tests.operations.test_confirmed_changes import (
     store_of,
 )
 from tests.operations.test_going_back import PLAIN, PROJECTS, REGION, SITE, USERS
+from tests.quota.test_restored_ledgers import reserve
 
 IMAGES = "/image/v2/images"
 
@@ -123,3 +125,19 @@ def test_a_repeat_gets_401_only_once_the_change_is_copied(make_office, monkeypat
     monkeypatch.undo()
     bring_back(office, OTHER)
     send(user.at(site)).expect(401)
+
+
+def test_nor_does_a_limit_or_a_reserve_show_before_it_is_copied(make_office):
+    office = make_office(sites=4)
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("web", cores=8)
+    quota = f"{COMPUTE}/os-quota-sets/{tenant.project_id}"
+    reserved = f"/fleet/v1/quotas/{tenant.project_id}/reserves/{SITE}"
+    reserve(tenant, SITE, 4)
+    office.stop(OTHER, THIRD)
+    admin.delete(reserved).expect(504)
+    admin.set_limits(tenant.project_id, cores=20).expect(504)
+    assert admin.get(quota).expect(200).json["quota_set"]["cores"] == 8
+    admin.delete(reserved).expect(503)
+    bring_back(office, OTHER)
+    assert admin.get(quota).expect(200).json["quota_set"]["cores"] == 20
+    admin.delete(reserved).expect(404)

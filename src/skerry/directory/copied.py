@@ -5,7 +5,7 @@ for most of those sites, and for every other region (`taking_back.py`).
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from functools import partial
 
@@ -40,7 +40,10 @@ def _keepers(topology: Topology, housing: Collection[str]) -> set[str]:
 
 
 def confirm_own_log(homes: Homes) -> None:
-    """A home notes how far its log is copied, and its feed tells the sites (`unconfirmed.py`)."""
+    """A home notes how far its log is copied, and its feed tells the sites (`unconfirmed.py`).
+
+    It hurries nobody, as a client's change would have to wait for the end of that round.
+    """
     origin, has_moved = homes.topology.group(homes.group).number, asyncio.Event()
 
     def note(copied: int, tx: Transaction) -> None:
@@ -54,7 +57,7 @@ def confirm_own_log(homes: Homes) -> None:
                 await has_moved.wait()
                 continue
             with suppress(SkerryError):
-                await await_copy(homes, homes.group)
+                await _await_holders(homes, homes.group, partial(_until_held, homes, held))
                 await homes.write_now(partial(note, held.sequence))
             await asyncio.sleep(ASK_EVERY_S)
 
@@ -68,6 +71,15 @@ async def await_copy(homes: Homes, region: str, is_new_kind: bool = False) -> in
     That proves nothing if it has been restored meanwhile, which the caller must ask it afterwards.
     A site of 0.6.0 holds no record of a new kind, however far it has copied (`passed_over.py`).
     """
+
+    async def copy_at(group: str) -> int:
+        must_be_upgraded = is_new_kind and homes.topology.group(group).kind == "site"
+        return await _copy_at(homes, homes.topology.group(region), group, must_be_upgraded)
+
+    return await _await_holders(homes, region, copy_at)
+
+
+async def _await_holders(homes: Homes, region: str, ask: Callable[[str], Awaitable[int]]) -> int:
     topology, clock, home = homes.topology, homes.runtime.clock, homes.topology.group(region)
     keepers, holders = _keepers(topology, home.housing), dict[str, int]()
     others = [other for other in topology.regions() if other.is_enrolled and other.name != region]
@@ -75,9 +87,7 @@ async def await_copy(homes: Homes, region: str, is_new_kind: bool = False) -> in
     async def copy_at(group: str) -> int:
         while True:
             with suppress(SkerryError):
-                holders[group] = await _copy_at(
-                    homes, home, group, is_new_kind and group in keepers
-                )
+                holders[group] = await ask(group)
                 return holders[group]
             await asyncio.sleep(ASK_EVERY_S)
 
@@ -110,15 +120,19 @@ async def await_copy(homes: Homes, region: str, is_new_kind: bool = False) -> in
         ) from None
 
 
+async def _until_held(homes: Homes, end: LogPosition, group: str) -> int:
+    while (await homes.read(group, POSITION, end.origin)).settled < end.sequence:
+        await asyncio.sleep(ASK_EVERY_S)
+    return end.sequence
+
+
 async def _copy_at(homes: Homes, home: Group, group: str, must_be_upgraded: bool) -> int:
     async def watch() -> int:
         """A node of 0.6.0 cannot be hurried."""
         await asyncio.sleep(WATCH_AFTER_S)
         ends = await homes.read(home.name, READ_LOG, [Cursor(home.number, END, END)])
         end = max((batch.settled or 0 for batch in ends), default=0)
-        while (await homes.read(group, POSITION, home.number)).settled < end:
-            await asyncio.sleep(ASK_EVERY_S)
-        return end
+        return await _until_held(homes, LogPosition(origin=home.number, sequence=end), group)
 
     async def hurry() -> int:
         return await homes.rpc.call_group(group, COPY_NOW, home.name, left_s, SLOW_AFTER_S)

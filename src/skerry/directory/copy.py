@@ -7,6 +7,7 @@ While the copy is not level with its group's, a look-up is made at a node where 
 """
 
 import asyncio
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -26,7 +27,7 @@ from skerry.directory.procedures import (
     may_read,
 )
 from skerry.directory.standing import Standing
-from skerry.mapper import Homes, Reader, Transaction, decode_record, encode_record, replace
+from skerry.mapper import Homes, Lagging, Reader, Transaction, decode_record, encode_record, replace
 from skerry.models.directory import DirectoryRecord, LogEntry, Project, User
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
@@ -44,6 +45,13 @@ _BEGUN = Span(b"", b"\0")
 
 _FIND = Method[Address, bytes | None]("directory.find", Address, bytes | None)
 _FIND_NAMED = Method[Address, bytes | None]("directory.find_named", Address, bytes | None)
+
+
+def _in_doubt(home: Group) -> str:
+    return (
+        f"The answer rests on a change that {home.name} has not confirmed, and that a restore "
+        "could undo. Nothing was done. Try again."
+    )
 
 
 class Copy:
@@ -150,11 +158,14 @@ class Copy:
         deadline = deadline_within(clock, CATCH_UP_TIMEOUT_S)
         while log.position(local, home.number).confirmed < reach:
             if clock.monotonic() >= deadline:
-                raise Unavailable(
-                    f"The answer rests on a change that {home.name} has not confirmed, and that a "
-                    "restore could undo. Nothing was done. Try again."
-                )
+                raise Unavailable(_in_doubt(home))
             await asyncio.sleep(POLL_S)
+
+    def require_confirmed(self, reader: Reader, kind: type[R], *key: str) -> None:
+        """At the record's home, in a read that would show its last change."""
+        origin = self._group.number
+        if log.version(reader, origin, kind, key) > log.position(reader, origin).confirmed:
+            raise Lagging(_in_doubt(self._group), partial(self.await_confirmed, self._group))
 
     async def note_confirmed(self, home: Group, sequence: int) -> None:
         held = log.position(self._homes.local, home.number)

@@ -11,8 +11,9 @@ no copy ever hears of a revoked machine or a retired site as a member again.
 
 import asyncio
 from contextlib import suppress
+from functools import partial
 
-from skerry.directory import log
+from skerry.directory import log, sweeping
 from skerry.directory.copy import Copy
 from skerry.directory.home import require_restored
 from skerry.directory.placement import home_of
@@ -20,6 +21,7 @@ from skerry.directory.procedures import RESTORED_PAST, may_read
 from skerry.directory.taking_back import RETRY_S, Search, search_of, unheard_name_holders
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.directory import (
+    DirectoryRecord,
     DueCascade,
     EarlyEntry,
     KeyPair,
@@ -35,6 +37,7 @@ from skerry.recovery import Resource, is_first_try
 from skerry.runtime.errors import SkerryError
 
 LOOK_EVERY_S = 0.05
+RECORDS_A_STEP = 150
 _NAMES = Resource("unique names")
 
 
@@ -57,7 +60,9 @@ class Restorer:
             await asyncio.sleep(LOOK_EVERY_S)
         while log.is_restoring(homes.local):
             try:
-                await homes.write_now(self._republish_some)
+                if await homes.write_now(self._republish_some):
+                    await self._claim_names()
+                    await homes.write_now(self._end)
             except SkerryError:
                 await asyncio.sleep(RETRY_S)
         while homes.local.query(DueCascade).first():
@@ -74,18 +79,26 @@ class Restorer:
                 await homes.write_now(lambda tx: _NAMES.note(tx, (each.name for each in unheard)))
                 for region in unheard:
                     await self._copy.catch_up(region)
-                await homes.write_now(self._claim_some_names)
+                await self._claim_names()
+                await homes.write_now(_note_every_name)
             await asyncio.sleep(RETRY_S)
 
-    def _claim_some_names(self, tx: Transaction) -> None:
-        names = self._unclaimed_names(tx)
-        for claim in tx.while_room(names):
-            tx.put(claim)
-        if not self._unclaimed_names(tx):
-            tx.put(replace(search_of(tx), has_every_name=True))
-            _NAMES.note(tx, ())
+    async def _claim_names(self) -> None:
+        homes = self._homes
 
-    def _republish_some(self, tx: Transaction) -> None:
+        def claim(records: list[DirectoryRecord], tx: Transaction) -> None:
+            for each in records:
+                if lacked := self._lacked_claim(tx, tx.get(type(each), *log.key_of(each))):
+                    tx.put(lacked)
+
+        records = sweeping.records_in(homes.local, sweeping.everything())
+        steps = (each if self._lacked_claim(homes.local, each) else None for each in records)
+        named = await homes.runtime.long_work.collect("directory", steps)
+        for first in range(0, len(named), RECORDS_A_STEP):
+            await homes.write_now(partial(claim, named[first : first + RECORDS_A_STEP]))
+
+    def _republish_some(self, tx: Transaction) -> bool:
+        """True once all is logged again."""
         origin = self._region.number
         if (progress := tx.get(Republication, tx.restored_at)) is None:
             floor = log.next_sequence(tx, origin) - 1
@@ -98,9 +111,9 @@ class Restorer:
         ):
             for early in tx.while_room(previewed):
                 _put_in_turn(tx, early)
-            return
+            return False
         old = tx.query(LogEntry).where(origin=origin, sequence__lte=progress.floor)
-        entries = old.limit(log.MAX_BATCH_ENTRIES).all()
+        entries = old.limit(RECORDS_A_STEP).all()
         for entry in tx.while_room(entries):
             if kind := log.KINDS.get(entry.kind):
                 key = log.entry_key(entry)
@@ -115,18 +128,16 @@ class Restorer:
             else:
                 tx.delete(entry)
         if entries:
-            return
+            return False
         groups = self._unrecorded_groups(tx)
         for group in tx.while_room(groups):
             record = self._as_mapped(tx, Membership(name=group.name, group=group))
             log.append(tx, origin, Membership, (group.name,), record)
-        if groups:
-            return
-        names = self._unclaimed_names(tx)
-        for claim in tx.while_room(names):
-            tx.put(claim)
-        if not names:
-            log.append_purge(tx, origin, progress.floor)
+        return not groups
+
+    def _end(self, tx: Transaction) -> None:
+        if progress := tx.get(Republication, tx.restored_at):
+            log.append_purge(tx, self._region.number, progress.floor)
             tx.put(replace(progress, is_done=True))
 
     def _unrecorded_groups(self, tx: Transaction) -> list[Group]:
@@ -156,18 +167,20 @@ class Restorer:
         witnesses = founders.union(other.name for other in topology.served_sites()) - {site.name}
         return site.name not in unheard or not witnesses.isdisjoint(unheard)
 
-    def _unclaimed_names(self, tx: Transaction) -> list[NameClaim]:
-        owners = {}
-        for label, kind in log.KINDS.items():
-            for record in tx.query(kind).all():
-                name, owner_id = record.unique_name, log.key_of(record)[0]
-                if name and home_of(self._homes.topology, name).name == self._region.name:
-                    owners[label, name] = owner_id
-        return [
-            NameClaim(kind=label, name=name, owner_id=owner_id, basis=0)
-            for (label, name), owner_id in owners.items()
-            if (claim := tx.get(NameClaim, label, name)) is None or claim.owner_id != owner_id
-        ]
+    def _lacked_claim(self, reader: Reader, record: DirectoryRecord | None) -> NameClaim | None:
+        if record is None or not (name := record.unique_name):
+            return None
+        if home_of(self._homes.topology, name).name != self._region.name:
+            return None
+        kind, owner_id = record.schema.name, log.key_of(record)[0]
+        if (claim := reader.get(NameClaim, kind, name)) and claim.owner_id == owner_id:
+            return None
+        return NameClaim(kind=kind, name=name, owner_id=owner_id, basis=0)
+
+
+def _note_every_name(tx: Transaction) -> None:
+    tx.put(replace(search_of(tx), has_every_name=True))
+    _NAMES.note(tx, ())
 
 
 def _has_its_ledger(reader: Reader, project: Project) -> bool:

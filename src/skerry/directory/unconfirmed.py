@@ -32,8 +32,12 @@ def showing() -> Iterator[None]:
         _is_showing.reset(before)
 
 
+def is_showing() -> bool:
+    return _is_showing.get()
+
+
 def state_for_errand(homes: Homes) -> Reader:
-    return confirmed_state(homes) if _is_showing.get() else homes.local
+    return confirmed_state(homes) if is_showing() else homes.local
 
 
 def confirmed_state(homes: Homes) -> Reader:

@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from skerry.directory import project_region
+from skerry.directory.unconfirmed import showing
 from skerry.mapper import Homes
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
@@ -120,8 +121,9 @@ class Reserves:
 
     async def _ledger_with(self, site: str) -> LedgerView:
         self._require_site(site)
-        if (ledger := await self._inquirer.ledger()).reserves.get(site):
-            return ledger
+        with showing():  # To a caller who repeats a deletion, 404 says that it has succeeded.
+            if (ledger := await self._inquirer.ledger()).reserves.get(site):
+                return ledger
         raise NotFound(f"Project {self._project_id} has no reserve at {site}.")
 
     async def _at(self, site: str, size: Size) -> Reserve:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 
 import msgspec
 from msgspec.structs import astuple
@@ -12,6 +13,7 @@ from skerry.directory import Tokens, log, project_region
 from skerry.directory.home import require_restored
 from skerry.directory.quota_class import logged_limit
 from skerry.mapper import Homes, Procedure, Reader, RecordChange, Transaction, replace
+from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED, Ledger
 from skerry.models.size import Size
@@ -148,16 +150,23 @@ class RegionQuota:
         while log.is_restoring(homes.local):
             await asyncio.sleep(CHECK_EVERY_S)
         local = homes.local
-        ids = {ledger.project_id: None for ledger in local.query(Ledger)}
-        ids |= {p.id: None for p in local.query(Project) if self._is_homed_here(p.id)}
-        for project_id in ids:
+
+        def is_due(project_id: str) -> bool:
             has_rows = local.row(Project, project_id) and local.row(Ledger, project_id)
-            if not has_rows or has_work(local, project_id):
-                ledger = read_ledger(local, project_id)
-                counts = ledger.is_counting or ledger.incarnation < local.restored_at
-                self._runner.wake_by(project_id)
-                asked = len(homes.topology.sites()) if counts else 1
-                await asyncio.sleep(RECOUNT_GAP_S_PER_SITE * asked)
+            return not has_rows or has_work(local, project_id)
+
+        projects = resumable(local.query(Project))
+        ids = chain(
+            (ledger.project_id for ledger in resumable(local.query(Ledger))),
+            (project.id if self._is_homed_here(project.id) else None for project in projects),
+        )
+        due = (each if each and is_due(each) else None for each in ids)
+        for project_id in dict.fromkeys(await homes.runtime.long_work.collect("ledgers", due)):
+            ledger = read_ledger(local, project_id)
+            counts = ledger.is_counting or ledger.incarnation < local.restored_at
+            self._runner.wake_by(project_id)
+            asked = len(homes.topology.sites()) if counts else 1
+            await asyncio.sleep(RECOUNT_GAP_S_PER_SITE * asked)
 
     def _is_homed_here(self, project_id: str) -> bool:
         return self._atlas.ledger_of(project_id) == self._homes.group
@@ -206,6 +215,8 @@ class RegionQuota:
 
     def _read_ledger(self, reader: Reader, inquiry: Inquiry) -> LedgerView:
         require(self._tokens, reader, inquiry.token, "reader", inquiry.project_id)
+        if inquiry.is_shown and self._is_homed_here(inquiry.project_id):
+            self._tokens.copy.require_confirmed(reader, Project, inquiry.project_id)
         self._require_project(reader, inquiry.project_id)
         return ledger_view(reader, inquiry.project_id)
 

@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 from skerry.directory import Tokens
 from skerry.directory.copied import await_copy
 from skerry.directory.nearby import abandon
+from skerry.directory.unconfirmed import is_showing
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import Role
 from skerry.models.quota import NOTHING, UNLIMITED, Account, Ledger, Pair
@@ -78,6 +79,8 @@ class Holding(msgspec.Struct, frozen=True):
 class Inquiry(msgspec.Struct, frozen=True, array_like=True):
     token: str | None
     project_id: str
+    is_shown: bool = False
+    """To a client, who would take an unconfirmed change for done."""
 
 
 class LedgerView(msgspec.Struct, frozen=True, array_like=True):
@@ -141,7 +144,8 @@ class Inquirer:
         self.region = atlas.ledger_of(project_id)
 
     async def ledger(self, timeout_s: float = LEDGER_TIMEOUT_S) -> LedgerView:
-        return await self._homes.read(self.region, READ_LEDGER, self._inquiry, timeout_s)
+        inquiry = msgspec.structs.replace(self._inquiry, is_shown=is_showing())
+        return await self._homes.read(self.region, READ_LEDGER, inquiry, timeout_s)
 
     async def site(self, name: str) -> SiteView:
         return await self._homes.read(name, READ_SITE, self._inquiry, SITE_TIMEOUT_S)

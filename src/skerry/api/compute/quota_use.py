@@ -62,7 +62,7 @@ async def known_use(
 
 
 def last_known_limits(services: Services, project_id: str) -> Limits | None:
-    project = services.homes.local.get(Project, project_id)
+    project = services.tokens.copy.local.get(Project, project_id)
     limit = None if project is None or project.limit is None else shown(project.limit)
     return None if limit is None else Limits(limit, limit)
 
