@@ -8,7 +8,7 @@ A region that may not write its own log just now notes what is due, and does it 
 
 from skerry.directory import log
 from skerry.directory.placement import home_of
-from skerry.directory.rules import lost_credentials
+from skerry.directory.rules import MAX_CASUALTIES, lost_credentials
 from skerry.mapper import Homes, Transaction, decode_record
 from skerry.models.directory import DirectoryRecord, DueCascade, Grant, User
 
@@ -53,7 +53,7 @@ class Cascades:
             ended += lost_credentials(tx, due.project_id, due.user_id, before, after, due.sequence)
         elif not tx.row(User, due.user_id):
             grants = tx.query(Grant).where(user_id=due.user_id)
-            ended += grants.keep(lambda grant: self._is_home(grant.project_id))
+            ended += (g for g in grants.limit(MAX_CASUALTIES) if self._is_home(g.project_id))
         for record in ended:
             log.append(tx, self._group.number, type(record), log.key_of(record), None)
 

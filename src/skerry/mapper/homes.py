@@ -2,12 +2,13 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from skerry.mapper.keys import KeyPart, pack
+from skerry.mapper.query import rows_scanned
 from skerry.mapper.schema import Record
 from skerry.mapper.transaction import Reader, Transaction
 from skerry.net.channel import MALFORMED, Method, encode
@@ -22,6 +23,9 @@ Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 R = TypeVar("R", bound=Record)
 StoredChange = Change
+
+MAX_ROWS_SCANNED = 10_000
+"""By one transaction or read, during which its node answers nobody. It takes about 20 ms."""
 
 
 class Procedure(Method[Argument, Result]):
@@ -64,7 +68,7 @@ class Homes:
     ) -> None:
         def run(writes: Writes, peer: Identity, argument: bytes) -> bytes:
             tx = Transaction(writes, peer, self._kind)
-            return encode(transaction(tx, _argument(procedure, argument)))
+            return encode(self._bounded(transaction, tx, _argument(procedure, argument)))
 
         self._store.serve_write(procedure.name, run, allow)
 
@@ -78,7 +82,7 @@ class Homes:
         allow: Allow,
     ) -> None:
         def run(view: View, peer: Identity, argument: bytes) -> bytes:
-            return encode(query(Reader(view, peer), _argument(procedure, argument)))
+            return encode(self._bounded(query, Reader(view, peer), _argument(procedure, argument)))
 
         self._store.serve_read(procedure.name, run, allow)
 
@@ -148,22 +152,31 @@ class Homes:
 
     def write_now(self, transaction: Callable[[Transaction], Result]) -> asyncio.Future[Result]:
         """On the leader, run it before returning. The future ends when it is committed."""
-        identity = self.rpc.identity
-        return self.replica.write_now(lambda w: transaction(Transaction(w, identity, self._kind)))
+        return self.replica.write_now(partial(self._as_leader, transaction))
 
     def write_soon(
         self, transaction: Callable[[Transaction], Result], within_s: float
     ) -> asyncio.Future[Result]:
         """Like `write_now`, but it waits up to that long to share another transaction's commit."""
-        identity = self.rpc.identity
-        return self.replica.write_now(
-            lambda writes: transaction(Transaction(writes, identity, self._kind)), within_s
-        )
+        return self.replica.write_now(partial(self._as_leader, transaction), within_s)
+
+    def _as_leader(self, transaction: Callable[[Transaction], Result], writes: Writes) -> Result:
+        return self._bounded(transaction, Transaction(writes, self.rpc.identity, self._kind))
+
+    def _bounded(self, step: Callable[..., Result], *arguments: object) -> Result:
+        """One that passes the bound is a bug. It still stands, or its work would never be done."""
+        first = next(rows_scanned)
+        try:
+            return step(*arguments)
+        finally:
+            if (rows := next(rows_scanned) - first - 1) > MAX_ROWS_SCANNED:
+                problem = f"It scanned {rows} rows at once, and the bound is {MAX_ROWS_SCANNED}."
+                named = getattr(getattr(step, "func", step), "__qualname__", "a transaction")
+                self.runtime.report_bug(AssertionError(problem), named)
 
     def before_leading(self, convert: Callable[[Transaction], None]) -> None:
         """For records of an older release: no other transaction runs until this writes nothing."""
-        identity = self.rpc.identity
-        self.replica.before_leading(lambda w: convert(Transaction(w, identity, self._kind)))
+        self.replica.before_leading(partial(self._as_leader, convert))
 
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self.replica.while_leading(work)

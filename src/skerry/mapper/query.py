@@ -8,7 +8,7 @@ import base64
 import binascii
 from collections.abc import Callable, Iterator
 from copy import copy
-from itertools import islice
+from itertools import compress, count, islice
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from skerry.mapper.conditions import Condition
@@ -22,6 +22,8 @@ R = TypeVar("R", bound=Record)
 Related = TypeVar("Related", bound=Record)
 
 _COMPARISONS = ("gt", "gte", "lt", "lte")
+# Each row that any query of this process reads draws a number from it.
+rows_scanned = count(1)
 
 
 class UnindexedQuery(Exception):
@@ -104,7 +106,7 @@ class Query(Generic[R]):
     def count(self) -> int:
         """Without `keep`, this reads keys only."""
         _, start, end = self._plan()
-        found = self if self._tests else islice(self._view.scan(start, end), self._limit)
+        found = self if self._tests else islice(self._pairs(start, end), self._limit)
         return sum(1 for _ in found)
 
     def sum(self, field: str) -> int:
@@ -179,11 +181,14 @@ class Query(Generic[R]):
             and self._schema.optional.intersection(rest) <= named
         )
 
+    def _pairs(self, start: bytes, end: bytes) -> Iterator[tuple[bytes, bytes]]:
+        return compress(self._view.scan(start, end, self._reverse), rows_scanned)
+
     def _scan(self, index: Index, start: bytes, end: bytes) -> Iterator[tuple[bytes, R]]:
         if start >= end:
             return
         schema, view = self._schema, self._view
-        for key, value in view.scan(start, end, self._reverse):
+        for key, value in self._pairs(start, end):
             stored: Any = value if index is schema.primary else view.get(value)
             row = schema.decode(stored)
             if not self._tests or all(test(row) for test in self._tests):
