@@ -121,10 +121,10 @@ def casualties(
     owned: tuple[type[DirectoryRecord], ...]
     if after is None and isinstance(before, User):
         owned = (KeyPair, ApplicationCredential, Revocation, Grant)
-        return [row for kind in owned for row in tx.query(kind).where(user_id=before.id)]
+        return [row for kind in owned for row in _some(tx, kind, user_id=before.id)]
     if after is None and isinstance(before, Project):
         owned = (Grant, ServerGroup)
-        rows = [row for kind in owned for row in tx.query(kind).where(project_id=before.id)]
+        rows = [row for kind in owned for row in _some(tx, kind, project_id=before.id)]
         grants = [row for row in rows if isinstance(row, Grant)]
         return [*rows, *(row for grant in grants for row in casualties(context, grant, None))]
     if isinstance(before, User) and isinstance(after, User):
@@ -134,6 +134,10 @@ def casualties(
         old, new = (each if isinstance(each, Grant) else None for each in (before, after))
         return [*lost_credentials(tx, grant.project_id, grant.user_id, old, new, context.sequence)]
     return []
+
+
+def _some(tx: Transaction, kind: type[DirectoryRecord], **owner: str) -> Query[DirectoryRecord]:
+    return tx.query(kind).where(**owner).limit(MAX_CASUALTIES)
 
 
 def lost_credentials(
