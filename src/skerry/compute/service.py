@@ -33,6 +33,7 @@ from skerry.compute.steps.books import Books
 from skerry.compute.upkeep import Upkeep
 from skerry.directory import Caller, Directory, Tokens
 from skerry.directory.placement import home_of
+from skerry.images.service import current_image
 from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image, ServerGroup
@@ -233,8 +234,10 @@ class Compute:
             act = replace(act, flavor=await self._flavor(caller, action.flavor_id))
         elif isinstance(action, Rebuild):
             image = await self._image(caller, action.image_id)
-            act = replace(act, min_ram_mb=image.min_ram_mb, min_disk_gb=image.min_disk_gb)
-            act = replace(act, image_has_data=bool(image.location))
+            minimum = demands.minimum_of(image)
+            act = replace(act, min_ram_mb=minimum.ram_mb, min_disk_gb=minimum.disk_gb)
+            has_data = None if image.file else bool(image.location)
+            act = replace(act, image_has_data=has_data, has_stored_image=bool(image.file))
             if isinstance(action.key_name, str):
                 act = replace(act, public_key=await self._public_key(caller, action.key_name))
         server = await self._act_at(caller, home, act)
@@ -360,7 +363,7 @@ class Compute:
         image = await self._image(caller, order.image_id)
         minimum = demands.minimum_of(image)
         demands.check_image_fits(flavor, minimum)
-        if image.location:
+        if has_data := bool(image.location or image.file):
             demands.check_has_disk(flavor)
         key = None if order.key_name is None else await self._public_key(caller, order.key_name)
         rule = None
@@ -380,7 +383,9 @@ class Compute:
         launch = Launch(
             caller.token, request_id, order, flavor, rule, fingerprint, reads_compact=True
         )
-        runs_on = drivers.for_real_guest(order.wants_address) if image.location else ""
+        runs_on = drivers.for_real_guest(order.wants_address) if has_data else ""
+        if image.file:
+            launch = replace(launch, has_stored_image=True)
         return replace(launch, public_key=key, image_minimum=minimum, runs_on=runs_on)
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
@@ -389,8 +394,13 @@ class Compute:
 
     async def _image(self, caller: Caller, image_id: str) -> Image:
         image = await _named_in_request(self._directory.images.get(caller, image_id))
-        if image.status != "active":
-            raise Invalid(f"Image {image_id} is not active. Nothing was done.")
+        if image.awaits_data or image.upload:
+            look_up = current_image(self._homes, self._copy, self._directory, caller, image_id)
+            image = await _named_in_request(look_up)
+        if image.shown_status != "active":
+            raise Invalid(
+                f"Image {image_id} is not active, but {image.shown_status}. Nothing was done."
+            )
         demands.check_image(image)
         return image
 

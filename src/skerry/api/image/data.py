@@ -35,6 +35,7 @@ class _Quota(Struct, forbid_unknown_fields=True):
 class DataRoutes:
     def __init__(self, services: Services) -> None:
         self._homes, self._data = services.homes, services.image_data
+        self._copy = services.tokens.copy
         self._images, self._accounts = services.directory.images, services.directory.accounts
 
     def add_to(self, routes: Routes) -> None:
@@ -112,7 +113,7 @@ class DataRoutes:
     async def _usage(self, request: Request) -> Response:
         request.take_only()
         quota = self._quota_of(project_id := request.caller.project_id)
-        count = self._homes.local.query(Image).where(owner=project_id).count()
+        count = self._copy.local.query(Image).where(owner=project_id).count()
         usage = {
             "image_size_total": {"limit": quota["limit_mb"], "usage": quota["used_mb"]},
             "image_count_total": {"limit": MAX_IMAGES_PER_PROJECT, "usage": count},
@@ -134,7 +135,7 @@ class DataRoutes:
         return json_response({"images": self._quota_of(project_id)})
 
     def _quota_of(self, project_id: str) -> dict[str, int]:
-        local = self._homes.local
+        local = self._copy.local
         used_mb = -(-image_rules.used_bytes(local, project_id) >> 20)
         return {"limit_mb": image_rules.limit_mb(local, project_id), "used_mb": used_mb}
 
