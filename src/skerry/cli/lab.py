@@ -69,6 +69,11 @@ def shape_options(command: F) -> F:
                 "--replicas", type=click.Choice([3, 5]), help="At each site.  [default: 3]"
             ),
             click.option(
+                "--lone-hosts",
+                type=click.IntRange(0, MAX_HOSTS),
+                help="At each site, how many fake hosts have an agent of their own.  [default: 0]",
+            ),
+            click.option(
                 "--boot-ms",
                 type=click.IntRange(0, MAX_BOOT_MS),
                 metavar="MS",

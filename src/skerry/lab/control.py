@@ -7,11 +7,13 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from skerry.lab import sockets
 from skerry.lab.folder import Folder
 from skerry.lab.orders import Act, Answer, Down, Order, Process
 from skerry.lab.wan.control import change_wan, load_wan
+from skerry.node.config import AgentConfig, load_config, save_config
 from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
 
 START_TIMEOUT_S = 300.0
@@ -63,6 +65,14 @@ class Lab:
         if agents:
             self.order(Act("start", agents))
         return self.wait_for(names, _has_started)
+
+    def set_boots_failing(self, agent: str, is_failing: bool) -> None:
+        """For the fake driver. It restarts the agent."""
+        config = load_config(path := self.folder.config(agent), AgentConfig)
+        faults = replace(config.faults, boot_fails_on=("*",) * is_failing)
+        save_config(path, replace(config, faults=faults))
+        self.kill(agent)
+        self.start(agent)
 
     def wait_for(self, names: Sequence[str], is_done: Callable[[Process], bool]) -> list[Process]:
         deadline = time.monotonic() + START_TIMEOUT_S

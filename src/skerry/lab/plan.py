@@ -133,7 +133,9 @@ class _Builder:
             for number in range(1, self._settings.hosts + 1)
         )
         # A real host has an agent, a cache and a daemon of its own.
-        shares = [(host,) for host in hosts] if self._settings.driver == "libvirt" else [hosts]
+        is_real = self._settings.driver == "libvirt"
+        shared = 1 if is_real else max(1, len(hosts) - self._settings.lone_hosts)
+        shares = [hosts[:shared], *((host,) for host in hosts[shared:])]
         for number, share in enumerate(shares, 1):
             name = f"{site.name}/agent" + f"-{number}" * (number > 1)
             self._plan.processes.append(Machine(name, "agent", site.name, hosts=share))

@@ -16,6 +16,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     regions: int | None = None
     hosts: int = 40
     host_size: tuple[int, int, int] = (144, 589824, 4000)
+    # At each site, the last hosts have an agent each, so that one of them can fail alone.
+    lone_hosts: int = 0
     replicas: int = 3
     driver: Literal["fake", "libvirt"] = "fake"
     boot_ms: int = 0

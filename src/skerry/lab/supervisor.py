@@ -122,6 +122,9 @@ class Supervisor:
                     here.append(Process(switches.name_at(agent.site), "switch", agent.site))
                 here.append(Process(daemon := real_guests.daemon_of(agent), "libvirt", agent.site))
                 self._of_host |= {host.name: (daemon, agent.name) for host in agent.hosts}
+        for machine in self._plan.on_machine(self._machine):
+            if len(machine.hosts) == 1:
+                self._of_host.setdefault(machine.hosts[0].name, (machine.name,))
         for process in relays + here:
             self._processes.setdefault(process.name, process)
         self._is_changed = True

@@ -23,6 +23,7 @@ LAB: dict[str, Any] = {
     "sites": 6,
     "regions": 2,
     "hosts": 10,
+    "lone_hosts": 1,
     "host_size": (64, 262144, 1000),
     "loss": 1.0,
     "boot_ms": 50,

@@ -258,9 +258,9 @@ class History:
     def stream_path(self, kind: str, part: int) -> Path:
         return self.path / f"{kind}-{part}.jsonl.zst"
 
-    def guests_path(self, site: str) -> Path:
-        """A copy of the record that the site's fake hypervisors keep."""
-        return self.path / "guests" / f"{site}.jsonl"
+    def guests_path(self, site: str, agent: int = 0) -> Path:
+        """A copy of the record that one of the site's fake agents keeps."""
+        return self.path / "guests" / (f"{site}.{agent}.jsonl" if agent else f"{site}.jsonl")
 
     def save_run(self, run: Run) -> None:
         (self.path / "run.json").write_bytes(msgspec.json.encode(run))

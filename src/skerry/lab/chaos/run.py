@@ -167,7 +167,9 @@ class _Recording:
         self._run.outages, self._run.crowds = self._levers.outages, self._levers.crowds
         if plan.faults:
             self._run.index_nodes = self._levers.index_nodes()
-        self._copies = [self._guests_copy(site) for site in self._fleet.sites]
+        self._copies = [
+            each for site in self._fleet.sites for each in self._guests_copies(site["name"])
+        ]
 
     async def record(self, action: Callable[[], object] | None) -> None:
         try:
@@ -285,9 +287,12 @@ class _Recording:
             self._say(f"{self._recorder.now():6.1f} s  {label}")
         return await asyncio.to_thread(self._shares.do, name, lambda _: None, *arguments)
 
-    def _guests_copy(self, site: dict[str, Any]) -> GuestsCopy:
-        record = self._lab.folder.data_dir(site["agent"]["name"]) / "guests.jsonl"
-        return GuestsCopy(record, self._history.guests_path(site["name"]))
+    def _guests_copies(self, site: str) -> list[GuestsCopy]:
+        agents = [
+            a["name"] for a in self._fleet.cluster["agents"] if a["name"].startswith(f"{site}/")
+        ]
+        records = (self._lab.folder.data_dir(agent) / "guests.jsonl" for agent in agents)
+        return [GuestsCopy(r, self._history.guests_path(site, n)) for n, r in enumerate(records)]
 
 
 def _workloads(fleet: Fleet, plan: Plan) -> list[Workload]:

@@ -1,6 +1,7 @@
 """Runs every check over a history, one process to a part."""
 
 import gc
+import heapq
 import multiprocessing
 import os
 import statistics
@@ -8,8 +9,10 @@ import textwrap
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import count, takewhile
 from pathlib import Path
 from typing import Any
 
@@ -118,9 +121,12 @@ def check_history(path: Path) -> Verdict:
             whole.highest_limits |= result.highest_limits
     guests, decode = Guests(run, whole.launched, whole.findings), msgspec.json.Decoder(Guest).decode
     for site in run.sites:
-        if (record := history.guests_path(site.name)).exists():
-            with record.open("rb") as lines:
-                guests.take(site, map(decode, lines))
+        if paths := list(
+            takewhile(Path.exists, (history.guests_path(site.name, n) for n in count()))
+        ):
+            with ExitStack() as files:
+                records = [map(decode, files.enter_context(path.open("rb"))) for path in paths]
+                guests.take(site, heapq.merge(*records, key=lambda guest: guest.at_ms))
         else:
             whole.findings.counts["sites whose hypervisors' record is missing"] += 1
     guests.check_quotas(whole.highest_limits)
