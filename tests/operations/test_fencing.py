@@ -67,7 +67,7 @@ def test_only_the_host_whose_bmc_switches_it_off_is_evacuated(
     eventually(lambda: place_of(WORKS)[1] == "ACTIVE")
     assert machines[WORKS].was_told_off and place_of(WORKS)[0] not in (WORKS, DEAD)
     assert place_of(DEAD)[0] == DEAD
-    found = {(t["kind"], t["subject"]) for t in desk.run("doctor")["troubles"]}
+    found = {(t["kind"], t["subject"]) for t in desk.run("doctor", status=3)["troubles"]}
     assert found == {("switched_off", WORKS), ("fence_failed", DEAD), ("down", DEAD)}
     files = (path for path in desk.folder.path.rglob("*") if path.is_file())
     assert not any(b"lab only" in path.read_bytes() for path in files)
