@@ -18,7 +18,7 @@ from simulation.forks import Died, in_forks
 from simulation.knobs import shrunk_limits
 from simulation.world import World
 
-SCENARIOS = ("store", "failover", "fleet", "quota", "guests", "disks", "hosts")
+SCENARIOS = ("store", "failover", "fleet", "quota", "guests", "disks", "hosts", "networks")
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
 FAILOVER_EVERY = 5
@@ -43,6 +43,8 @@ class Seed(NamedTuple):
             return cls("disks", number)
         if number % FLEET_EVERY == FLEET_EVERY * 3 // 8:
             return cls("hosts", number)
+        if number % FLEET_EVERY == FLEET_EVERY * 7 // 8:
+            return cls("networks", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)
 
     @property

@@ -1,11 +1,14 @@
 """Every route: a request that works, and who may send it."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from skerry.api.compute.absent import REFUSED
+from skerry.networks.ids import EXTERNAL_NETWORK
 from tests.api.things import IDENTITY, NETWORK, PUBLIC_KEY, SITE
 
 
@@ -44,6 +47,26 @@ def _action(role: str, status: int, server: str, name: str, argument: Any = None
     path = f"/servers/{{{server}}}/action"
     stranger = 403 if role == "admin" else 404
     return _compute(role, status, "POST", path, {name: argument}, stranger=stranger)
+
+
+_old = partial(_compute, microversion="2.35")
+
+
+def _neutron(kind: str, fields: dict[str, Any]) -> Iterator[Case]:
+    collection = f"{NETWORK}/{kind.replace('_', '-')}s"
+    item, names_another = f"{collection}/{{own_{kind}}}", "{own_" in str(fields)
+    yield Case("reader", 200, "GET", collection)
+    yield Case("member", 201, "POST", collection, {kind: fields}, 404 if names_another else None)
+    yield Case("reader", 200, "GET", item, stranger=404)
+    yield Case("member", 204, "DELETE", item, stranger=404)
+    if kind != "security_group_rule":
+        yield Case("member", 200, "PUT", item, {kind: {"description": "new"}}, stranger=404)
+        yield Case("reader", 200, "GET", item + "/tags", stranger=404)
+        yield Case("member", 200, "PUT", item + "/tags", {"tags": ["a"]}, stranger=404)
+        yield Case("member", 204, "DELETE", item + "/tags", stranger=404)
+        yield Case("reader", 204, "GET", item + "/tags/tag", stranger=404)
+        yield Case("member", 201, "PUT", item + "/tags/new", stranger=404)
+        yield Case("member", 204, "DELETE", item + "/tags/tag", stranger=404)
 
 
 def _identity(role: str, status: int, method: str, path: str, *body: Any, **more: Any) -> Case:
@@ -91,9 +114,31 @@ _CLASS = "/os-quota-class-sets/default"
 _PROVIDERS = "/placement/resource_providers"
 
 # fmt: off
-_NEVER_ANY = (
-    "floatingips", "routers", "extensions", "availability_zones", "subnetpools", "service-providers"
-)
+_NEVER_ANY = ("subnetpools", "service-providers")
+# For each kind, the fields of a new one.
+_NEUTRON = {
+    "network": {"name": "a", "mtu": 1400, "availability_zone_hints": [SITE]},
+    "subnet": {
+        "network_id": "{own_network}", "cidr": "192.168.2.0/24", "ip_version": 4,
+        "gateway_ip": "192.168.2.1", "dns_nameservers": ["192.0.2.53"],
+        "allocation_pools": [{"start": "192.168.2.5", "end": "192.168.2.9"}],
+        "host_routes": [{"destination": "10.0.0.0/8", "nexthop": "192.168.2.2"}],
+    },
+    "router": {"name": "a", "external_gateway_info": {"network_id": EXTERNAL_NETWORK}},
+    "port": {
+        "network_id": "{own_network}", "fixed_ips": [{"subnet_id": "{own_subnet}"}],
+        "security_groups": ["{own_security_group}"],
+        "allowed_address_pairs": [{"ip_address": "192.0.2.0/24"}],
+    },
+    "floatingip": {"floating_network_id": EXTERNAL_NETWORK, "subnet_id": "{subnet}"},
+    "security_group": {"name": "a", "description": "b"},
+    "security_group_rule": {
+        "security_group_id": "{own_security_group}", "direction": "ingress", "protocol": "tcp",
+        "port_range_min": 1, "port_range_max": 2, "remote_ip_prefix": "192.0.2.0/24",
+    },
+}
+_NOVA_GROUP = "/os-security-groups/{own_security_group}"
+_NOVA_RULE = {"parent_group_id": "{own_security_group}", "ip_protocol": "icmp", "from_port": -1}
 CASES = [
     Case("anyone", 200, "GET", "/compute"),
     Case("anyone", 200, "GET", COMPUTE),
@@ -110,6 +155,9 @@ CASES = [
     _server("reader", 200, "GET", f"/ips/{SITE}"),
     _server("reader", 200, "GET", "/os-interface"),
     _server("reader", 200, "GET", "/os-interface/{port}"),
+    _server("member", 200, "POST", "/os-interface",
+            {"interfaceAttachment": {"port_id": "{own_port}"}}),
+    _server("member", 202, "DELETE", "/os-interface/{second_port}"),
     _server("reader", 200, "GET", "/os-security-groups"),
     _server("reader", 200, "GET", "/os-volume_attachments"),
     _server("reader", 200, "GET", "/os-instance-actions"),
@@ -224,6 +272,15 @@ CASES = [
     _compute("reader", 200, "GET", "/os-floating-ips", microversion="2.35"),
     _compute("reader", 404, "GET", "/os-floating-ips/any", microversion="2.35"),
     _compute("reader", 200, "GET", "/os-floating-ip-pools", microversion="2.35"),
+    _old("reader", 200, "GET", "/os-security-groups"),
+    _old("member", 200, "POST", "/os-security-groups", {"security_group": {"name": "a"}}),
+    _old("reader", 200, "GET", _NOVA_GROUP, stranger=404),
+    _old("member", 200, "PUT", _NOVA_GROUP, {"security_group": {"name": "a"}}, stranger=404),
+    _old("member", 202, "DELETE", _NOVA_GROUP, stranger=404),
+    _old("member", 200, "POST", "/os-security-group-rules", {"security_group_rule": _NOVA_RULE},
+         stranger=404),
+    _old("member", 202, "DELETE", "/os-security-group-rules/{own_security_group_rule}",
+         stranger=404),
     Case("anyone", 200, "GET", "/placement"),
     Case("admin", 200, "GET", _PROVIDERS),
     Case("admin", 200, "GET", _PROVIDERS + "/{provider}"),
@@ -231,30 +288,34 @@ CASES = [
     Case("admin", 200, "GET", _PROVIDERS + "/{provider}/usages"),
     Case("anyone", 200, "GET", "/network"),
     Case("anyone", 200, "GET", NETWORK),
-    Case("reader", 200, "GET", NETWORK + "/quotas/{project}"),
+    Case("admin", 200, "GET", NETWORK + "/quotas"),
+    Case("reader", 200, "GET", NETWORK + "/quotas/{project}", stranger=403),
     Case("reader", 200, "GET", NETWORK + "/quotas/{project}/default"),
-    Case("reader", 200, "GET", NETWORK + "/quotas/{project}/details"),
-    Case("reader", 501, "PUT", NETWORK + "/quotas/{project}"),
+    Case("reader", 200, "GET", NETWORK + "/quotas/{project}/details", stranger=403),
+    Case("admin", 200, "PUT", NETWORK + "/quotas/{spare_project}", {"quota": {"port": 5}}),
+    Case("admin", 204, "DELETE", NETWORK + "/quotas/{spare_project}"),
+    *(case for kind, fields in _NEUTRON.items() for case in _neutron(kind, fields)),
+    Case("member", 200, "PUT", NETWORK + "/routers/{own_router}/add_router_interface",
+         {"subnet_id": "{own_subnet}"}, stranger=404),
+    Case("member", 200, "PUT", NETWORK + "/routers/{own_router}/remove_router_interface",
+         {"port_id": "{interface}"}, stranger=404),
     Case("reader", 200, "GET", NETWORK + "/networks/{network}"),
     Case("reader", 200, "GET", NETWORK + "/subnets/{subnet}"),
     Case("reader", 200, "GET", NETWORK + "/ports/{port}", stranger=404),
     Case("member", 200, "PUT", NETWORK + "/ports/{port}", {"port": {"name": ""}}, stranger=404),
     Case("reader", 200, "GET", NETWORK + "/security-groups/{security_group}", stranger=404),
-    Case("reader", 501, "DELETE", NETWORK + "/security-groups/{security_group}", admin=204),
+    Case("member", 409, "DELETE", NETWORK + "/security-groups/{security_group}",
+         stranger=404, admin=204),
     Case("reader", 200, "GET", NETWORK + "/security-group-rules/{rule}", stranger=404),
     *(
-        Case("reader", 404, "GET", f"{NETWORK}/{empty}/any")
-        for empty in _NEVER_ANY
+        Case("reader", status, "GET", f"{NETWORK}/{fixed}{item}")
+        for fixed in ("extensions", "availability_zones", *_NEVER_ANY)
+        for status, item in ((200, ""), (404, "/any"))
     ),
     *(
-        Case("reader", status, method, f"{NETWORK}/{collection}{item}")
-        for collection in (
-            "networks", "subnets", "ports", "security-groups", "security-group-rules", *_NEVER_ANY,
-        )
-        for status, method, item in (
-            (200, "GET", ""), (501, "POST", ""), (501, "PUT", "/any"), (501, "DELETE", "/any"),
-        )
-        if (method, collection) not in (("DELETE", "security-groups"), ("PUT", "ports"))
+        Case("member", 501, method, f"{NETWORK}/{collection}{item}")
+        for collection in _NEVER_ANY
+        for method, item in (("POST", ""), ("PUT", "/any"), ("DELETE", "/any"))
     ),
     Case("anyone", 300, "GET", "/identity"),
     Case("anyone", 200, "GET", IDENTITY),

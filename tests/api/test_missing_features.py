@@ -16,7 +16,6 @@ def test_lists_of_what_cannot_be_made_are_empty_even_at_a_cut_site(fleet):
     fleet.cut("site-003")
     for url, member in (
         (f"{COMPUTE}/os-floating-ips", "floating_ips"),
-        (f"{COMPUTE}/os-floating-ip-pools", "floating_ip_pools"),
         (f"{NETWORK}/service-providers?service_type=VPN", "service_providers"),
         (f"{NETWORK}/subnetpools?project_id={tenant.project_id}", "subnetpools"),
         (f"{IDENTITY}/groups?domain_id=default", "groups"),
@@ -65,8 +64,7 @@ def test_a_hint_and_a_write_to_the_network_are_told_what_is_missing(fleet):
     hinted = {"server": server, "os:scheduler_hints": {"different_host": ["any"]}}
     reply = fleet.tenant.post(f"{COMPUTE}/servers", hinted).expect(400)
     assert b"scheduler hint 'different_host'" in reply.body
-    for path, cause in (("security-groups", b"security groups"), ("floatingips", b"floating")):
-        assert cause in fleet.tenant.post(f"{NETWORK}/{path}", {}).expect(501).body
+    assert b"subnet pools" in fleet.tenant.post(f"{NETWORK}/subnetpools", {}).expect(501).body
 
 
 def test_a_large_import_is_not_told_that_a_smaller_one_would_do():

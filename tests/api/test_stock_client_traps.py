@@ -90,11 +90,11 @@ def test_a_keyed_launch_is_repeated_after_its_security_group_is_deleted(fleet, s
     again = tenant.launch(1, site, "key", name="vm", security_groups=named).expect(202)
     assert again.id == first.id
     tenant.launch(1, site, "other", name="vm", security_groups=named).expect(400)
-    tenant.launch(1, site, "key", name="vm", security_groups=[{"name": "web"}]).expect(400)
+    tenant.launch(1, site, "key", name="vm", security_groups=[{"name": "web"}]).expect(409)
 
 
-def test_every_listed_network_has_its_subnet_listed(fleet):
-    networks = fleet.tenant.get(f"{NETWORK}/networks").json["networks"]
+def test_every_network_that_takes_servers_has_its_subnet_listed(fleet):
+    networks = fleet.tenant.get(f"{NETWORK}/networks?router:external=false").json["networks"]
     subnets = fleet.tenant.get(f"{NETWORK}/subnets").expect(200).json["subnets"]
     assert {each["network_id"] for each in subnets} == {each["id"] for each in networks}
 

@@ -7,6 +7,7 @@ from simulation.fleet import Fleet
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client
 from simulation.fleet.fleet import PASSWORD
 from simulation.fleet.images import begin_new_image, begin_upload, staging_url
+from skerry.networks.ids import EXTERNAL_NETWORK
 
 IDENTITY = "/identity/v3"
 NETWORK = "/network/v2.0"
@@ -138,6 +139,40 @@ class Things:
     def port(self) -> str:
         return self._owner.get(f"{NETWORK}/ports?device_id={self.server}").json["ports"][0]["id"]
 
+    @cached_property
+    def second_port(self) -> str:
+        reply = self._owner.post(f"{COMPUTE}/servers/{self.server}/os-interface", {})
+        return reply.expect(200).json["interfaceAttachment"]["port_id"]
+
+    def _tagged(self, kind: str, **fields: Any) -> str:
+        path = f"{NETWORK}/{kind.replace('_', '-')}s"
+        item_id = self._owner.post(path, {kind: fields}).expect(201).json[kind]["id"]
+        self._owner.put(f"{path}/{item_id}/tags/tag").expect(201)
+        return item_id
+
+    @cached_property
+    def own_subnet(self) -> str:
+        return self._tagged(
+            "subnet", network_id=self.own_network, cidr="192.168.1.0/24", ip_version=4
+        )
+
+    @cached_property
+    def own_security_group_rule(self) -> str:
+        return self._first("security-group-rules", f"?security_group_id={self.own_security_group}")
+
+    @cached_property
+    def own_floatingip(self) -> str:
+        return self._tagged("floatingip", floating_network_id=EXTERNAL_NETWORK)
+
+    @cached_property
+    def interface(self) -> str:
+        url = f"{NETWORK}/routers/{self.own_router}/add_router_interface"
+        return self._owner.put(url, {"subnet_id": self.own_subnet}).expect(200).json["port_id"]
+
+    own_network = cached_property(lambda self: self._tagged("network"))
+    own_router = cached_property(lambda self: self._tagged("router"))
+    own_security_group = cached_property(lambda self: self._tagged("security_group"))
+    own_port = cached_property(lambda self: self._tagged("port", network_id=self.network))
     network = cached_property(lambda self: self._first("networks"))
     subnet = cached_property(lambda self: self._first("subnets"))
     _own = property(lambda self: f"?project_id={self._owner.project_id}")

@@ -129,7 +129,7 @@ def test_a_server_joins_and_leaves_a_shared_group(site):
     for _ in range(2):
         tenant.act(server_id, "addSecurityGroup", {"name": group["id"]}).expect(202)
     assert len(told(site, HOST_1).filters.ports[server_id].groups) == 2
-    site.admin.delete(f"{NETWORK}/security-groups/{group['id']}").expect(501)
+    site.admin.delete(f"{NETWORK}/security-groups/{group['id']}").expect(403)
     tenant.act(server_id, "removeSecurityGroup", ssh).expect(202)
     assert tenant.show(server_id).server["security_groups"] == [{"name": "default"}]
 

@@ -8,6 +8,7 @@ from skerry.images.service import ImageData
 from skerry.listing import SiteListing
 from skerry.mapper import Homes
 from skerry.monitoring.service import Monitoring
+from skerry.networks.service import Networks
 from skerry.quota import SiteQuota
 
 
@@ -21,3 +22,4 @@ class Services:
     compute: Compute
     monitoring: Monitoring
     image_data: ImageData
+    networks: Networks

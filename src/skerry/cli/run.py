@@ -5,7 +5,6 @@ from pathlib import Path
 import click
 
 from skerry.agent.guard.protocol import DEFAULT_SOCKET
-from skerry.agent.guard.service import serve
 from skerry.node.logs import log_as
 from skerry.node.private_files import lock_directory
 from skerry.node.process import READY, check_agent, check_node, notify, run_agent, run_node
@@ -73,6 +72,8 @@ def guard_run(socket: Path) -> None:
     Example:
       skerry guard run --socket /var/lib/skerry-guard/socket
     """
+    from skerry.agent.guard.service import serve  # Other processes are spared pyroute2's memory.
+
     log_as("guard", "info")
     try:
         lock_directory(socket.parent, f"Another guard is running on {socket.parent}.")

@@ -8,6 +8,7 @@ newest guest. A server that the backup lacks is first given a record with no gue
 from functools import cached_property
 
 from skerry.compute import attachments, claims, groups
+from skerry.compute.attachments.ports.recovery import take_back
 from skerry.compute.keepsakes import Kept
 from skerry.compute.lifecycle import DELETING
 from skerry.compute.settings import SERVERS, require_all_known
@@ -66,7 +67,7 @@ class Adoption:
             # 0.6.0 dated no edit, so the later row has the later labels.
             if (kept.server.edited_at, kept.server.revision) > (server.edited_at, server.revision):
                 labels = {name: getattr(kept.server, name) for name in _LABELS}
-                if (relabelled := replace(server, **labels)) != server:
+                if (relabelled := take_back(tx, replace(server, **labels), kept.server)) != server:
                     tx.put(relabelled.stamped(tx.now_ms))
         elif self._is_forgotten(guest):
             self._revive(kept, guest)
@@ -129,7 +130,7 @@ class Adoption:
         bare = replace(bare, found_size=None, found_shape=None, group=self._group_of(server))
         # Its host is usually sent the record before the boot, which is far nearer than today.
         bare = replace(bare, launched_at=server.launched_at or server.created_at)
-        tx.put(self._with_setup(bare, kept).stamped(tx.now_ms))
+        tx.put(take_back(tx, self._with_setup(bare, kept), server).stamped(tx.now_ms))
         self._books.quota.charge(tx, server.project_id, bare.charge)
         if kept.key:
             held = tx.get(LaunchKey, server.project_id, kept.key.key)

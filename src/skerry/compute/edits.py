@@ -27,10 +27,15 @@ def touches_metadata(edit: Edit) -> bool:
 
 
 def check_is_enforced(reader: Reader, server: Server, edit: Edit) -> None:
-    """A change of security groups must not show what the server's host would not do."""
-    touches_groups = edit.left_default_group is not UNSET or edit.join_group or edit.leave_group
-    host = reader.get(Host, server.host) if touches_groups and server.host else None
-    if host and host.real_guests and server.address and (host.filter_trouble or not host.up):
+    """Only an endpoint of 0.6.0 changes security groups by an edit."""
+    if edit.left_default_group is not UNSET:
+        require_enforcing_host(reader, server)
+
+
+def require_enforcing_host(reader: Reader, server: Server) -> None:
+    """A change to a server's ports must not show what its host would not do."""
+    host = reader.get(Host, server.host) if server.host and server.has_nic else None
+    if host and host.real_guests and (host.filter_trouble or not host.up):
         raise Conflict(
             f"The host of instance {server.id} cannot change its filters now. Nothing was done."
         )
@@ -46,10 +51,7 @@ def edited(server: Server, edit: Edit) -> Server:
         raise NotFound(f"Server {server.id} is not in the default security group.")
     if edit.add_tag in server.tags:
         raise Conflict(f"Server {server.id} already has that tag.", has_tag=True)
-    if edit.leave_group not in (None, *others):
-        raise NotFound(f"Server {server.id} is not in the security group {edit.leave_group}.")
-    groups = {*others, edit.join_group} - {edit.leave_group}
-    server = replace(server, **given, other_groups=tuple(sorted(filter(None, groups))))
+    server = replace(server, **given, other_groups=tuple(others))
     metadata = server.metadata | edit.merge_metadata
     if edit.remove_metadata is not None and metadata.pop(edit.remove_metadata, None) is None:
         raise NotFound(f"Server {server.id} has no metadata item {edit.remove_metadata!r}.")

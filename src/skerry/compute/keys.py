@@ -20,6 +20,8 @@ def fingerprint(order: LaunchOrder) -> bytes:
     """It is stored, so it leaves out the password, which could be guessed from it."""
     if order.admin_password is not None:
         order = replace(order, admin_password="")
+    if order.known is not None:
+        order = replace(order, known=None)
     return hashlib.blake2b(_encode_sorted(order), digest_size=16).digest()
 
 

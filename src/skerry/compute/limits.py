@@ -13,6 +13,7 @@ MAX_USER_DATA_LENGTH = 65_535
 MAX_KEY_LENGTH = 255
 MAX_NAME_LENGTH = 255
 MAX_COUNT = 500
+MAX_NICS = 16
 # An order's data is stored for each of its servers, and all in one log entry.
 MAX_BATCH_BYTES = 4 << 20
 
@@ -47,15 +48,20 @@ def check_order(order: LaunchOrder) -> None:
         raise Invalid("A host can be named only together with its site, as SITE:HOST.")
     if not 1 <= order.min_count <= order.max_count:
         raise Invalid("min_count must be at least 1, and no more than max_count.")
+    chosen = order.nics and [nic for nic in order.nics if nic.port_id or nic.address]
+    if len(order.nics) > MAX_NICS or (chosen and len(set(chosen)) < len(chosen)):
+        raise Invalid(f"A server has at most {MAX_NICS} NICs, each with its own port and address.")
     if order.max_count == 1:
         return
-    if order.fixed_address is not None:
-        raise Invalid("Several servers cannot share one fixed address.")
+    if chosen or order.fixed_address is not None:
+        raise Invalid("Several servers cannot share one fixed address or port.")
     if len(order.name) > (room := MAX_NAME_LENGTH - len(f"-{order.max_count}")):
         raise Invalid(
             f"Each server's number is added to its name, so this name can have at most {room} "
             "characters. Nothing was done."
         )
-    most = min(MAX_COUNT, MAX_BATCH_BYTES // len(msgspec.msgpack.encode(order)))
+    most = min(
+        MAX_COUNT // (len(order.nics) or 1), MAX_BATCH_BYTES // len(msgspec.msgpack.encode(order))
+    )
     if order.max_count > most:
         raise Invalid(f"One request may create at most {most} such servers. Send several.")

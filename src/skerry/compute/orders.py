@@ -81,9 +81,6 @@ class Edit(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     add_tag: str | None = None
     remove_tag: str | None = None
     left_default_group: bool | UnsetType = UNSET
-    # Security groups other than `default`.
-    join_group: str | None = None
-    leave_group: str | None = None
 
 
 class SetPower(msgspec.Struct, frozen=True, tag=True):

@@ -18,12 +18,17 @@ echo "displays: $(cat /sys/bus/pci/devices/*/class | grep -c 0x0300)"
 for name in meta_data.json network_data.json user_data; do
     echo "$name: $(cat "/config/openstack/latest/$name" 2>/dev/null)"
 done
-given() { sed -n "s/.*\"$1\": \"\([0-9.]*\)\"$2.*/\1/p" /config/openstack/latest/network_data.json; }
-if [ -e /sys/class/net/eth0 ]; then
-    ifconfig lo up
-    ifconfig eth0 "$(given ip_address)" netmask "$(given netmask ', "routes')"
-    route add default gw "$(given gateway)"
-fi
+# The value of that name for the NIC with that number. Only one has a gateway.
+given() {
+    sed 's/{"id"/\n/g' /config/openstack/latest/network_data.json | grep "\"nic$2\"" |
+        grep -o "\"$1\": \"\?[0-9.]*" | head -n 1 | grep -o '[0-9.]*$'
+}
+ifconfig lo up
+for nic in $(ls /sys/class/net | sed -n 's/^eth//p'); do
+    mtu=$(given mtu "$nic") gateway=$(given gateway "$nic")
+    ifconfig "eth$nic" "$(given ip_address "$nic")" netmask "$(given netmask "$nic")" ${mtu:+mtu $mtu}
+    [ -z "$gateway" ] || route add default gw "$gateway"
+done
 for input in /dev/input/event*; do
     (dd if="$input" of=/dev/null bs=24 count=1 2>/dev/null && poweroff -f) &
 done

@@ -121,6 +121,7 @@ def settings_in(directory: Path, source_host: str) -> LibvirtSettings:
     common = LibvirtSettings(socket=socket_in(directory), source_host=source_host)
     if switches.why_no_switches():
         return replace(common, unplugged=True)
+    common = replace(common, tunnel_address=switches.tunnel_address(directory))
     return replace(common, bridge=switches.BRIDGE, guard=guard_socket_in(directory))
 
 
@@ -182,7 +183,7 @@ def run_libvirt(folder: Folder, name: str, site: str) -> None:
         node.notify(node.READY)
         machine.wait()
         return
-    report_ready = switches.enter_own_network()
+    report_ready = switches.enter_own_network(switches.tunnel_address(directory))
     socket = guard_socket_in(directory)
     make_private_directory(socket.parent)
     socket.unlink(missing_ok=True)

@@ -16,7 +16,7 @@ from contextlib import suppress
 from ipaddress import IPv4Network
 from pathlib import Path
 
-from skerry.agent.guard.service import BRIDGE_HOOKS
+from skerry.agent.guard.links import BRIDGE_HOOKS
 from skerry.compute.attachments.addresses.network import default_network
 from skerry.lab.folder import Folder
 from skerry.net.topology import Topology
@@ -26,6 +26,7 @@ from skerry.runtime.errors import Invalid
 from skerry.runtime.socket_paths import short_path
 
 BRIDGE, UPLINK = "site0", "uplink"
+_BETWEEN_HOSTS = IPv4Network("198.18.0.0/15")
 _CLONE_NEWNET = 0x40000000
 
 
@@ -48,7 +49,12 @@ def name_at(site: str) -> str:
     return f"{site}/switch"
 
 
-def enter_own_network() -> Callable[[], None]:
+def tunnel_address(machine: Path) -> str:
+    """Of the host whose directory that is, which is named `libvirt`, `libvirt-2` and so on."""
+    return str(_BETWEEN_HOSTS[int(machine.name.partition("-")[2] or 1)])
+
+
+def enter_own_network(address: str | None = None) -> Callable[[], None]:
     """Leave this machine's network for one that has only a bridge. Returns how to report ready."""
     # The supervisor's socket belongs to the old network, in which this thread stays.
     left_behind = ThreadPoolExecutor(1)
@@ -56,6 +62,8 @@ def enter_own_network() -> Callable[[], None]:
     if ctypes.CDLL(None).unshare(_CLONE_NEWNET):
         raise Invalid("This lab's guests have networks, so start it as root.")
     _ip("link", "add", BRIDGE, "up", "type", "bridge")
+    if address:
+        _ip("address", "add", f"{address}/{_BETWEEN_HOSTS.prefixlen}", "dev", BRIDGE)
     return lambda: left_behind.submit(node.notify, node.READY).result()
 
 

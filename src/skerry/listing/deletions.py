@@ -48,6 +48,7 @@ def remains(server: Server, revision: int, at_ms: int) -> Server:
         task=None,
         generation=0,
         address=None,
+        ports=(),
         metadata={},
         description=None,
         fault=None,

@@ -40,7 +40,7 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
     flavor__id: str | None = field(default=None, name="flavor_id")
     group_id: str | None = field(default=None, name="server_group_id")
     name__matches: str | None = field(default=None, name="name")
-    address__matches: str | None = field(default=None, name="ip")
+    addresses__any_matches: str | None = field(default=None, name="ip")
     status__in: tuple[str, ...] = field(default=(), name="statuses")
     tags__has_all: tuple[str, ...] = field(default=(), name="tags")
     tags__has_any: tuple[str, ...] = field(default=(), name="tags_any")
@@ -59,7 +59,7 @@ class ListQuery(Selection, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def is_search(self) -> bool:
-        return bool(self.name__matches or self.name__contains or self.address__matches)
+        return bool(self.name__matches or self.name__contains or self.addresses__any_matches)
 
     @property
     def is_by_change(self) -> bool:

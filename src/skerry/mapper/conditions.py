@@ -25,6 +25,7 @@ _TESTS: dict[str, tuple[str, Callable[[Any], Callable[[Any], Any]]]] = {
     "lte": ("<=", lambda bound: partial(operator.ge, bound)),
     "in": ("in", lambda wanted: partial(operator.contains, wanted)),
     "matches": ("matches", lambda pattern: pattern.matches),
+    "any_matches": ("has a match of", lambda pattern: lambda all: any(map(pattern.matches, all))),
     "contains": ("contains", lambda wanted: lambda value: wanted in value),
     "has_all": ("has all of", lambda wanted: set(wanted).issubset),
     "has_any": ("has any of", lambda wanted: set(wanted).intersection),
@@ -46,7 +47,7 @@ class Condition(NamedTuple):
             field, how = name, "eq"
         if isinstance(value, tuple) and len(value) > MAX_VALUES:
             raise Invalid(f"The {field} filter has over {MAX_VALUES} values.")
-        value = Pattern(value, field) if how == "matches" else value
+        value = Pattern(value, field) if how.endswith("matches") else value
         return cls(field.replace("__", "."), how, value)
 
     def test(self) -> Callable[[Any], object]:

@@ -80,9 +80,13 @@ class FleetReader:
         page = await self.source.read(selection)
         self.unavailable_sites.update(page.freshness.unavailable_sites)
         self.is_blind |= page.is_blind
-        if page.freshness.age_ms:
-            self._ages.append((page.freshness.age_ms, self.now()))
+        self.note_age(page.freshness.age_ms)
         return page
+
+    def note_age(self, age_ms: int) -> None:
+        """Of rows that go into the answer."""
+        if age_ms:
+            self._ages.append((age_ms, self.now()))
 
 
 class FleetQuery(Generic[R]):

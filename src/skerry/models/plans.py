@@ -169,6 +169,7 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     limits: Limits = {}  # noqa: RUF012 (msgspec copies it)
     # Whether a site has ever been ready to store ports or floating addresses of the project.
     has_ports: bool = False
+    digest: bytes = b""
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])

@@ -14,6 +14,7 @@ from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
 from skerry.compute.affinity import serve_pins
+from skerry.compute.attachments.ports.serving import serve_ports
 from skerry.compute.canvass import serve_region_room
 from skerry.compute.key_claims import serve_key_claims
 from skerry.compute.key_life import KeyLife
@@ -32,6 +33,8 @@ from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology
+from skerry.networks.home import PlanHome
+from skerry.networks.service import Networks
 from skerry.node.care.revoked import stop_when_revoked
 from skerry.quota import RegionQuota, SiteQuota
 from skerry.recovery import Deposits, serve_as_trustee
@@ -111,6 +114,7 @@ async def start_node(
         serve_pins(homes, tokens, deposits)
         serve_region_room(homes)
         serve_key_claims(homes, deposits)
+        PlanHome(homes, tokens, deposits)
         KeyLife(homes)
         serve_outlines(homes, tokens)
         serve_settling(homes)
@@ -148,7 +152,11 @@ def _site_services(
     listing = SiteListing(homes, tokens, disk, SERVERS.is_pending)
     compute = Compute(homes, tokens, directory, quota, listing)
     image_data = ImageData(homes, tokens, directory, shelf)
-    return Services(homes, tokens, directory, quota, listing, compute, monitoring, image_data)
+    serve_ports(homes, tokens)
+    networks = Networks(homes, tokens)
+    return Services(
+        homes, tokens, directory, quota, listing, compute, monitoring, image_data, networks
+    )
 
 
 def _gateway(services: Services) -> Gateway:

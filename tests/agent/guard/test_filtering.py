@@ -59,7 +59,7 @@ def wire(tmp_path):
     need_networks()
     wire = Wire(tmp_path)
     try:
-        assert wire.order(FILTERS).ports == PORTS.keys()
+        assert wire.order(FILTERS).ports.keys() == PORTS.keys()
         yield wire
     finally:
         wire.close()
@@ -191,11 +191,12 @@ def test_a_port_in_no_group_passes_nothing(wire):
 
 
 def test_a_guest_sends_only_as_itself(wire):
-    honest = packet(BLUE, OPEN)
+    flooded = replace(OPEN, mac=EVERYONE)
+    honest = packet(BLUE, flooded)
     assert {"open", "wire"} <= wire.send("blue", honest) & wire.send("blue", arp(BLUE, OPEN))
     for forged in (
-        packet(replace(BLUE, address=RED_1.address), OPEN),
-        packet(replace(BLUE, mac=RED_1.mac), OPEN),
+        packet(replace(BLUE, address=RED_1.address), flooded),
+        packet(replace(BLUE, mac=RED_1.mac), flooded),
         arp(BLUE, OPEN, claimed=replace(BLUE, address=ROUTER.address)),
         arp(BLUE, OPEN, claimed=replace(BLUE, mac=RED_1.mac)),
         arp(replace(BLUE, mac=RED_1.mac), OPEN, claimed=BLUE),
@@ -252,7 +253,7 @@ def test_filters_outlive_their_guard_and_return_with_it(wire):
 
 
 def test_a_port_that_is_not_named_stays_only_if_it_is_kept(wire):
-    assert wire.order(Filters(), kept=["red1", "red2"]).ports == {"red1", "red2"}
+    assert wire.order(Filters(), kept=["red1", "red2"]).ports.keys() == {"red1", "red2"}
     assert red_is_joined(wire) and not wire.send("open", packet(OPEN, ROUTER))
     wire.order(FILTERS)
     assert "wire" in wire.send("open", packet(OPEN, ROUTER))

@@ -10,10 +10,9 @@ from tests.agent.guard.wire import arp, packet
 pytestmark = pytest.mark.slow
 
 MOVED = nic(32, "green")
-UNANNOUNCED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No host announces it")
 
 
-@pytest.mark.parametrize("at_boot", ["speaks", pytest.param("silent", marks=UNANNOUNCED)])
+@pytest.mark.parametrize("at_boot", ["speaks", "silent"])
 def test_a_moved_guest_is_reached_at_its_new_host(wire, at_boot):
     wire.send("wire", arp(MOVED, ROUTER))  # From its old host.
     wire.order(Filters(PORTS | {"moved": Port(MOVED, ("open",))}, GROUPS))

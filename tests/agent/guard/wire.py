@@ -20,7 +20,7 @@ from tests.lab.waiting import eventually
 
 EVERYONE = "ff:ff:ff:ff:ff:ff"
 HOST = Nic("10.0.0.250", "02:00:00:00:00:fa")
-GROUP = 4242
+GROUP, RIGHTS = 4242, "-all,+net_admin,+net_raw,+sys_admin"
 IPV4, ARP, IPV6, VLAN = 0x0800, 0x0806, 0x86DD, 0x8100
 _TUNSETIFF, _BARE_TAP = 0x400454CA, 0x1002
 _OPEN_TUN = """
@@ -61,6 +61,11 @@ def packet(sender, receiver, protocol=UDP, port=80, source_port=None):
     return _in_ip(sender, receiver, protocol, body)
 
 
+def in_udp(sender, receiver, port, body):
+    header = struct.pack("!HHHH", 20_000 + next(_tags), port, 8 + len(body), 0)
+    return _in_ip(sender, receiver, UDP, header + body)
+
+
 def complaint(sender, receiver, about):
     """An ICMP error, which quotes that frame's packet."""
     return _in_ip(sender, receiver, ICMP, _summed(b"\3\4" + bytes(6) + about[14:], 2))
@@ -96,7 +101,8 @@ class Wire:
             stdout=subprocess.PIPE,
         )
         assert self._holder.stdout.readline()
-        self._inside = ["nsenter", "--net", "--target", str(self._holder.pid)]
+        self.pid = self._holder.pid
+        self._inside = ["nsenter", "--net", "--target", str(self.pid)]
         self.shell(f"""
             ip link add site0 address {HOST.mac} up type bridge
             ip address add {HOST.address}/24 dev site0
@@ -115,7 +121,7 @@ class Wire:
     def start_guard(self):
         self.socket.unlink(missing_ok=True)
         # With no more rights than the manual's unit gives it.
-        rights = "setpriv", "--bounding-set=-all,+net_admin", f"--regid={GROUP}", "--clear-groups"
+        rights = "setpriv", f"--bounding-set={RIGHTS}", f"--regid={GROUP}", "--clear-groups"
         command = sys.executable, "-m", "skerry", "guard", "run", "--socket", self.socket
         self.guard = subprocess.Popen([*self._inside, *rights, *command])
         eventually(self.socket.exists)
@@ -140,9 +146,19 @@ class Wire:
         fcntl.ioctl(tap, _TUNSETIFF, struct.pack("16sH22x", link.encode(), _BARE_TAP))
         return tap
 
+    def frames_at(self, name, within_s=0.1):
+        """All that arrive at that tap until it has been quiet for so long."""
+        found = []
+        while select.select([self._taps[name]], [], [], within_s)[0]:
+            found.append(os.read(self._taps[name], 9000))
+        return found
+
+    def write(self, name, sent):
+        os.write(self._taps[name], sent)
+
     def send(self, name, sent, looked_for=None):
         """The taps at which it arrives, or else anything that holds `looked_for`."""
-        os.write(self._taps[name], sent)
+        self.write(name, sent)
         names, reached = {tap: name for name, tap in self._taps.items()}, set()
         deadline = time.monotonic() + 0.05
         while ready := select.select(names, [], [], max(0, deadline - time.monotonic()))[0]:

@@ -39,7 +39,7 @@ def test_what_skerry_cannot_do_is_refused_and_creates_nothing(fleet):
         ("trusted_image_certificates", ["a"], "signatures"),
         ("block_device_mapping_v2", [volume], "volumes"),
         ("security_groups", [{"name": "web"}], "web"),
-        ("networks", [{"port": "a"}], "port"),
+        ("networks", [{"port": "a"}], "Port a"),
         ("hostname", "a", "hostname"),
         ("availability_zone", "atlantis", "atlantis"),
     ]:

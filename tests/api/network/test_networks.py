@@ -32,16 +32,18 @@ def test_a_fixed_address_is_never_shared(fleet):
 def test_next_links_lead_through_every_network_and_port(fleet):
     for _ in range(3):
         fleet.tenant.boot(networks="auto")
-    for collection in ("networks", "ports"):
+    for collection, count in (("networks", 4), ("ports", 3)):
         seen, query = [], "limit=2&fields=id"
         while query:
             page = fleet.tenant.get(f"{NETWORK}/{collection}?{query}").expect(200).json
             seen += [row["id"] for row in page[collection]]
             links = page.get(f"{collection}_links")
             query = links and urlsplit(links[0]["href"]).query
-        assert len(seen) == len(set(seen)) == 3
+        assert len(seen) == len(set(seen)) == count
 
 
 def test_filters_are_applied_or_refused(fleet):
-    assert fleet.tenant.get(f"{NETWORK}/networks?router:external=True").json == {"networks": []}
-    fleet.tenant.get(f"{NETWORK}/networks?provider:network_type=vlan").expect(400)
+    assert fleet.tenant.get(f"{NETWORK}/networks?router:external=True&fields=name").json == {
+        "networks": [{"name": "public"}]
+    }
+    fleet.tenant.get(f"{NETWORK}/networks?provider:segmentation_id=7").expect(400)

@@ -64,7 +64,7 @@ def test_ties_go_by_rising_id(fleet, ports):
         "networks?sort_key=id",
         "networks?sort_key=id&sort_dir=up",
         "networks?sort_key=subnets&sort_dir=asc",
-        "ports?sort_key=mac_address&sort_dir=asc",
+        "ports?sort_key=fixed_ips&sort_dir=asc",
         "ports?fixed_ips=10.0.0.2",
         "ports?fixed_ips=colour%3Dred",
     ],

@@ -1,26 +1,34 @@
-"""A bridge for the guests' taps, and a pair of links that joins it to the site's bridge.
+"""Guests' taps, their bridges, and the pair of links that joins one of those to the site's bridge.
 
-Each way out of the guests' bridge has a gate, which is a traffic-control filter and no part of the
+Each way out of a guests' bridge has a gate, which is a traffic-control filter and no part of the
 firewall. It drops every frame that the firewall has not marked as allowed. So with its rules
 flushed, or its bridge hooks missing, the host passes nothing.
 """
 
 import json
+import re
 import subprocess
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
-from skerry.agent.guard.protocol import TAP_PREFIX
+from skerry.agent.guard import names
+from skerry.agent.guard.names import BRIDGE, INNER_END, OUTER_END
+from skerry.agent.guard.protocol import TAP_PREFIX, tap_of
+from skerry.models.filters import Filters
 
-BRIDGE, INNER_END, OUTER_END = "skerry0", "skerry-in", "skerry-out"
 PASSED = 0x534B0000
 TOOL_TIMEOUT_S = 8
+BRIDGE_HOOKS = Path("/proc/sys/net/bridge")
 # A bridge takes the lowest address of its ports, and the site's must keep the one that it has.
-_LAST_MAC = "fe:ff:ff:ff:ff:ff"
+LAST_MAC = "fe:ff:ff:ff:ff:ff"
 # Classic BPF, whose result is the verdict: 2 drops the frame, and -1 hands it on.
 _LOAD_MARK, _HAND_ON, _DROP = "32 0 0 4294963220", "6 0 0 4294967295", "6 0 0 2"
 _GATE = f"4,{_LOAD_MARK},21 0 1 {PASSED},{_HAND_ON},{_DROP}"
 _WALL = f"1,{_DROP}"
+_OF_TENANTS = re.compile(
+    f"({names.BRIDGE_PREFIX}|{names.TUNNEL_PREFIX}|{names.LEG_PREFIX}|{names.OUTSIDE_PREFIX})[0-9a-f]{{6}}"
+)
 
 
 class ToolFailure(Exception):
@@ -41,31 +49,34 @@ def run(*command: str, lines: Iterable[str] = ()) -> str:
     return done.stdout
 
 
-def connect(site_bridge: str, taps: set[str]) -> None:
-    """Make the links match. A link joins a bridge only once it has its gate."""
-    found = {link["ifname"]: link for link in json.loads(run("ip", "-json", "link"))}
+def listed() -> dict[str, Any]:
+    """By name. With a hundred taps, pyroute2 would take most of the guard's time to decode them."""
+    return {link["ifname"]: link for link in json.loads(run("ip", "-json", "link"))}
+
+
+def connect(site_bridge: str, filters: Filters) -> dict[str, int]:
+    """Make the links match, and return their MTUs. One joins a bridge only once it has its gate."""
+    found = listed()
     if site_bridge not in found:
         raise ToolFailure(f"It has no bridge {site_bridge}")
-    mtu = found[site_bridge]["mtu"]
+    places = _places(site_bridge, found[site_bridge]["mtu"], filters)
     # Any user could attach to a tap that has no owner.
     made = {
         BRIDGE: f"link add {BRIDGE} type bridge nf_call_iptables 1 mcast_snooping 0",
-        INNER_END: f"link add {INNER_END} type veth peer name {OUTER_END} address {_LAST_MAC}",
-    } | {tap: f"tuntap add {tap} mode tap user 0" for tap in taps}
+        INNER_END: f"link add {INNER_END} type veth peer name {OUTER_END} address {LAST_MAC}",
+    } | {tap: f"tuntap add {tap} mode tap user 0" for tap in map(tap_of, filters.ports)}
     changes = [command for name, command in made.items() if name not in found]
-    changes += [f"link delete {name}" for name in found.keys() - taps if _is_idle_tap(found[name])]
+    changes += [f"link delete {name}" for name in found.keys() - places if _is_spare(found[name])]
     _batch("ip", changes)
 
-    masters = {BRIDGE: None, INNER_END: BRIDGE} | dict.fromkeys(sorted(taps), BRIDGE)
-    masters[OUTER_END] = site_bridge
     gates, joins = [], []
-    for name, master in masters.items():
+    for name, (master, mtu) in places.items():
         link = found.get(name)
         if link and "UP" in link["flags"] and (link.get("master"), link["mtu"]) == (master, mtu):
             continue
-        if name != OUTER_END:
+        if master != site_bridge or name.startswith(names.OUTSIDE_PREFIX):
             # What a bridge itself receives is for the host.
-            hook, program = ("ingress", _WALL) if name == BRIDGE else ("egress", _GATE)
+            hook, program = ("egress", _GATE) if master else ("ingress", _WALL)
             gates += [
                 f"qdisc replace dev {name} clsact",
                 f'filter replace dev {name} {hook} pref 1 handle 1 bpf da bytecode "{program}"',
@@ -76,11 +87,33 @@ def connect(site_bridge: str, taps: set[str]) -> None:
         ]
     _batch("tc", gates)
     _batch("ip", joins)
+    return {name: mtu for name, (_, mtu) in places.items()}
 
 
-def _is_idle_tap(link: Any) -> bool:
-    """One that a QEMU holds could not be given back to it. No rule names it, so it is closed."""
-    return link["ifname"].startswith(TAP_PREFIX) and "LOWER_UP" not in link["flags"]
+def learn(mac: str, tap: str) -> None:
+    """As the tap's bridge would from a frame."""
+    run("bridge", "fdb", "replace", mac, "dev", tap, "master", "dynamic")
+
+
+def _places(site_bridge: str, mtu: int, filters: Filters) -> dict[str, tuple[str | None, int]]:
+    """Each link's bridge and MTU, in the order in which they are to come up."""
+    mtus = {None: mtu} | {vni: segment.mtu for vni, segment in filters.networks.items()}
+    networks = {names.uplink_of(vni): vni for vni in mtus}
+    networks |= {tap_of(key): port.network for key, port in sorted(filters.ports.items())}
+    legs = (leg for router in filters.routers.values() for leg in router.legs)
+    networks |= {names.leg_of(leg.network): leg.network for leg in legs}
+    outer = [names.outside_of(domain) for domain, each in filters.routers.items() if each.outside]
+    return {
+        **{names.bridge_of(vni): (None, mtus[vni]) for vni in mtus},
+        **{name: (names.bridge_of(vni), mtus[vni]) for name, vni in networks.items()},
+        **dict.fromkeys((OUTER_END, *outer), (site_bridge, mtu)),
+    }
+
+
+def _is_spare(link: Any) -> bool:
+    """A tap that a QEMU holds could not be given back to it. No rule names it, so it is closed."""
+    is_idle_tap = link["ifname"].startswith(TAP_PREFIX) and "LOWER_UP" not in link["flags"]
+    return is_idle_tap or bool(_OF_TENANTS.fullmatch(link["ifname"]))
 
 
 def _batch(tool: str, commands: list[str]) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 from contextlib import closing
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Annotated
 
@@ -25,18 +26,24 @@ class Order(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     filters: Filters | None = None
     # Servers that the site says nothing of, as after a restore. Their ports stay as they are.
     kept: frozenset[str] = frozenset()
+    # The host's end of its tunnels, if its routes are not to choose that.
+    tunnel_address: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.tunnel_address is not None:
+            IPv4Address(self.tunnel_address)
 
 
 class Outcome(msgspec.Struct, frozen=True):
     # None if the filters are in force.
     error: str | None = None
-    # The servers whose taps are ready.
-    ports: frozenset[str] = frozenset()
+    # The MAC address of each port whose tap is ready and whose rules are known, by its key.
+    ports: dict[str, str] = {}
 
 
-def tap_of(server_id: str) -> str:
+def tap_of(port_key: str) -> str:
     """An interface's name has at most 15 characters."""
-    return TAP_PREFIX + hashlib.sha256(server_id.encode()).hexdigest()[:12]
+    return TAP_PREFIX + hashlib.sha256(port_key.encode()).hexdigest()[:12]
 
 
 async def enforce(socket: Path, order: Order) -> Outcome:

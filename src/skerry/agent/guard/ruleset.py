@@ -12,32 +12,57 @@ project to another, so each is signed by the guest that began it, and only that 
 from collections.abc import Iterable, Iterator
 from ipaddress import IPv4Address, IPv4Network
 
-from skerry.agent.guard.links import BRIDGE, INNER_END, OUTER_END, PASSED
+from skerry.agent.guard import names
+from skerry.agent.guard.links import PASSED
+from skerry.agent.guard.names import INNER_END, OUTER_END
 from skerry.agent.guard.protocol import TAP_PREFIX, tap_of
-from skerry.models.filters import ANYWHERE, MAC_PREFIXES, Direction, Filters, Port, Rule
+from skerry.models.filters import (
+    ANYWHERE,
+    GATEWAY_MAC,
+    MAC_PREFIXES,
+    Direction,
+    Filters,
+    Port,
+    Rule,
+)
 
 # A mark holds the sender's slot, and above it the receiver's.
 SLOT_BITS = 12
 SLOT_MASK = (1 << SLOT_BITS) - 1
+# Of every end that has no rules here: another host, a router, or a port with no port security.
 UPLINK_SLOT = 1
 MAX_PORTS = SLOT_MASK - UPLINK_SLOT
-# Keeps guests' connections apart from the host's own.
+# Keeps guests' connections apart from the host's own. Each tenant network has a later one.
 ZONE = 0x534B
 _WAYS: tuple[Direction, ...] = ("ingress", "egress")
 _ARP = "ether type arp arp htype 1 arp ptype ip arp hlen 6 arp plen 4"
 
-# Each with its tap's name, which ends in a hash of its server's id.
+_TUNNELS, _LEGS, _OUTSIDES = (
+    f'"{prefix}*"' for prefix in (names.TUNNEL_PREFIX, names.LEG_PREFIX, names.OUTSIDE_PREFIX)
+)
+
+# Each with its tap's name, which ends in a hash of its key.
 _Slots = dict[int, tuple[str, Port]]
 
 
-def ruleset(filters: Filters) -> str:
+def zones_for(filters: Filters, old: dict[int, int]) -> dict[int, int]:
+    """Each tenant network's. It keeps the one that it has, and so its connections."""
+    zones = {vni: zone for vni, zone in old.items() if vni in filters.networks}
+    choices = range(ZONE + 1, 1 << 16)
+    for vni in sorted(filters.networks.keys() - zones.keys()):
+        in_turn = (choices[(vni + step) % len(choices)] for step in range(len(choices)))
+        zones[vni] = next(zone for zone in in_turn if zone not in zones.values())
+    return zones
+
+
+def ruleset(filters: Filters, zones: dict[int, int]) -> str:
     """One transaction, which replaces both tables."""
     open_ports = [(tap_of(key), port) for key, port in sorted(filters.ports.items()) if port.groups]
     slots = dict(enumerate(open_ports, UPLINK_SLOT + 1))
     numbers = {name: number for number, name in enumerate(sorted(filters.groups))}
     tables = {
         "bridge": _bridge_table(slots, filters, numbers),
-        "ip": _ip_table(slots, filters, numbers),
+        "ip": _ip_table(slots, filters, numbers, zones),
     }
     lines = []
     for family, body in tables.items():
@@ -63,11 +88,12 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
             *(
                 f"ether type ip {to_no_guest} ether daddr set ip daddr map @macs_{numbers[name]}"
                 for name in port.groups
-                if name in numbers and filters.groups[name].members
+                if name in numbers and filters.groups[name].members and port.network is None
             ),
             f"ether type ip ip saddr {address} accept",
             "ether type ip ip saddr 0.0.0.0 udp sport 68 udp dport 67 accept",
             f"{_ARP} arp saddr ether {mac} arp saddr ip {address} accept",
+            *_from_pairs(port),
             "drop",
         )
         # The bridge floods a frame for an address that it has not learned.
@@ -78,25 +104,52 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
         )
     yield _chain(
         "by_type",
+        f"meta mark {UPLINK_SLOT | UPLINK_SLOT << SLOT_BITS} meta mark set {PASSED} accept",
         "ether type ip accept",
         f"ether type arp meta mark set {PASSED} accept",
         "drop",
     )
+    outsides, routed = {}, []
+    for domain, router in filters.routers.items():
+        tunnels = ", ".join(f'"{names.tunnel_of(leg.network)}"' for leg in router.legs)
+        # Or another host's bridge would learn that its own copy of the router is here.
+        routed += [f"oifname {{ {tunnels} }} ether type ip ether saddr set {router.mac}"] * bool(
+            tunnels
+        )
+        if router.outside:
+            outsides[f'"{names.outside_of(domain)}"'] = f"from_router_{domain}"
+            sources = ", ".join(router.outside.addresses)
+            yield _chain(
+                f"from_router_{domain}",
+                f"ether type ip ip saddr {{ {sources} }} accept",
+                f"{_ARP} arp saddr ip {{ {sources} }} accept",
+                "drop",
+            )
+    yield _chain("routed", *routed, f"ether saddr {GATEWAY_MAC} drop")
+    opened = ", ".join(f'"{tap_of(key)}"' for key, port in filters.ports.items() if port.is_open)
+    uplinks = f'{{ "{INNER_END}", {opened} }}', _TUNNELS, _LEGS
     # Before the bridge learns from the frame.
     yield _base_chain(
         "sender",
         "prerouting priority -300",
-        f'iifname "{INNER_END}" meta mark set {UPLINK_SLOT} accept',
-        _switch("iifname", {f'"{tap}"': f"from_{slot}" for slot, (tap, _) in slots.items()}),
+        *(f"iifname {name} meta mark set {UPLINK_SLOT} accept" for name in uplinks),
+        _switch(
+            "iifname", {f'"{tap}"': f"from_{slot}" for slot, (tap, _) in slots.items()} | outsides
+        ),
         f'iifname "{TAP_PREFIX}*" drop',
+        f"iifname {_OUTSIDES} drop",
     )
+    to_uplink = f"meta mark set meta mark & {SLOT_MASK} | {UPLINK_SLOT << SLOT_BITS} goto by_type"
     yield _base_chain(
         "receiver",
         "forward priority -200",
-        f'oifname "{INNER_END}" meta mark set meta mark & {SLOT_MASK} | '
-        f"{UPLINK_SLOT << SLOT_BITS} goto by_type",
+        # A guest is served only by its own host's copy of its router.
+        f"iifname {_TUNNELS} oifname {_LEGS} drop",
+        f"iifname {_LEGS} oifname {_TUNNELS} jump routed",
+        *(f"oifname {name} {to_uplink}" for name in uplinks),
         _switch("oifname", {f'"{tap}"': f"to_{slot}" for slot, (tap, _) in slots.items()}),
         f'oifname "{TAP_PREFIX}*" drop',
+        f"oifname {_OUTSIDES} meta mark set {PASSED}",
     )
     # Other hosts' guests are known by their MAC addresses, which their own hosts have checked.
     yield _base_chain(
@@ -104,8 +157,19 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
         "input priority -200",
         f'iifname "{TAP_PREFIX}*" drop',
         f'iifname {{ "{INNER_END}", "{OUTER_END}" }} drop',
+        *(f"iifname {name} drop" for name in (_TUNNELS, _LEGS, _OUTSIDES)),
         *(_by_prefix("saddr", "==", prefix) + " drop" for prefix in MAC_PREFIXES),
     )
+
+
+def _from_pairs(port: Port) -> Iterator[str]:
+    """Other projects' rules may trust an address, so on a shared network they never see these."""
+    pairs, mac = f"{{ {', '.join(port.pairs)} }}", port.nic.mac
+    if port.pairs and port.network is None:
+        yield f"{_by_prefix('daddr', '==', mac[:11])} ether type ip ip saddr {pairs} accept"
+    elif port.pairs:
+        yield f"ether type ip ip saddr {pairs} accept"
+        yield f"{_ARP} arp saddr ether {mac} arp saddr ip {pairs} accept"
 
 
 def _by_prefix(end: str, test: str, prefix: str) -> str:
@@ -114,15 +178,19 @@ def _by_prefix(end: str, test: str, prefix: str) -> str:
     return f"ether {end} & {':'.join(['ff'] * len(octets) + rest)} {test} {':'.join(octets + rest)}"
 
 
-def _ip_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> Iterator[str]:
+def _ip_table(
+    slots: _Slots, filters: Filters, numbers: dict[str, int], zones: dict[int, int]
+) -> Iterator[str]:
     for name, number in numbers.items():
         group = filters.groups[name]
         elements = _elements(f"{nic.address} . {nic.mac}" for nic in group.members)
         yield f"set members_{number} {{ type ipv4_addr . ether_addr; {elements} }}"
+        elements = _elements(f"{domain} . {prefix}" for domain, prefix in group.senders)
+        yield f"set senders_{number} {{ type devgroup . ipv4_addr; flags interval; {elements} }}"
         for way in _WAYS:
             yield _chain(f"{way}_{number}", *_allowing(group.rules, way, numbers))
         inward = (rule for rule in group.rules if rule.direction == "ingress")
-        matches = filter(None, (_match(rule, "ingress", numbers) for rule in inward))
+        matches = (match for rule in inward for match in _matches(rule, "ingress", numbers))
         yield _chain(f"unasked_{number}", *(f"{match} goto pass" for match in matches))
     for slot, (tap, port) in slots.items():
         signature = int(tap[-8:], 16) | 1
@@ -138,11 +206,19 @@ def _ip_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> Itera
     receivers = {UPLINK_SLOT: "pass"} | {slot: f"ingress_of_{slot}" for slot in slots}
     by_mark = {str(slot << SLOT_BITS): chain for slot, chain in receivers.items()}
     yield _chain("sent", _switch(f"meta mark & {SLOT_MASK << SLOT_BITS}", by_mark), "drop")
-    yield _base_chain("zone", "prerouting priority -300", f'iifname "{BRIDGE}" ct zone set {ZONE}')
+    by_bridge = {f'"{names.bridge_of(vni)}"': zone for vni, zone in ({None: ZONE} | zones).items()}
+    cases = ", ".join(f"{bridge} : {zone}" for bridge, zone in by_bridge.items())
+    yield _base_chain("zone", "prerouting priority -300", f"ct zone set iifname map {{ {cases} }}")
+    # Nothing signs a tunnel's packets, so only the site's hosts may send any.
+    peers = _elements(sorted({peer for each in filters.networks.values() for peer in each.peers}))
+    yield f"set peers {{ type ipv4_addr; {peers} }}"
+    strangers = f"udp dport {names.VXLAN_PORT} ip saddr != @peers drop" * bool(filters.networks)
+    yield _base_chain("tunnels", "input priority 0", strangers)
     yield _base_chain(
         "judge",
         "forward priority 0",
-        f'iifname != "{BRIDGE}" accept',
+        f"iifname != {{ {', '.join(by_bridge)} }} accept",
+        f"meta mark {PASSED} accept",
         "ct state invalid,untracked drop",
         f"meta mark & {SLOT_MASK} == {UPLINK_SLOT} goto sent",
         "udp sport 67 udp dport 68 drop",
@@ -158,24 +234,30 @@ def _allowing(rules: Iterable[Rule], way: Direction, numbers: dict[str, int]) ->
     for has_sent in ("ct direction reply", "ct status seen-reply"):
         yield f"ct state related meta l4proto icmp {has_sent} {verdict}"
     for rule in rules:
-        if match := _match(rule, way, numbers):
+        for match in _matches(rule, way, numbers):
             direction = "original" if rule.direction == way else "reply"
             yield f"ct direction {direction} {match} {verdict}"
 
 
-def _match(rule: Rule, way: Direction, numbers: dict[str, int]) -> str | None:
-    """None if it names a group that is not known."""
-    if rule.remote_group is not None and rule.remote_group not in numbers:
-        return None
+def _matches(rule: Rule, way: Direction, numbers: dict[str, int]) -> list[str]:
+    """A packet needs any one of them. There is none if it names a group that is not known."""
     peer, end = "saddr" if way == "ingress" else "daddr", "d" if rule.direction == way else "s"
-    match = [f"ip {peer} {IPv4Network(rule.prefix or ANYWHERE)}"]
-    if rule.remote_group is not None:
-        match.append(f"ip {peer} . ether {peer} @members_{numbers[rule.remote_group]}")
+    match = f"ip {peer} {IPv4Network(rule.prefix or ANYWHERE)}"
     if rule.protocol is not None:
-        match.append(f"meta l4proto {rule.protocol}")
+        match += f" meta l4proto {rule.protocol}"
     if rule.ports is not None:
-        match.append(f"th {end}port {{ {_range(*rule.ports)} }}")
-    return " ".join(match)
+        match += f" th {end}port {{ {_range(*rule.ports)} }}"
+    if rule.icmp is not None and rule.direction == way:
+        kind, code = rule.icmp
+        match += f" icmp type {kind}" + f" icmp code {code}" * (code is not None)
+    if rule.remote_group is None:
+        return [match]
+    if (number := numbers.get(rule.remote_group)) is None:
+        return []
+    return [
+        f"ip {peer} . ether {peer} @members_{number} {match}",
+        f"iifgroup . ip {peer} @senders_{number} {match}",
+    ]
 
 
 def _elements(items: Iterable[str]) -> str:

@@ -1,7 +1,7 @@
 """Takes an agent's filters, and keeps them in force whether or not that agent is there."""
 
 import logging
-import select
+import selectors
 import socket
 import struct
 from collections.abc import Callable
@@ -9,18 +9,24 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
+from pyroute2 import NetlinkError
 
 from skerry.agent.guard import links
+from skerry.agent.guard.announcements import announce
+from skerry.agent.guard.dhcp import Dhcp
 from skerry.agent.guard.links import ToolFailure
+from skerry.agent.guard.names import BRIDGE, uplink_of
 from skerry.agent.guard.protocol import MAX_ORDER_BYTES, Order, Outcome, tap_of
-from skerry.agent.guard.ruleset import MAX_PORTS, ruleset
-from skerry.models.filters import Filters
+from skerry.agent.guard.routers import Routers
+from skerry.agent.guard.ruleset import MAX_PORTS, ruleset, zones_for
+from skerry.agent.guard.tunnels import Tunnels
+from skerry.models.filters import Filters, server_of
 from skerry.runtime.socket_paths import short_path
 
 LOOK_EVERY_S = 0.2
 ORDER_WITHIN_S = 2.0
-BRIDGE_HOOKS = Path("/proc/sys/net/bridge")
-_NETLINK_NETFILTER = 12
+_NETLINK_NETFILTER, _OF_LINKS = 12, 1
 # A netlink header for NFT_MSG_GETGEN, and an empty netfilter one.
 _GET_GENERATION = struct.pack("=IHHII4x", 20, 10 << 8 | 16, 1, 0, 0)
 
@@ -30,16 +36,25 @@ log = logging.getLogger(__name__)
 class Guard:
     def __init__(self, saved: Path) -> None:
         self._saved = saved
-        # None before the first order.
-        self._site_bridge: str | None = None
-        self._filters = Filters()
-        # The firewall's generation just after it took `_filters`. None if it has yet to.
+        # With all of its filters. None before the first.
+        self._order: Order | None = None
+        self._zones: dict[int, int] = {}
+        self._tunnels, self._routers, self.dhcp = Tunnels(), Routers(), Dhcp()
+        # The ports whose guests have been announced since they last started.
+        self._announced: set[str] = set()
+        # The firewall's generation just after it took those filters. None if it has yet to.
         self._generation: int | None = None
         self._error: str | None = None
         # The file may be cut short. No port is open then, until the agent's next order.
         with suppress(FileNotFoundError, msgspec.DecodeError):
-            order = msgspec.msgpack.decode(saved.read_bytes(), type=Order)
-            self._site_bridge, self._filters = order.site_bridge, order.filters or Filters()
+            self._order = msgspec.msgpack.decode(saved.read_bytes(), type=Order)
+        if self._order and BRIDGE not in _indexes():
+            # The host has rebooted, and its routers' addresses may be on another by now.
+            self._order = replace(self._order, filters=replace(self._filters, routers={}))
+
+    @property
+    def _filters(self) -> Filters:
+        return (self._order.filters if self._order else None) or Filters()
 
     def take(self, sent: bytes) -> Outcome:
         try:
@@ -47,20 +62,34 @@ class Guard:
                 raise ValueError(f"It has more than {MAX_ORDER_BYTES} bytes")
             order = msgspec.msgpack.decode(sent, type=Order)
             filters = _after(self._filters, order)
-            if len(filters.ports) > MAX_PORTS:
-                raise ValueError(f"It has more than {MAX_PORTS} ports")
+            if max(len(filters.ports), len(filters.networks)) > MAX_PORTS:
+                raise ValueError(f"It has more than {MAX_PORTS} ports or networks")
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
             return Outcome(f"Its guard refuses the order: {error}")
-        if (order.site_bridge, filters) != (self._site_bridge, self._filters):
-            self._site_bridge, self._filters, self._generation = order.site_bridge, filters, None
-            self._save(Order(order.site_bridge, filters))
-        self._apply(order.site_bridge)
-        return Outcome(self._error, frozenset(() if self._error else filters.ports))
+        if (order := replace(order, filters=filters, kept=frozenset())) != self._order:
+            self._order, self._generation = order, None
+            self._save(order)
+        self._apply(order)
+        known = {
+            k: p.nic.mac for k, p in filters.ports.items() if {*p.groups} <= filters.groups.keys()
+        }
+        return Outcome(self._error, {} if self._error else known)
 
     def look(self) -> None:
         """Anybody's change to the firewall may have touched its tables."""
-        if self._site_bridge and self._generation != _generation():
-            self._apply(self._site_bridge)
+        if self._order and self._generation != _generation():
+            self._apply(self._order)
+
+    def announce_arrivals(self) -> None:
+        """A guest that has moved here may send nothing, and be sought on its old host."""
+        with suppress(ToolFailure):
+            found, ports = links.listed(), self._filters.ports
+            up = {k for k in ports if "LOWER_UP" in found.get(tap_of(k), {}).get("flags", ())}
+            for key, port in ((key, ports[key]) for key in sorted(up - self._announced)):
+                with suppress(OSError, ToolFailure):
+                    links.learn(port.nic.mac, tap_of(key))
+                    announce(uplink_of(port.network), port.nic)
+            self._announced = up
 
     def _save(self, order: Order) -> None:
         """In place, so that even on a full disk no restart brings the older filters back."""
@@ -69,32 +98,47 @@ class Guard:
         except OSError as error:
             log.warning("cannot save the filters: %s", error)
 
-    def _apply(self, site_bridge: str) -> None:
-        error = None
+    def _apply(self, order: Order) -> None:
+        error, filters = None, self._filters
         try:
             if (before := _generation()) != self._generation:
-                self._generation = None
-                links.run("nft", "-f", "-", lines=[ruleset(self._filters)])
+                self._generation, self._zones = None, zones_for(filters, self._zones)
+                links.run("nft", "-f", "-", lines=[ruleset(filters, self._zones)])
                 self._generation = before + 1
-            links.connect(site_bridge, set(map(tap_of, self._filters.ports)))
-            if not BRIDGE_HOOKS.exists():
+            self._tunnels.match(filters.networks, order.tunnel_address, set(_indexes()))
+            self._routers.make_links(filters.routers, set(_indexes()))
+            self._routers.set_up(filters.routers, links.connect(order.site_bridge, filters))
+            self.dhcp.match(filters, _indexes())
+            if not links.BRIDGE_HOOKS.exists():
                 raise ToolFailure("Its kernel has not loaded br_netfilter")
         except ToolFailure as failure:
             error = str(failure)
+        except (OSError, NetlinkError) as failure:
+            error = f"Its guard cannot set up a tenant network: {failure}"
         if error != self._error:
             log.warning("%s", error or "the filters are in force again")
         self._error = error
 
 
 def _after(old: Filters, order: Order) -> Filters:
-    if order.filters is None:
+    """A group that the site does not know, as after a restore, keeps its rules too."""
+    if (new := order.filters) is None:
         return old
-    kept = {key: port for key, port in old.ports.items() if key in order.kept}
-    names = {name for port in kept.values() for name in port.groups if name in old.groups}
-    rules = [rule for name in names for rule in old.groups[name].rules]
+    silent = order.kept - set(map(server_of, new.ports))
+    kept = {key: port for key, port in old.ports.items() if server_of(key) in silent}
+    ports, known = kept | new.ports, old.groups | new.groups
+    names = {name for port in ports.values() for name in port.groups if name in known}
+    rules = [rule for name in names for rule in known[name].rules]
     names |= {rule.remote_group for rule in rules if rule.remote_group}
     groups = {name: group for name, group in old.groups.items() if name in names}
-    return Filters(kept | order.filters.ports, groups | order.filters.groups)
+    domains = {old.networks[port.network].domain for port in kept.values() if port.network}
+    networks = {vni: segment for vni, segment in old.networks.items() if segment.domain in domains}
+    routers = {domain: router for domain, router in old.routers.items() if domain in domains}
+    return Filters(ports, groups | new.groups, networks | new.networks, routers | new.routers)
+
+
+def _indexes() -> dict[str, int]:
+    return {name: index for index, name in socket.if_nameindex()}
 
 
 def _generation() -> int:
@@ -104,11 +148,22 @@ def _generation() -> int:
         return int.from_bytes(kernel.recv(4096)[24:28])
 
 
+def _readable(sockets: list[socket.socket]) -> set[socket.socket]:
+    with selectors.PollSelector() as selector:
+        for each in sockets:
+            selector.register(each, selectors.EVENT_READ, each)
+        return {key.data for key, _ in selector.select(LOOK_EVERY_S)}
+
+
 def serve(path: Path, on_ready: Callable[[], None]) -> None:
     """Only the socket's owner and its group may give orders. They are saved beside it."""
     guard = Guard(path.with_name("filters"))
     (draft := path.with_suffix(".new")).unlink(missing_ok=True)
-    with socket.socket(socket.AF_UNIX) as listener:
+    with (
+        socket.socket(socket.AF_UNIX) as listener,
+        socket.socket(socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK) as link_news,
+    ):
+        link_news.bind((0, _OF_LINKS))
         with short_path(draft) as short:
             listener.bind(short)
         draft.chmod(0o660)
@@ -117,7 +172,15 @@ def serve(path: Path, on_ready: Callable[[], None]) -> None:
         guard.look()
         on_ready()
         while True:
-            if select.select([listener], [], [], LOOK_EVERY_S)[0]:
+            ready = _readable([listener, link_news, *guard.dhcp.listeners])
+            for asked in ready - {listener, link_news}:
+                guard.dhcp.answer(asked)
+            if link_news in ready:
+                with suppress(OSError):
+                    while link_news.recv(1):
+                        pass
+                guard.announce_arrivals()
+            if listener in ready:
                 with suppress(OSError), listener.accept()[0] as agent:
                     agent.settimeout(ORDER_WITHIN_S)
                     with agent.makefile("rb") as stream:

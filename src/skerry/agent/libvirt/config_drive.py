@@ -9,16 +9,20 @@ from typing import Any
 import pycdlib
 
 from skerry.compute.protocol import Blueprint, Setup
+from skerry.models.filters import ANYWHERE
 from skerry.models.hosts import Guest
+from skerry.models.ports import NicSetup
 from skerry.models.servers import hostname_of
 
 
 def config_drive(guest: Guest, blueprint: Blueprint, setup: Setup | None, has_nic: bool) -> bytes:
     setup = setup or Setup(None, None, None)
-    address = guest.address if has_nic else None
+    nics = list(blueprint.ports if has_nic else ())
+    if has_nic and guest.address and guest.mac:
+        nics.insert(0, NicSetup(guest.mac, guest.address, blueprint.network, blueprint.gateway))
     files = {
         "meta_data.json": json.dumps(_meta_data(guest, blueprint, setup)).encode(),
-        "network_data.json": json.dumps(_network_data(address, guest.mac, blueprint)).encode(),
+        "network_data.json": json.dumps(_network_data(nics)).encode(),
     }
     if setup.user_data is not None:
         files["user_data"] = base64.b64decode(setup.user_data)
@@ -50,17 +54,27 @@ def _meta_data(guest: Guest, blueprint: Blueprint, setup: Setup) -> dict[str, An
     return found
 
 
-def _network_data(address: str | None, mac: str | None, blueprint: Blueprint) -> dict[str, Any]:
-    if address is None:
-        return {"links": [], "networks": [], "services": []}
-    network = IPv4Network(blueprint.network)
-    link = {"id": "nic0", "type": "phy", "ethernet_mac_address": mac}
-    static = {
-        "id": "network0",
-        "type": "ipv4",
-        "link": "nic0",
-        "ip_address": address,
-        "netmask": str(network.netmask),
-        "routes": [{"network": "0.0.0.0", "netmask": "0.0.0.0", "gateway": blueprint.gateway}],
-    }
-    return {"links": [link], "networks": [static], "services": []}
+def _network_data(nics: list[NicSetup]) -> dict[str, Any]:
+    """Only the first NIC with a gateway gets a default route, as a guest could use only one."""
+    links, networks, routed = [], [], next((nic for nic in nics if nic.gateway), None)
+    for index, nic in enumerate(nics):
+        link = {"id": f"nic{index}", "type": "phy", "ethernet_mac_address": nic.mac}
+        links.append(link | {"mtu": nic.mtu} if nic.mtu else link)
+        routes = [(ANYWHERE, nic.gateway)] * (nic is routed) + list(nic.routes)
+        networks.append(
+            {
+                "id": f"network{index}",
+                "type": "ipv4",
+                "link": link["id"],
+                "ip_address": nic.address,
+                "netmask": str(IPv4Network(nic.network).netmask),
+                "routes": [_route(IPv4Network(to), by) for to, by in routes],
+            }
+        )
+    name_servers = dict.fromkeys(address for nic in nics for address in nic.name_servers)
+    services = [{"type": "dns", "address": address} for address in name_servers]
+    return {"links": links, "networks": networks, "services": services}
+
+
+def _route(to: IPv4Network, gateway: str | None) -> dict[str, str | None]:
+    return {"network": str(to.network_address), "netmask": str(to.netmask), "gateway": gateway}

@@ -10,6 +10,7 @@ import os
 import time
 from collections.abc import Callable
 from functools import cached_property
+from itertools import starmap
 from pathlib import Path
 from xml.etree import ElementTree
 from xml.sax.saxutils import quoteattr
@@ -21,12 +22,16 @@ from skerry.agent.guard.protocol import tap_of
 from skerry.agent.libvirt import users
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.models.filters import port_key
 from skerry.models.hosts import Guest
 from skerry.models.servers import Power, Shape
 from skerry.runtime.socket_paths import short_path
 
 NAMESPACE = "urn:skerry:guest"
 PROBE_LOOKS, PROBE_LOOK_EVERY_S = 100, 0.05
+
+# As `GuestOptions.ports` has them.
+StoredPorts = tuple[tuple[str, str], ...]
 # A boot sector. A broken KVM may run the BIOS, and fail only in protected mode.
 PROBE = bytes.fromhex(
     "fa 31c0 8ed8"  # cli; xor ax, ax; mov ds, ax
@@ -187,6 +192,23 @@ class Domains:
             if self._find(server_id) and domain.isPersistent():
                 domain.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_MANAGED_SAVE)
 
+    def replug(self, host: str, server_id: str, ports: StoredPorts) -> bool:
+        """Whether it needs no more. One that is off gets its NICs when it starts."""
+        domain = self._own(host, server_id)
+        if domain is None or not domain.isActive():
+            return True
+        nics = ElementTree.fromstring(domain.XMLDesc()).findall("devices/interface")
+        held = {target.get("dev", ""): nic for nic in nics for target in nic.findall("target")}
+        wanted = _by_tap(server_id, ports)
+        spare = held.keys() - wanted.keys() - {tap_of(server_id)}
+        for tap in spare:
+            # A guest may ignore this for ever. The guard has closed that tap already.
+            with contextlib.suppress(libvirt.libvirtError):
+                domain.detachDevice(ElementTree.tostring(held[tap], "unicode"))
+        for tap in (tap for tap in wanted if tap not in held):
+            domain.attachDevice(_nic_xml(tap, wanted[tap]))
+        return not spare
+
     def _find(self, server_id: str) -> libvirt.virDomain | None:
         try:
             return self.connection.lookupByUUIDString(server_id)
@@ -209,20 +231,19 @@ class Domains:
             <metadata><s:guest xmlns:s="{NAMESPACE}" host={quoteattr(host)}/></metadata>"""
         devices = _disk_xml(files.disk, "qcow2", "vda")
         devices += _disk_xml(files.config_drive, "raw", "vdb", "<readonly/>")
-        if self._settings.bridge and guest.address:
-            devices += f"""
-                <interface type="ethernet">
-                  <target dev="{tap_of(guest.server_id)}" managed="no"/>
-                  <mac address="{guest.mac}"/>
-                  <rom enabled="no"/>
-                  <model type="virtio"/>
-                </interface>"""
-        elif self._settings.unplugged and guest.address:
+        macs = {tap_of(guest.server_id): guest.mac} if guest.mac else {}
+        macs |= _by_tap(guest.server_id, guest.options.ports if guest.options else ())
+        if self._settings.bridge:
+            devices += "".join(starmap(_nic_xml, macs.items()))
+        elif self._settings.unplugged and macs:
             # libvirt has no kind of interface that leads nowhere.
-            nic = f"virtio-net-pci,mac={guest.mac},addr=0x10"
+            arguments = "".join(
+                f'<q:arg value="-device"/><q:arg value="virtio-net-pci,mac={mac},addr={slot:#x}"/>'
+                for slot, mac in enumerate(macs.values(), 0x10)
+            )
             identity += f"""
                 <q:commandline xmlns:q="http://libvirt.org/schemas/domain/qemu/1.0">
-                  <q:arg value="-device"/><q:arg value="{nic}"/>
+                  {arguments}
                 </q:commandline>"""
         # Nobody sees it, but GRUB in Debian's images hangs without one.
         devices += '<video><model type="vga"/></video>'
@@ -259,6 +280,20 @@ def _as_user(xml: str, user: int) -> str:
     for source in domain.findall("devices/*/source"):
         add(source, "seclabel", model="dac", relabel="no")
     return ElementTree.tostring(domain, "unicode")
+
+
+def _by_tap(server_id: str, ports: StoredPorts) -> dict[str, str]:
+    return {tap_of(port_key(server_id, port_id)): mac for port_id, mac in ports}
+
+
+def _nic_xml(tap: str, mac: str) -> str:
+    return f"""
+        <interface type="ethernet">
+          <target dev="{tap}" managed="no"/>
+          <mac address={quoteattr(mac)}/>
+          <rom enabled="no"/>
+          <model type="virtio"/>
+        </interface>"""
 
 
 def _disk_xml(path: Path, disk_format: str, device: str, more: str = "") -> str:

@@ -94,6 +94,7 @@ class LibvirtHypervisor:
         has_kvm, has_network = self._daemon.kind == "kvm", self._settings.has_network
         machine = Hypervisor(has_kvm, has_network, self._daemon.trouble, self._address)
         machine = replace(machine, foreign=self._room.foreign, filter_trouble=self._ports.trouble)
+        machine = replace(machine, tunnel_address=self._settings.tunnel_address)
         return [replace(spec, real_guests=True, hypervisor=machine) for spec in self._specs]
 
     async def open(self) -> None:

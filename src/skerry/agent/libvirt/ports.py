@@ -4,12 +4,16 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from skerry.agent.driver import GuestFailure
 from skerry.agent.guard.protocol import Order, Outcome, enforce
+from skerry.agent.libvirt.domains import StoredPorts
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.compute.filters import FILTERS, FilterNews, FilterPoll
 from skerry.compute.protocol import HOLD_S, MAX_ERROR_LENGTH
-from skerry.models.hosts import Guest
+from skerry.models.filters import server_of
+from skerry.models.hosts import Guest, GuestOptions
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
 from skerry.runtime.errors import SkerryError
@@ -34,6 +38,7 @@ class Ports:
         """`held` gives the servers that have guests here. `on_change` follows `trouble`."""
         self._runtime, self._settings, self._held = runtime, settings, held
         self._on_change = on_change
+        self.on_enforced: Callable[[frozenset[str], dict[str, StoredPorts]], None] = lambda *_: None
         self._has_users = True
         # None until the site has answered this process.
         self._news: FilterNews | None = None
@@ -55,17 +60,35 @@ class Ports:
         if self._settings.bridge:
             self._runtime.spawn(self._follow(rpc, frozenset(hosts)), "follow filters")
 
-    async def require(self, guest: Guest) -> None:
-        """Return once the guest's filters are in force, so that it may start."""
-        if not (self._settings.bridge and guest.address):
-            return
+    async def require(self, guest: Guest) -> Guest:
+        """Return once its filters are in force, so that it may start, with the ports that it has.
+
+        They may have changed since its instruction.
+        """
+        options, server_id = guest.options or GuestOptions(), guest.server_id
+        if not (self._settings.bridge and (guest.address or options.ports)):
+            return guest
         now = self._runtime.clock.monotonic
         deadline = now() + PORT_WITHIN_S * self._has_users
-        while not (await self._enforce() and guest.server_id in self._outcome.ports):
+        while True:
+            ports = self._ready().get(server_id) if await self._enforce() else None
+            if ports is not None and (server_id in self._outcome.ports or not guest.address):
+                return replace(guest, options=replace(options, ports=ports))
             if now() >= deadline:
                 cause = self.trouble or "Its site has not given it the guest's rules"
                 raise GuestFailure(f"The host cannot filter the guest's traffic. {cause}.")
             await asyncio.sleep(RETRY_S if self.trouble else LEAST_GAP_S)
+
+    def _ready(self) -> dict[str, StoredPorts]:
+        """The stored ports of each guest that the site speaks of, if the guard has them all."""
+        if self._news is None:
+            return {}
+        found: dict[str, StoredPorts] = dict.fromkeys(self._news.barred, ())
+        for key, port in self._news.filters.ports.items():
+            server_id, _, port_id = key.partition("/")
+            found[server_id] = found.get(server_id, ()) + ((port_id, port.nic.mac),) * bool(port_id)
+        waiting = set(map(server_of, self._news.filters.ports.keys() - self._outcome.ports.keys()))
+        return {server_id: ports for server_id, ports in found.items() if server_id not in waiting}
 
     async def _follow(self, rpc: Rpc, hosts: frozenset[str]) -> None:
         while True:
@@ -77,7 +100,8 @@ class Ports:
                 log.debug("cannot follow the site's filters: %s", error)
                 gap_s = RETRY_S
             # Also with no news, which shows whether the guard still works.
-            await self._enforce()
+            if await self._enforce():
+                self.on_enforced(hosts, self._ready())
             await asyncio.sleep(gap_s)
 
     async def _enforce(self) -> bool:
@@ -85,11 +109,11 @@ class Ports:
         if self._settings.bridge is None:
             return False
         async with self._turn:
-            order, news, before = Order(self._settings.bridge), self._news, self.trouble
+            order = Order(self._settings.bridge, tunnel_address=self._settings.tunnel_address)
+            news, before = self._news, self.trouble
             if news is not None:
-                order = Order(
-                    order.site_bridge, news.filters, frozenset(self._held() - news.barred)
-                )
+                kept = frozenset(self._held() - news.barred)
+                order = replace(order, filters=news.filters, kept=kept)
             self._outcome = await enforce(self._settings.guard, order)
             if self.trouble != before:
                 log.warning("filtering: %s", self.trouble or "works again")

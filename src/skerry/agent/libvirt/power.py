@@ -14,6 +14,7 @@ from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.daemon import Daemon
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
+from skerry.agent.libvirt.hotplug import Hotplug
 from skerry.agent.libvirt.ports import Ports
 from skerry.models.hosts import Guest
 from skerry.runtime import Runtime
@@ -38,7 +39,8 @@ class Stuck(GuestFailure):
 class PowerSwitch:
     def __init__(self, runtime: Runtime, daemon: Daemon, ports: Ports, shutdown_s: float) -> None:
         self._clock, self._daemon, self._shutdown_s = runtime.clock, daemon, shutdown_s
-        self._ports = ports
+        self._ports, self._hotplug = ports, Hotplug(runtime, daemon)
+        ports.on_enforced = self._hotplug.match
         self._calls: dict[Key, asyncio.Future[None]] = {}
         self._presses = asyncio.Semaphore(MAX_PRESSES)
         self._changes = asyncio.Semaphore(MAX_CHANGES)
@@ -58,8 +60,9 @@ class PowerSwitch:
             if not await _take(turns := self._changes, within_s):
                 raise GuestFailure("Its host is held up by other guests. Nothing was done.")
         elif guest.power != "stopped":
-            await self._ports.require(guest)
+            guest = await self._ports.require(guest)
         call = self._begin(key, turns, Domains.set_power, key[0], guest, files, before_running)
+        call.add_done_callback(lambda _: self._hotplug.forget(guest.server_id))
         await self._finish(call, lambda waited_s: waited_s >= within_s)
 
     async def shut_down(self, key: Key, is_wanted: Callable[[], bool]) -> None:

@@ -5,6 +5,7 @@ from skerry.api.compute import (
     actions,
     aggregates,
     flavors,
+    floating_ips,
     history,
     host_services,
     hypervisors,
@@ -15,6 +16,7 @@ from skerry.api.compute import (
     launches,
     providers,
     quotas,
+    security_groups,
     server_groups,
     server_lists,
     servers,
@@ -32,7 +34,7 @@ def add_routes(routes: Routes, services: Services) -> None:
     compute_routes = ComputeRoutes(routes, services)
     for resource in (
         *(launches, servers, server_lists, actions, labels, history, interfaces),
-        *(flavors, images, key_pairs, server_groups, quotas, zones),
+        *(flavors, images, key_pairs, server_groups, quotas, zones, security_groups, floating_ips),
         *(hypervisors, host_services, aggregates, absent),
     ):
         resource.add_routes(compute_routes)

@@ -23,6 +23,7 @@ from skerry.api.compute.fields import (
     reference,
     unsupported,
 )
+from skerry.api.compute.interfaces import change_ports
 from skerry.api.compute.launches import refuse_files_and_signatures
 from skerry.api.compute.servers import (
     ServerChanges,
@@ -36,9 +37,9 @@ from skerry.api.messages import Response, json_response
 from skerry.api.network import groups
 from skerry.api.routing import Access
 from skerry.compute import orders
-from skerry.models.filters import DEFAULT_GROUP
+from skerry.compute.attachments.ports.orders import Regroup
 from skerry.models.servers import Server
-from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
+from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 T = TypeVar("T")
 
@@ -240,15 +241,9 @@ async def _console_output(call: Call, argument: Raw) -> Response:
 async def _change_group(call: Call, argument: Raw, is_leaving: bool) -> Response:
     given, caller = _read(argument, _SecurityGroup).name, call.request.caller
     project_id = (await fetch(call)).project_id if caller.is_admin else caller.project_id
-    if (name := groups.name_of(call.services.homes.local, project_id, given)) is None:
+    if (key := await groups.find_key(call.services, project_id, given)) is None:
         raise NotFound(groups.no_such_group(given))
-    if name == DEFAULT_GROUP:
-        edit = orders.Edit(left_default_group=is_leaving)
-    else:
-        edit = orders.Edit(leave_group=name) if is_leaving else orders.Edit(join_group=name)
-    server = await act(call, edit)
-    if (name in server.group_names) == is_leaving:
-        raise Unavailable(f"{server.site} is not upgraded yet, and left the group as it was.")
+    await change_ports(call, Regroup(call.request.params["id"], key, is_leaving))
     return Response(202)
 
 

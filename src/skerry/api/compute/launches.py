@@ -1,9 +1,12 @@
 """POST /servers: from Nova's request to a launch order."""
 
+from collections.abc import Awaitable
+from functools import partial
 from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, UnsetType, field
 
+from skerry.api.compute import launch_networks
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import (
     MAX_TEXT_CHARS,
@@ -27,12 +30,12 @@ from skerry.api.compute.hypervisors import host_named
 from skerry.api.compute.server_view import named_groups
 from skerry.api.compute.servers import view_for
 from skerry.api.messages import Response, json_response
-from skerry.api.network import groups, model
+from skerry.api.network import sites
 from skerry.api.routing import Access
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
-from skerry.models.filters import DEFAULT_GROUP
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
+from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
 from skerry.runtime.timing import Spent, spent
 
 MAX_LIST_ITEMS = 16
@@ -45,12 +48,6 @@ def refuse_files_and_signatures(files: list[Any] | None, certificates: list[Any]
         raise Invalid("Skerry injects no files (personality). Use user_data.")
     if certificates:
         raise Invalid("Skerry checks no image signatures (trusted_image_certificates).")
-
-
-class _Network(Fields):
-    uuid: Key | None = None
-    fixed_ip: Key | None = None
-    port: Key | None = None
 
 
 class _Disk(Fields):
@@ -88,7 +85,9 @@ class _NewServer(Fields, kw_only=True):
     availability_zone: Key | None = None
     host: Key | UnsetType = UNSET
     hypervisor_hostname: Key | UnsetType = UNSET
-    networks: Literal["auto", "none"] | Annotated[list[_Network], _Few] = "auto"
+    networks: Literal["auto", "none"] | Annotated[list[launch_networks.NetworkChoice], _Few] = (
+        "auto"
+    )
     min_count: Numeral = 1
     max_count: Numeral | None = None
     return_reservation_id: Flag = False
@@ -148,8 +147,7 @@ async def create(call: Call) -> Response:
 
 async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, ...]) -> Launched:
     """A repeat gets its first answer, though a group or host that it names has gone since."""
-    compute, directory = call.services.compute, call.services.homes.local
-    caller, deleted, site = call.request.caller, None, order.site
+    compute, caller, site = call.services.compute, call.request.caller, order.site
     if order.host and not order.site:
         caller.require("admin")
         try:
@@ -158,18 +156,28 @@ async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, .
             if first := await compute.first_answer_anywhere(caller, order):
                 return first
             raise Invalid(error.message) from None
-    for name in (group.name for group in named):
-        if groups.name_of(directory, caller.project_id, name) is None:
-            if not groups.was_deleted(directory, caller.project_id, name):
-                raise Invalid(groups.no_such_group(name))
-            deleted = name
-    if deleted is not None:
+    given = [group.name for group in named]
+    if not order.nics and FIXED_GROUPS.keys() >= set(given):
+        return await _send(call, order, site)
+    try:
+        there = await launch_networks.resolved(call, replace(order, site=site), given)
+    except (Invalid, Conflict, Unavailable):
         if first := await compute.first_answer(caller, replace(order, site=site)):
             return first
-        raise Invalid(groups.no_such_group(deleted))
+        raise
+    order = there if order.nics else replace(there, site=order.site)
+    attempt = partial(_send, call, order, site)
+    launched = await call.services.networks.when_ready(caller, there.site or "", attempt)
+    if order.nics:
+        await sites.learn_of_ports(call.services, caller.project_id)
+    return launched
+
+
+def _send(call: Call, order: LaunchOrder, site: str | None) -> Awaitable[Launched]:
+    compute, request = call.services.compute, call.request
     if site and not order.site:
-        return await compute.launch_on_host(caller, order, site, call.request.id)
-    return await compute.launch(caller, order, call.request.id)
+        return compute.launch_on_host(request.caller, order, site, request.id)
+    return compute.launch(request.caller, order, request.id)
 
 
 def _timing(took_s: float, times: Spent) -> str:
@@ -187,10 +195,8 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
     min_count = number(sent.min_count, "min_count", least=1)
     max_count = min_count if sent.max_count is None else sent.max_count
     site, host = _placement(sent)
-    fixed_address = None
-    if isinstance(sent.networks, list) and sent.networks:
-        site, fixed_address = _network(call, sent.networks, site)
-    return LaunchOrder(
+    groups = [group.name for group in sent.security_groups]
+    order = LaunchOrder(
         name=sent.name,
         flavor_id=reference(sent.flavor),
         image_id=_image(sent),
@@ -199,7 +205,6 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
         min_count=min_count,
         max_count=number(max_count, "max_count", least=min_count),
         wants_address=sent.networks != "none",
-        fixed_address=fixed_address,
         group_id=_group(hints) if hints else None,
         key_name=sent.key_name,
         user_data=sent.user_data or None,
@@ -207,20 +212,16 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
         description=given(sent.description, None),
         metadata=sent.metadata,
         tags=tuple(dict.fromkeys(sent.tags)) if sent.tags else (),
-        security_groups=_group_names(call, sent.security_groups) if sent.security_groups else (),
+        security_groups=launch_networks.group_names(call, groups) if groups else (),
         access_ipv4=ip_address(sent.access_ipv4, 4),
         access_ipv6=ip_address(sent.access_ipv6, 6),
         disk_config=sent.disk_config,
         config_drive=flag(sent.config_drive, "config_drive"),
         idempotency_key=_idempotency_key(call),
     )
-
-
-def _group_names(call: Call, named: tuple[_SecurityGroup, ...]) -> tuple[str, ...]:
-    """`_launch` refuses one that does not exist, unless it is a repeat's deleted `default`."""
-    directory, project_id = call.services.homes.local, call.request.caller.project_id
-    names = {groups.name_of(directory, project_id, group.name) or DEFAULT_GROUP for group in named}
-    return tuple(sorted(names))
+    if isinstance(sent.networks, list) and sent.networks:
+        return launch_networks.with_networks(call, order, sent.networks)
+    return order
 
 
 def _placement(sent: _NewServer) -> tuple[str | None, str | None]:
@@ -230,19 +231,6 @@ def _placement(sent: _NewServer) -> tuple[str | None, str | None]:
     if len(named) > 1:
         raise Invalid("The request names more than one host.")
     return site or None, named.pop() if named else None
-
-
-def _network(call: Call, networks: list[_Network], site: str | None) -> tuple[str, str | None]:
-    """Naming a site's network places the server at that site."""
-    network = networks[0]
-    if len(networks) > 1 or network.port or not network.uuid:
-        raise Invalid("A server joins one network, its site's, named by uuid and not by a port.")
-    owner = model.site_of_network(call.services.homes.topology, network.uuid)
-    if owner is None:
-        raise Invalid(f"Network {network.uuid} does not exist.")
-    if site not in (None, owner.name):
-        raise Invalid(f"Network {network.uuid} is at {owner.name}, not at {site}.")
-    return owner.name, ip_address(network.fixed_ip, 4) if network.fixed_ip else None
 
 
 def _image(sent: _NewServer) -> str:

@@ -238,8 +238,11 @@ def _fixed_limits(call: Call, networks_before: int = 36) -> dict[str, int]:
         "server_group_members": UNLIMITED,
     }
     if call.version < networks_before:
+        # As beside Neutron, which has the true limits.
         limits |= {"fixed_ips": UNLIMITED}
-        limits |= dict.fromkeys(("floating_ips", "security_groups", "security_group_rules"), 0)
+        limits |= dict.fromkeys(
+            ("floating_ips", "security_groups", "security_group_rules"), UNLIMITED
+        )
     if call.version < 57:
         files = ("injected_files", "injected_file_content_bytes", "injected_file_path_bytes")
         limits |= dict.fromkeys(files, 0)

@@ -200,7 +200,7 @@ def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
     conditions = {
         "site": sent.availability_zone or None,
         "name__contains" if flaw else "name__matches": sent.name or None,
-        "address__matches": sent.ip or None,
+        "addresses__any_matches": sent.ip or None,
         "status__in": _statuses(request, version),
         "flavor__id": reference(sent.flavor) if sent.flavor else None,
         "image_id": reference(sent.image) if sent.image else None,

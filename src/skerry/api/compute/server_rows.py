@@ -15,7 +15,7 @@ from skerry.models.servers import Server
 from skerry.runtime.batches import until_full
 
 # Raise it with any change to a row's JSON, so that nodes of two versions do not mix their rows.
-LAYOUT = 6
+LAYOUT = 7
 
 _AFTER_ID = len('{"id":"00000000-0000-0000-0000-000000000000",')
 _STATUS = b'"status":'

@@ -70,7 +70,7 @@ class Detail(Struct, gc=False):
     links: Raw
     flavor: Raw | _Flavor
     image: Raw
-    addresses: dict[str, tuple[Address]] | Raw
+    addresses: dict[str, tuple[Address, ...]] | Raw
     metadata: dict[str, str]
     created: datetime
     updated: datetime
@@ -142,7 +142,9 @@ class ServerView:
         row.volumes = _NO_ITEMS
         row.key_name = server.key_name
         row.config_drive = "True" if server.config_drive else ""
-        row.security_groups = named_groups(server.group_names)
+        is_plain = not (server.ports or server.own_groups)
+        names = server.group_names if is_plain else tuple(server.all_groups.values())
+        row.security_groups = named_groups(names)
         if server.silent_host and server.silent_host == server.host and not is_gone:
             row.power_state = 0
             if self._version >= 16 and not self._is_admin:
@@ -160,8 +162,7 @@ class ServerView:
         if self._version >= 75:
             return self.single(server)
         row = self._with_group(self._essentials(server), server)
-        if server.address:
-            row.addresses = {server.site: (Address(server.address, type=UNSET),)}
+        row.addresses = bare_addresses(server)
         return row
 
     def _essentials(self, server: Server) -> Detail:
@@ -186,6 +187,8 @@ class ServerView:
             server.access_ipv6,
             server.disk_config,
         )
+        if server.ports:
+            row.addresses = _addresses(server)
         if server.status not in _WITH_PROGRESS:
             row.progress = UNSET
             if (fault := server.fault) and server.status == "ERROR":
@@ -223,6 +226,26 @@ class ServerView:
 
 
 shared_view = lru_cache(MAX_SHARED_PARTS)(ServerView)
+
+
+def _addresses(server: Server) -> dict[str, tuple[Address, ...]]:
+    """By their networks' names."""
+    found: dict[str, tuple[Address, ...]] = {}
+    if server.address:
+        found[server.site] = (Address(server.address, 4, "fixed", server.mac),)
+    for port in server.ports:
+        name = port.names.get(port.network_id, server.site)
+        found[name] = (*found.get(name, ()), Address(port.address, 4, "fixed", port.mac))
+        if port.floating:
+            found[name] += (Address(port.floating.address, 4, "floating", port.mac),)
+    return found
+
+
+def bare_addresses(server: Server) -> dict[str, tuple[Address, ...]]:
+    return {
+        name: tuple(Address(each.addr, type=UNSET) for each in found)
+        for name, found in _addresses(server).items()
+    }
 
 
 def age_headers(freshness: Freshness) -> dict[str, str]:
@@ -270,6 +293,6 @@ def _embedded_flavor(flavor: ServerFlavor) -> _Flavor:
     )
 
 
-@lru_cache(maxsize=64)
+@lru_cache(MAX_SHARED_PARTS)
 def named_groups(names: tuple[str, ...]) -> Raw:
     return Raw(msgspec.json.encode([{"name": name} for name in names]))

@@ -7,13 +7,21 @@ from msgspec import UNSET, UnsetType, field
 from skerry.api.compute import host_statuses
 from skerry.api.compute.calls import Call, ComputeRoutes, after
 from skerry.api.compute.fields import DiskConfig, Fields, Name, Text, ip_address, switch
-from skerry.api.compute.server_view import Address, Detail, ServerView, age_headers, shared_view
+from skerry.api.compute.server_view import (
+    Detail,
+    ServerView,
+    age_headers,
+    bare_addresses,
+    shared_view,
+)
 from skerry.api.messages import Response, json_response
 from skerry.api.network import groups
 from skerry.api.routing import Access
 from skerry.compute.actions import visible_server
 from skerry.compute.orders import Action, Edit
 from skerry.listing.query import Freshness
+from skerry.models.filters import FIXED_GROUPS
+from skerry.models.plans import Group
 from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import NotFound, Unavailable
 
@@ -158,11 +166,11 @@ async def delete(call: Call) -> Response:
 
 
 async def list_addresses(call: Call) -> Response:
-    return json_response({"addresses": _addresses(await fetch(call))})
+    return json_response({"addresses": bare_addresses(await fetch(call))})
 
 
 async def list_addresses_on(call: Call) -> Response:
-    addresses, network = _addresses(await fetch(call)), call.request.params["network"]
+    addresses, network = bare_addresses(await fetch(call)), call.request.params["network"]
     if network not in addresses:
         raise NotFound(f"The server has no address on network {network[:255]}.")
     return json_response(addresses)
@@ -170,15 +178,15 @@ async def list_addresses_on(call: Call) -> Response:
 
 async def list_security_groups(call: Call) -> Response:
     server = await fetch(call)
-    directory = call.services.homes.local
-    rows = [groups.nova_row(directory, server.project_id, name) for name in server.group_names]
+    services, project_id, keys = call.services, server.project_id, server.all_groups
+    if keys.keys() - FIXED_GROUPS.keys() - services.networks.names(project_id).groups.keys():
+        await services.networks.latest_names(project_id)
+    plan = await groups.of_project(services, call.request.caller, project_id)
+    found = filter(None, (plan.find(Group, key) for key in keys))
+    rows = [groups.nova_row(services.homes.local, project_id, plan, group) for group in found]
     return json_response({"security_groups": rows})
 
 
 async def list_volumes(call: Call) -> Response:
     await fetch(call)
     return json_response({"volumeAttachments": []})
-
-
-def _addresses(server: Server) -> dict[str, list[Address]]:
-    return {server.site: [Address(server.address, type=UNSET)]} if server.address else {}

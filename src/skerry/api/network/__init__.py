@@ -1,5 +1,5 @@
-"""As much of Neutron's API as clients need to boot a server and show its address. Read-only."""
+"""Neutron's API: security groups, networks, subnets, routers, ports and floating addresses."""
 
-from skerry.api.network.resources import add_routes
+from skerry.api.network.routes import add_routes
 
 __all__ = ["add_routes"]

@@ -1,18 +1,18 @@
-"""A port for each server that has an address.
+"""Reading ports, which come from three sources and are merged by id.
 
-While a site that could hold a match is unavailable, finding nothing on a first page is a 503.
+A plain launch's port is worked out from its server, which the listing index has. Any other is read
+at the site that stores it, and a router's is in its project's plan. While a site that could hold a
+match is unavailable, finding nothing on a first page is a 503.
 """
 
 import asyncio
 from functools import partial
-from typing import Any
 
 from msgspec.structs import replace
 
 from skerry.api.compute.ages import aged_response, fleet_for, wants_ages, wants_every_site
-from skerry.api.compute.fields import Fields, Key, unsupported
-from skerry.api.messages import Request, Response, json_response
-from skerry.api.network import model
+from skerry.api.messages import Request, Response
+from skerry.api.network import model, requests, sites
 from skerry.api.network.addresses import FixedIps, is_mac, pattern_of_macs
 from skerry.api.network.selection import (
     TAG_FILTERS,
@@ -25,150 +25,193 @@ from skerry.api.network.selection import (
     passes,
     trim,
 )
+from skerry.api.network.sites import Run
+from skerry.api.network.walks import Walks
 from skerry.api.services import Services
+from skerry.compute.attachments.ports.orders import PORTS, Scan
 from skerry.listing.query import Listed
 from skerry.mapper.ages import Freshness, some_of
 from skerry.mapper.fleet import FleetQuery, FleetReader
+from skerry.models.plans import Interface
 from skerry.models.servers import Server, site_number_of
 from skerry.net.topology import Group
+from skerry.networks import edits
 from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
-_FILTERS = (
+AGE = "skerry:age_ms"
+_PLAIN_FIELDS = (
     *("id", "device_id", "project_id", "tenant_id", "network_id", "device_owner", "status"),
-    *("mac_address", "fixed_ips", *model.SAME_FOR_ALL_PORTS, *TAG_FILTERS),
+    *("mac_address", *model.SAME_FOR_FIRST_PORTS),
 )
-# A port's id sorts as its server's does.
-_BY_ID = ("id", "device_id")
-_READ_ONLY = ("id", "network_id", "project_id", "tenant_id", "status", "tags")
+_FILTERS = (*_PLAIN_FIELDS, "fixed_ips", "security_groups", *TAG_FILTERS)
+_SORT_KEYS = (*_PLAIN_FIELDS, "created_at", "updated_at")
+# A stored port's row holds the very text of these.
+_STORED_AS_SHOWN = ("name", "description", "network_id", "mac_address")
 
 
-class _Update(Fields):
-    port: dict[Key, Any]
-
-
-async def list_ports(services: Services, request: Request) -> Response:
-    search = _Search(services, request)
+async def list_ports(walks: Walks, services: Services, request: Request) -> Response:
+    search = _Search(services, request, walks)
     (ports, marker), freshness = await fleet_for(services, request).answer(search.page)
     if not ports and "marker" not in request.args:
         _refuse_to_guess(freshness)
-    body: Row = {"ports": [port for port, _ in ports]}
+    body: Row = {"ports": [_shown(request, port) for port in ports]}
     if marker:
-        body["ports_links"] = next_link(request, model.port_id_of(marker))
+        body["ports_links"] = next_link(request, marker)
     return aged_response(request, body, freshness)
 
 
-async def show_port(services: Services, request: Request) -> Response:
+async def show_port(walks: Walks, services: Services, request: Request) -> Response:
     port_id = request.params["id"]
-    search = _Search(services, request, port_id)
+    search = _Search(services, request, walks, port_id)
     (ports, _), freshness = await fleet_for(services, request).answer(search.page)
     if not ports:
         _refuse_to_guess(freshness)
-        raise _no_port(port_id)
-    port, age_ms = ports[0]
-    return aged_response(request, {"port": port}, replace(freshness, age_ms=age_ms))
+        raise edits.not_found("port", port_id)
+    freshness = replace(freshness, age_ms=ports[0].get(AGE, 0))
+    return aged_response(request, {"port": _shown(request, ports[0])}, freshness)
 
 
-async def update_port(services: Services, request: Request) -> Response:
-    """Only to what it is already, as when Horizon saves a server's form."""
-    port_id, sent = request.params["id"], request.json(_Update).port
-    try:
-        server = await services.compute.show(request.caller, model.server_id_of(port_id))
-    except NotFound:
-        raise _no_port(port_id) from None
-    if not server.address or (port := model.port_of(services.homes, server))["id"] != port_id:
-        raise _no_port(port_id)
-    for name, value in sent.items():
-        if name in _READ_ONLY:
-            raise Invalid(f"A port's {name} cannot be set by an update. Nothing was done.")
-        if name not in port or not _is_as_it_is(name, value, port[name]):
-            raise unsupported(f"changing a port's {name}")
-    return json_response({"port": port})
-
-
-def _is_as_it_is(name: str, sent: Any, held: Any) -> bool:
-    match name, sent:
-        case "fixed_ips", [dict(only)]:
-            return bool(only) and all(item in held[0].items() for item in only.items())
-        case "security_groups", list():
-            return all(each in held for each in sent) and all(each in sent for each in held)
-    return type(sent) is type(held) and bool(sent == held)
-
-
-def _no_port(port_id: str) -> NotFound:
-    return NotFound(f"There is no port with the id {port_id[:255]}.")
-
-
-def _is_descending(request: Request) -> bool:
-    """A key that is the same for all ports decides nothing."""
-    order = [each for each in order_of(request) if each[0] not in model.SAME_FOR_ALL_PORTS]
-    if any(key not in _BY_ID for key, _ in order):
-        raise Invalid(f"Ports sort only by {', '.join((*_BY_ID, *model.SAME_FOR_ALL_PORTS))}.")
-    return order[0][1] if order else True
+def _shown(request: Request, port: Row) -> Row:
+    age_ms = port.pop(AGE, 0)
+    return trim(request, port) | {AGE: age_ms} if wants_ages(request) else trim(request, port)
 
 
 def _refuse_to_guess(freshness: Freshness) -> None:
-    if sites := freshness.unavailable_sites:
+    if silent := freshness.unavailable_sites:
         raise Unavailable(
-            f"No such port is known, but nothing recent is known of {some_of(sites)}. "
+            f"No such port is known, but nothing recent is known of {some_of(silent)}. "
             "Try again later, or name a network_id."
         )
 
 
 class _Search:
-    """Ports come by id, and unless they are sorted, newest first."""
+    """Ports come by id. Unless they are sorted it falls, which puts servers' newest ports first."""
 
-    def __init__(self, services: Services, request: Request, port_id: str | None = None) -> None:
-        self._services, self._request = services, request
+    def __init__(
+        self, services: Services, request: Request, walks: Walks, port_id: str | None = None
+    ) -> None:
+        self._services, self._request, self._walks = services, request, walks
         self._filters = filters_of(request) | ({"id": [port_id]} if port_id else {})
         if unknown := [name for name in self._filters if name not in _FILTERS]:
             raise Invalid(f"Skerry cannot filter this list by {unknown[0][:60]!r}.")
+        if unknown := [key for key, _ in order_of(request) if key not in _SORT_KEYS]:
+            raise Invalid(f"Skerry cannot sort this list by {unknown[0][:60]!r}.")
         if macs := self._filters.get("mac_address"):
             self._filters["mac_address"] = list(filter(is_mac, map(str.lower, macs)))
         self._fixed_ips = FixedIps.parse(self._filters.pop("fixed_ips", []))
-        self._is_descending = _is_descending(request)
-        self._limit, marker = page_size(request), request.args.get("marker")
-        self._after = None if marker is None else model.server_id_of(marker)
-        if self._after is not None and site_number_of(self._after) is None:
-            raise Invalid("The marker is not a port's id.")
+        self._groups = set(self._filters.pop("security_groups", []))
+        self._is_descending = sites.is_descending(request)
+        self._limit, self._marker = page_size(request), request.args.get("marker")
+        self._canvass = sites.Canvass(services, request)
 
-    async def page(self, fleet: FleetReader) -> tuple[list[tuple[Row, int]], str | None]:
-        """Each port with its age, and the server after which the next page starts."""
-        may_match = self._allows(model.SAME_FOR_ALL_PORTS) and has_tags((), self._filters)
-        if not may_match or self._fixed_ips.allows_none or [] in self._filters.values():
-            return [], None
-        if "id" in self._filters or "device_id" in self._filters:
-            found, marker = await self._named(fleet)
-        else:
-            page = await self._query(fleet).page(self._limit, self._after)
-            is_dated = wants_ages(self._request) or page.freshness.unavailable_sites
-            age_of = page.age_of if is_dated else lambda _: (page.freshness.age_ms, False)
-            found, marker = [Listed(s, *age_of(s.id)) for s in page.rows], page.cursor
-        ports, late_ms = await fleet.in_slices(map(self._shown, found))
-        ages = [listed.age_ms and listed.age_ms + late_ms for listed in found]
-        aged = list(zip(ports, ages, strict=True))
-        for port, age_ms in aged if wants_ages(self._request) else ():
-            port["skerry:age_ms"] = age_ms
-        return aged, marker
+    async def page(self, fleet: FleetReader) -> Run:
+        if self._fixed_ips.allows_none or [] in self._filters.values():
+            return Run([])
+        found = await sites.page_of(self._request, partial(self._after, fleet))
+        fleet.unavailable_sites |= self._canvass.silent
+        return found
 
-    def _shown(self, listed: Listed) -> Row:
-        row = model.port_of(self._services.homes, listed.server)
-        return trim(self._request, row | {"status": "UNKNOWN"} if listed.is_unavailable else row)
+    async def _after(self, fleet: FleetReader, marker: str | None, limit: int) -> Run:
+        self._marker, self._limit, filters = marker, limit, self._filters
+        of_servers = self._named if "id" in filters or "device_id" in filters else self._listed
+        runs = [await self._of_routers(), *await self._stored(), await of_servers(fleet)]
+        return sites.merged(runs, self._is_descending, limit)
 
-    async def _named(self, fleet: FleetReader) -> tuple[list[Listed], str | None]:
+    async def _of_routers(self) -> Run:
+        services, request, rows = self._services, self._request, []
+        wanted, networks = request.params.get("id"), services.networks
+        if any(all(map(_is_of_a_site, self._filters.get(n, [""]))) for n in ("id", "device_id")):
+            return Run([])
+        by_id = "id", "device_id", "network_id"
+        for owner in await requests.projects_meant(services, request, wanted, *by_id):
+            names = networks.names(owner)
+            is_meant = any(self._allows({"network_id": each}) for each in names.networks)
+            if names.has_routers and is_meant:
+                plan = await networks.plan(request.caller, owner)
+                row_of = partial(model.interface_row, services.homes, owner, plan)
+                rows += [row_of(each) for each in plan.all(Interface)]
+        return Run(list(filter(self._matches, rows)))
+
+    async def _stored(self) -> list[Run]:
+        """But not a named server's, which come with it."""
+        filters, homes = self._filters, self._services.homes
+        if "" not in filters.get("device_id", [""]):
+            return []
+        needles = [filters[name] for name in _STORED_AS_SHOWN if name in filters]
+        scan = Scan(
+            self._request.caller.token,
+            ids=tuple(filters.get("id", ())),
+            needles=tuple(tuple(texts) for texts in (*needles, *self._fixed_ips) if texts),
+            after=self._marker,
+            is_descending=self._is_descending,
+            limit=self._limit + 1,
+        )
+        runs = []
+        for project_id in [None] if scan.ids else sites.projects_listed(self._request):
+            asked = replace(scan, project_id=project_id)
+            for found in await self._canvass.ask(await self._sites(project_id), PORTS, asked):
+                rows = (
+                    model.port_row(homes, row.project_id, row.port, row.server_id, is_on)
+                    for row, is_on in found.ports
+                    if not (row.server_id and "device_id" in filters)
+                )
+                steps = (row if self._matches(row) else None for row in rows)
+                owner = self._request.caller.project_id
+                runs.append(Run(await homes.runtime.long_work.collect(owner, steps), found.reached))
+        return runs
+
+    async def _sites(self, project_id: str | None) -> list[str]:
+        services, request = self._services, self._request
+        if ids := self._filters.get("id"):
+            homes = [await model.home_of_id(services, each) for each in ids]
+            return sorted({home.name for home in homes if home})
+        networks, found = services.networks, set[str]()
+        if "network_id" not in self._filters:
+            return await sites.holding_ports(services, request, project_id)
+        for network_id in self._filters["network_id"]:
+            if site := model.site_of_network(services.homes.topology, network_id):
+                found.add(site.name)
+            elif owned := await networks.plan_with(request.caller, network_id):
+                found.add(networks.names(owned[0]).networks.get(network_id, ""))
+        return sorted(found - {""}) if await sites.are_any_stored(services, project_id) else []
+
+    async def _listed(self, fleet: FleetReader) -> Run:
+        if not (self._allows(model.SAME_FOR_FIRST_PORTS) and has_tags((), self._filters)):
+            return Run([])
+        # Any other id sorts before those of this kind that begin like it.
+        marker = self._marker
+        after = marker and (model.server_id_of(marker) or f"{marker[:14]}7000-8000-{'0' * 12}")
+        page = await self._query(fleet).page(self._limit, after)
+        is_dated = wants_ages(self._request) or page.freshness.unavailable_sites
+        age_of = page.age_of if is_dated else lambda _: (page.freshness.age_ms, False)
+        found = [Listed(replace(server, ports=()), *age_of(server.id)) for server in page.rows]
+        return Run(await self._rows_of(fleet, found), page.cursor and model.port_id_of(page.cursor))
+
+    async def _named(self, fleet: FleetReader) -> Run:
         named = self._filters.get("device_id") or map(model.server_id_of, self._filters["id"])
-        ids = sorted(set(filter(self._is_past_marker, named)), reverse=self._is_descending)
+        ids = sorted(set(filter(None, named)))
         known = await asyncio.gather(*map(partial(self._from_home, fleet), ids))
-        found = [listed for listed in known if listed and self._has_match(listed.server)]
-        page = found[: self._limit]
-        return page, page[-1].server.id if len(found) > len(page) else None
+        return Run(await self._rows_of(fleet, list(filter(None, known))))
 
-    def _is_past_marker(self, server_id: str) -> bool:
-        if self._after is None:
-            return True
-        return server_id < self._after if self._is_descending else server_id > self._after
+    async def _rows_of(self, fleet: FleetReader, found: list[Listed]) -> list[Row]:
+        """As in a listing of servers, filters see an unavailable site's last known values."""
+
+        def matching(listed: Listed) -> list[Row]:
+            return list(filter(self._matches, model.ports_of(self._services.homes, listed.server)))
+
+        ports, late_ms = await fleet.in_slices(map(matching, found))
+        for listed, rows in zip(found, ports, strict=True):
+            for row in rows:
+                row[AGE] = listed.age_ms and listed.age_ms + late_ms
+                if listed.is_unavailable:
+                    row["status"] = "UNKNOWN"
+        return [row for rows in ports for row in rows]
 
     async def _from_home(self, fleet: FleetReader, server_id: str) -> Listed | None:
         services, caller = self._services, self._request.caller
+        is_plain = self._request.query == f"device_id={server_id}"
+        if is_plain and (ahead := await self._walks.step(fleet, caller, server_id)):
+            return ahead
         try:
             return Listed(await services.compute.show(caller, server_id), 0, False)
         except NotFound:
@@ -182,18 +225,16 @@ class _Search:
         return replace(known, is_unavailable=True)
 
     def _query(self, fleet: FleetReader) -> FleetQuery[Server]:
-        caller, filters = self._request.caller, self._filters
+        filters, projects = self._filters, sites.projects_listed(self._request)
         statuses = tuple(s for s in ("ACTIVE", "DOWN") if self._allows({"status": s}))
         query = fleet.query(Server).order_by("-" * self._is_descending + "created_at")
         pattern = self._fixed_ips.pattern or pattern_of_macs(filters.get("mac_address", []))
-        query = query.where(port_status__in=statuses, address__matches=pattern)
+        query = query.where(port_status__in=statuses, addresses__any_matches=pattern)
         query = query.keep(self._has_match)
         if not statuses:
             return query.where(project_id__in=[])
-        if named := filters.get("project_id") or filters.get("tenant_id"):
-            query = query.where(project_id__in=[p for p in named if p and caller.has("reader", p)])
-        elif not caller.is_admin:  # As in Neutron, an admin lists every project's ports.
-            query = query.where(project_id=caller.project_id)
+        if projects != [None]:
+            query = query.where(project_id__in=projects)
         if "network_id" in filters or "device_owner" in filters or self._fixed_ips.subnet_id:
             every = self._services.homes.topology.sites()
             query = query.where(site__in=[site.name for site in every if self._allows_site(site)])
@@ -206,16 +247,31 @@ class _Search:
         )
 
     def _has_match(self, server: Server) -> bool:
-        """As in a listing of servers, filters see an unavailable site's last known values."""
         if not (server.address and self._fixed_ips.allows_address(server.address)):
             return False
-        if not (self._filters or self._fixed_ips.subnet_id):
+        if not (self._filters or self._fixed_ips.subnet_id or self._groups):
             return True
-        port = model.port_of(self._services.homes, server)
-        return self._fixed_ips.allows_subnet(port["fixed_ips"][0]["subnet_id"]) and self._allows(
-            port
+        return self._matches(model.first_port_row(self._services.homes, server))
+
+    def _matches(self, port: Row) -> bool:
+        wanted = self._fixed_ips
+        has_address = not any(wanted) or any(
+            wanted.allows_address(each["ip_address"]) and wanted.allows_subnet(each["subnet_id"])
+            for each in port["fixed_ips"]
+        )
+        return (
+            has_address
+            and sites.is_past(port["id"], self._marker, self._is_descending)
+            and not (self._groups and self._groups.isdisjoint(port["security_groups"]))
+            and has_tags(port["tags"], self._filters)
+            and self._allows(port)
         )
 
     def _allows(self, fields: Row) -> bool:
         named = (self._filters.keys() & fields.keys()) - TAG_FILTERS.keys()
         return all(passes(fields[name], self._filters[name]) for name in named)
+
+
+def _is_of_a_site(given_id: str) -> bool:
+    """Whether it is a server's id, or that of a port which is not a router's."""
+    return site_number_of(given_id) is not None or model.server_id_of(given_id) is not None

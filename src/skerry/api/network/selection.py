@@ -1,6 +1,7 @@
 """Neutron's filters, sorting, paging and choice of fields, over rows that are already in memory."""
 
 from collections.abc import Callable, Collection
+from datetime import datetime
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -19,6 +20,10 @@ TAG_FILTERS: dict[str, Callable[[set[str], Collection[str]], bool]] = {
 }
 
 
+def owned_by(project_id: str) -> Row:
+    return {"project_id": project_id, "tenant_id": project_id}
+
+
 def values_of(request: Request, name: str) -> list[str]:
     return [value for key, value in request.query_pairs if key == name]
 
@@ -28,6 +33,16 @@ def page_size(request: Request) -> int:
     if not (text.isascii() and text.isdigit() and len(text) < 10):
         raise Invalid("limit must be a whole number.")
     return min(int(text) or MAX_PAGE_ROWS, MAX_PAGE_ROWS)
+
+
+def page_in(request: Request, rows: list[Row]) -> tuple[list[Row], str | None]:
+    """And the next page's marker."""
+    ids, after = [row["id"] for row in rows], request.args.get("marker")
+    if after is not None and after not in ids:
+        raise Invalid(f"The marker {after[:255]} is not in this list.")
+    start = 0 if after is None else ids.index(after) + 1
+    end = start + page_size(request)
+    return rows[start:end], ids[end - 1] if end < len(ids) else None
 
 
 def next_link(request: Request, marker: str) -> list[Row]:
@@ -89,7 +104,7 @@ def trim(request: Request, row: Row) -> Row:
 
 
 def _is_plain(row: Row, name: str) -> bool:
-    return isinstance(row.get(name, ()), str | int | None)
+    return isinstance(row.get(name, ()), str | int | datetime | None)
 
 
 def _equals(value: object, text: str) -> bool:

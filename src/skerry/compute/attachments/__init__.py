@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from skerry.compute.attachments import addresses
+from skerry.compute.attachments import addresses, ports
 from skerry.compute.attachments.interface import Attachment, Evict, SiteFacts
 from skerry.compute.orders import Finding, LaunchOrder
 from skerry.compute.protocol import Blueprint
@@ -11,7 +11,8 @@ from skerry.mapper import Reader, Transaction
 from skerry.models.hosts import Guest
 from skerry.models.servers import Server, ServerFlavor
 
-KINDS: list[Attachment] = [addresses]
+# Ports come first, as they make way for the address of a guest that a restored site finds.
+KINDS: list[Attachment] = [ports, addresses]
 
 # Each kind that a launch asks for, and what it would give to each server.
 Offers = list[tuple[Attachment, Sequence[Any]]]

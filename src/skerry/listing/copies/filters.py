@@ -29,7 +29,9 @@ class Filters:
     def __init__(self, query: ListQuery) -> None:
         conditions = query.conditions()
         self._tests = [condition.test() for condition in conditions]
-        patterns: dict[str, Pattern] = {c.field: c.value for c in conditions if c.how == "matches"}
+        patterns: dict[str, Pattern] = {
+            c.field: c.value for c in conditions if c.how.endswith("matches")
+        }
         self._name = name = patterns.get("name")
         self._name_in_lines = None
         self._wholes = {
@@ -51,7 +53,7 @@ class Filters:
             for v in (*equal, query.name__contains, *query.tags__has_all)
             if isinstance(v, str)
         ]
-        self._address_in_row = _unanchored(patterns.get("address"))
+        self._address_in_row = _unanchored(patterns.get("addresses"))
         self.is_empty = not conditions
         self._reads_labels = bool(name or self._statuses)
         # Whether a search skips what it does not want a block at a time, from its first use.
@@ -62,7 +64,8 @@ class Filters:
 
     def is_sought(self, server: Server) -> bool:
         """Of one that it admits: neither "db.eu2" nor "db-eu" settles a search for "db.eu"."""
-        return all(getattr(server, field) in whole for field, whole in self._wholes.items())
+        held = {"name": (server.name,), "addresses": server.addresses}
+        return all(whole.intersection(held[field]) for field, whole in self._wholes.items())
 
     def candidates(
         self, block: Block, after: bytes | None, descending: bool

@@ -168,6 +168,15 @@ class Forwarded:
         """A listing has all that this endpoint has shown only if its sites' rows are newer."""
         return max(self._writes.lost_at(project_id), self._reads.lost_at(project_id))
 
+    def has_news(self, server: Server, read_at: float) -> bool:
+        """Whether this endpoint may know more of a server than that row, which it read then."""
+        project_id = server.project_id
+        notes = (self._writes.get(each, server.id) for each in (project_id, ANY_PROJECT))
+        known = filter(None, (*notes, self._reads.get(project_id, server.id)))
+        return self.lost_at(project_id) >= read_at or any(
+            n.revision > server.revision for n in known
+        )
+
     def of_project(self, project_id: str | None) -> list[Note]:
         """The latest of each server."""
         writes, reads = self._writes.of_project(project_id), self._reads.of_project(project_id)

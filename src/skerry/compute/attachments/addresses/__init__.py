@@ -15,6 +15,7 @@ from skerry.compute.protocol import Blueprint
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.filters import MAC_BLOCKS, mac_block
 from skerry.models.hosts import Address, Claim, Guest, MacBlock, SpareAddress
+from skerry.models.ports import FloatingRow, Outlet, PortRow
 from skerry.models.servers import Server, ServerFlavor
 from skerry.runtime.errors import Conflict, NoCapacity
 
@@ -22,7 +23,7 @@ from skerry.runtime.errors import Conflict, NoCapacity
 def offer(
     tx: Transaction, site: SiteFacts, order: LaunchOrder, flavor: ServerFlavor, hosts: list[str]
 ) -> list[str] | None:
-    if order.fixed_address is None and not order.wants_address:
+    if order.nics or (order.fixed_address is None and not order.wants_address):
         return None
     network = site.settings.network or default_network(site.number)
     if order.fixed_address is not None:
@@ -35,18 +36,18 @@ def offer(
 
 def reserve(tx: Transaction, server: Server, offered: str) -> Server:
     tx.add(Address(address=offered, server_id=server.id))
-    step = _claim_mac_block(tx, server.project_id) if server.has_project_mac else 0
+    step = claim_mac_block(tx, server.project_id) if server.has_project_mac else 0
     return replace(server, address=offered, mac_step=step)
 
 
-def _claim_mac_block(tx: Transaction, project_id: str) -> int:
+def claim_mac_block(tx: Transaction, project_id: str) -> int:
     for step in range(MAC_BLOCKS):
-        if _holds_mac_block(tx, project_id, step):
+        if holds_mac_block(tx, project_id, step):
             return step
     raise Conflict(f"The site has given all its MAC addresses to {MAC_BLOCKS} other projects.")
 
 
-def _holds_mac_block(tx: Transaction, project_id: str, step: int) -> bool:
+def holds_mac_block(tx: Transaction, project_id: str, step: int) -> bool:
     """It takes one that is free."""
     number = mac_block(project_id, step)
     held = tx.get(MacBlock, number) or tx.add(MacBlock(number=number, project_id=project_id))
@@ -77,6 +78,7 @@ def check(reader: Reader) -> Iterator[Finding | None]:
         holder = reader.get(Server, server_id)
         is_used = holder and holder.address == address
         is_used = is_used or _is_on_a_spare(reader, address, server_id)
+        is_used = is_used or other_holder(reader, server_id) is not None
         if server_id and not (is_used or (address, server_id) in of_unknown_guests):
             yield Finding("leaked_address", address, f"It is held for {server_id}, which lacks it.")
         yield None
@@ -96,7 +98,7 @@ def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
     if (own := tx.get(Server, guest.server_id)) and own.address not in (None, guest.address):
         return False
     if own and own.has_project_mac:
-        _holds_mac_block(tx, own.project_id, own.mac_step)
+        holds_mac_block(tx, own.project_id, own.mac_step)
     held = tx.get(Address, guest.address)
     if held and held.server_id not in ("", guest.server_id):
         holder = tx.get(Server, held.server_id)
@@ -128,6 +130,12 @@ def release_stray(tx: Transaction, guest: Guest, copies: Sequence[Guest]) -> Non
     server = tx.get(Server, guest.server_id)
     if guest.address not in (server and server.address, *(copy.address for copy in copies)):
         _free(tx, guest.address, guest.server_id)
+
+
+def other_holder(reader: Reader, holder_id: str) -> PortRow | FloatingRow | Outlet | None:
+    """What holds an address, if it is no server."""
+    found = reader.get(PortRow, holder_id) or reader.get(FloatingRow, holder_id)
+    return found or reader.query(Outlet).where(id=holder_id).first()
 
 
 def is_held_for(reader: Reader, address: str, server_id: str) -> bool:

@@ -1,0 +1,129 @@
+"""Two tenants build networks and use them, through cuts, crashes and restores."""
+
+from collections import Counter
+from contextlib import suppress
+from functools import partial
+from typing import Any, ClassVar
+
+from simulation.checks import Violation
+from simulation.faults import KINDS, Storm
+from simulation.fleet import Client, Layout, Reply
+from simulation.fleet.client import IMAGE_ID
+from simulation.fleet.desk import Desk
+from simulation.scenarios.admins import Admins
+from simulation.scenarios.audit import RECOVERY_S, Audit
+from simulation.scenarios.fleet import DIRECTORY_SPREAD_S, STRAGGLERS_S, FleetScenario
+from simulation.scenarios.load import NOT_SERVED, Load
+from simulation.scenarios.repairs import Command, Repairs, Steps
+from simulation.world import World
+from skerry.compute.attachments import ports
+from skerry.directory.taking_back import Word
+from skerry.lab.chaos.network_tenant import ANSWERS, LIMITS, NETWORK, Call, NetworkTenant, Wrong
+from skerry.networks.ids import site_network_id
+
+CALM_S, STORM_S = 6.0, 30.0
+MEAN_FAULT_GAP_S = 2.5
+MEAN_REQUEST_GAP_S = 0.05
+MOST_REPAIR_GAP_S = 10.0
+CHECK_EVERY_S = 0.25
+SERVER = {"name": "vm", "flavorRef": "c1", "imageRef": IMAGE_ID, "metadata": {"launch": ""}}
+# With this shrunk, a replica may never catch up under load, and so a repair may never end.
+AS_SHIPPED = ("store.leadership.MAX_UNACKNOWLEDGED_BYTES",)
+
+
+class _PatientRepairs(Repairs):
+    """Its operator gives no site up, so a restored region must lose nothing that it confirmed."""
+
+    def _going_back(
+        self, group: str, since: float, command: Command, *arguments: Any, **options: Any
+    ) -> Steps:
+        trusted = tuple(self._fleet.sites) if group in self._fleet.regions else ()
+        self.doomed_since, self.word = since, Word(trusted=trusted)
+        yield from self._insist(command, group, *arguments, word=self.word, **options)
+
+
+class NetworkScenario(FleetScenario):
+    STYLES: ClassVar = {"crashes": 1, "restores": 2}
+
+    def _layout(self) -> Layout:
+        sites, regions = self.chance.choice(((3, 1), (4, 1), (4, 2)))
+        geography, workers = self.chance.randrange(1000), self.chance.choice((0, 0, 1))
+        return Layout(sites=sites, regions=regions, geography=geography, workers=workers)
+
+    def _run(self, desk: Desk) -> Counter[str]:
+        world, fleet, records = self.world, self.fleet.start(), self.records
+        load, clients = Load(fleet, sites_stay_up=False), [fleet.tenant, fleet.new_tenant("other")]
+        self.admins = Admins(load, records, [client.project_id for client in clients], 2)
+        self.admins.set_first_limits()
+        flat = {site: site_network_id(fleet.groups[site].number) for site in fleet.sites}
+        tenants = [(client, NetworkTenant(load.chance, flat, SERVER)) for client in clients]
+        for client in clients:
+            fleet.admin.put(f"{NETWORK}/quotas/{client.project_id}", {"quota": LIMITS}).expect(200)
+        load.start({partial(_call, load, *each): (1, 3) for each in tenants}, MEAN_REQUEST_GAP_S)
+        self._check_ports(load)
+        world.run_for(CALM_S)
+        targets = self._targets()
+        self.repairs = repairs = _PatientRepairs(
+            fleet, desk, targets, records, [], self._watch, lambda: None
+        )
+        own = {"cut_site": self._cut_site, "upset_agent": self._upset_agent}
+        kinds = own | KINDS if self.style == "crashes" else own
+        storm = Storm(world, list(targets.values()), kinds, MEAN_FAULT_GAP_S, 1.0, tuple(own))
+        storm.rage()
+        ends_at = world.now + STORM_S
+        while world.now < ends_at:
+            world.run_for(self.chance.uniform(0, MOST_REPAIR_GAP_S))
+            if self.style == "restores":
+                repairs.take_a_group_back(storm)
+        storm.calm()
+        audit = Audit(fleet, records)
+        audit.eventually("every repair ends", lambda: repairs.under_way)
+        world.run_for(CALM_S)
+        load.is_running = False
+        world.run_for(STRAGGLERS_S)
+
+        audit.eventually("every request is answered", lambda: load.waiting)
+        audit.eventually("every node serves", fleet.not_serving)
+        audit.eventually("every task ends", lambda: [s for s in records.living.values() if s.task])
+        world.run_for(DIRECTORY_SPREAD_S)
+        for each in tenants:
+            self._audit(*each)
+        audit.check_replicas(self.true_logs)
+        return load.tally + storm.counts + Counter(servers=len(records.servers))
+
+    def _check_ports(self, load: Load) -> None:
+        for leader in filter(None, map(self.fleet.current_leader, self.fleet.sites)):
+            for finding in filter(None, ports.check(leader.program.homes.local)):
+                raise Violation("ports and their claims agree", f"{leader.name}: {finding}")
+        if load.is_running:
+            self.world.after(CHECK_EVERY_S, partial(self._check_ports, load))
+
+    def _audit(self, client: Client, tenant: NetworkTenant) -> None:
+        world, went_back = self.world, self.records.went_back_at.keys() & set(self.fleet.sites)
+        steps, deadline = tenant.audit(bool(went_back)), world.now + 2 * RECOVERY_S
+        try:
+            with suppress(StopIteration):
+                call = next(steps)
+                while world.now < deadline:
+                    reply = client.request(*call)
+                    if reply.status in NOT_SERVED:
+                        world.run_for(0.5)
+                    else:
+                        call = steps.send((reply.status, reply.body and reply.json))
+                raise Violation("progress: requests are served", f"{call} got {reply}")
+        except Wrong as wrong:
+            raise Violation(f"networks: {wrong.args[0]}", wrong.args[1]) from None
+
+
+def _call(load: Load, client: Client, tenant: NetworkTenant) -> None:
+    def judge(call: Call, _: float, reply: Reply) -> None:
+        tenant.note(call, reply.status, reply.body and reply.json)
+        if call.method == "POST" and reply.status < 300:
+            load.tally[f"made: {call.path.rpartition('/')[2]}"] += 1
+
+    call, client = tenant.next_call(), load.somewhere(client)
+    load.follow(str(call), client, client.begin(*call), ANSWERS, partial(judge, call))
+
+
+def run(world: World) -> Counter[str]:
+    return NetworkScenario(world).run()

@@ -1,0 +1,29 @@
+"""The names of the links that a guard makes beside its guests' taps."""
+
+BRIDGE, INNER_END, OUTER_END = "skerry0", "skerry-in", "skerry-out"
+# Each is followed by a VXLAN id.
+BRIDGE_PREFIX, TUNNEL_PREFIX, LEG_PREFIX, OUTSIDE_PREFIX = "skb", "skv", "skl", "skx"
+VXLAN_PORT = 4789
+
+
+def bridge_of(network: int | None) -> str:
+    return BRIDGE if network is None else f"{BRIDGE_PREFIX}{network:06x}"
+
+
+def tunnel_of(network: int) -> str:
+    return f"{TUNNEL_PREFIX}{network:06x}"
+
+
+def uplink_of(network: int | None) -> str:
+    """The way from its bridge to other hosts."""
+    return INNER_END if network is None else tunnel_of(network)
+
+
+def leg_of(network: int) -> str:
+    """Both ends of the link to its router have this name, each in its own namespace."""
+    return f"{LEG_PREFIX}{network:06x}"
+
+
+def outside_of(domain: int) -> str:
+    """The same for the link from a router to the site's bridge."""
+    return f"{OUTSIDE_PREFIX}{domain:06x}"

@@ -1,0 +1,66 @@
+"""A bridge for each tenant network, and a VXLAN link that joins it to the other hosts' bridges.
+
+A frame for an address that the link has not learned is sent to each of those hosts.
+"""
+
+from typing import Any
+
+from pyroute2 import IPRoute
+
+from skerry.agent.guard.names import VXLAN_PORT, bridge_of, tunnel_of
+from skerry.models.filters import Segment
+
+_EVERY_FRAME = "00:00:00:00:00:00"
+
+
+class Tunnels:
+    def __init__(self) -> None:
+        # As this process has made them, with its own end of each.
+        self._made: dict[int, tuple[Segment, str | None]] = {}
+
+    def match(self, networks: dict[int, Segment], own_end: str | None, links: set[str]) -> None:
+        """`links` are those that the host has. `links.connect` plugs in the new ones."""
+        wanted = {vni: (segment, own_end) for vni, segment in networks.items()}
+        self._made = {
+            vni: made
+            for vni, made in self._made.items()
+            if vni in wanted and {bridge_of(vni), tunnel_of(vni)} <= links
+        }
+        if wanted == self._made:
+            return
+        with IPRoute() as kernel:
+            for vni, (segment, _) in wanted.items():
+                if self._made.get(vni) != wanted[vni]:
+                    _make_bridge(kernel, vni, segment)
+                    _set_peers(kernel, _make_tunnel(kernel, vni, own_end), segment.peers)
+                    self._made[vni] = wanted[vni]
+
+
+def _make_bridge(kernel: Any, vni: int, segment: Segment) -> None:
+    """The firewall tells a packet's domain by its bridge's group."""
+    if not kernel.link_lookup(ifname=(name := bridge_of(vni))):
+        kernel.link("add", ifname=name, kind="bridge", br_nf_call_iptables=1, br_mcast_snooping=0)
+    kernel.link("set", index=kernel.link_lookup(ifname=name)[0], group=segment.domain)
+
+
+def _make_tunnel(kernel: Any, vni: int, own_end: str | None) -> int:
+    for index in kernel.link_lookup(ifname=(name := tunnel_of(vni))):
+        (link,) = kernel.get_links(index)
+        if link.get_nested("IFLA_LINKINFO", "IFLA_INFO_DATA", "IFLA_VXLAN_LOCAL") == own_end:
+            return int(index)
+        kernel.link("del", index=index)
+    source = {"vxlan_local": own_end} if own_end else {}
+    kernel.link("add", ifname=name, kind="vxlan", vxlan_id=vni, vxlan_port=VXLAN_PORT, **source)
+    return int(kernel.link_lookup(ifname=name)[0])
+
+
+def _set_peers(kernel: Any, index: int, peers: tuple[str, ...]) -> None:
+    """What it has learned of a host that is no peer any more goes too."""
+    entries = [e for e in kernel.fdb("dump") if e["ifindex"] == index and e.get("dst")]
+    held = {(entry.get("lladdr"), entry.get("dst")) for entry in entries}
+    for mac, peer in held:
+        if peer not in peers:
+            kernel.fdb("del", ifindex=index, lladdr=mac, dst=peer)
+    for peer in peers:
+        if (_EVERY_FRAME, peer) not in held:
+            kernel.fdb("append", ifindex=index, lladdr=_EVERY_FRAME, dst=peer)

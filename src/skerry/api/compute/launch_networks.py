@@ -1,0 +1,75 @@
+"""The networks, ports and security groups that a launch names."""
+
+from skerry.api.compute.calls import Call
+from skerry.api.compute.fields import Fields, Key, ip_address
+from skerry.api.network import groups, model, port_changes, sites
+from skerry.compute.orders import LaunchOrder
+from skerry.mapper import replace
+from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
+from skerry.models.ports import KnownNames, NicOrder
+from skerry.runtime.errors import Conflict, Invalid, NotFound
+
+
+class NetworkChoice(Fields):
+    uuid: Key | None = None
+    fixed_ip: Key | None = None
+    port: Key | None = None
+
+
+def with_networks(call: Call, order: LaunchOrder, choices: list[NetworkChoice]) -> LaunchOrder:
+    """Naming only a site's own network makes a plain launch at that site, which stores no port."""
+    nics = tuple(map(_nic, choices))
+    owner = model.site_of_network(call.services.homes.topology, nics[0].network_id)
+    if owner is None or len(nics) > 1:
+        return replace(order, nics=nics)
+    if order.site not in (None, owner.name):
+        raise Invalid(f"Network {nics[0].network_id} is at {owner.name}, not at {order.site}.")
+    return replace(order, site=owner.name, fixed_address=nics[0].address or None)
+
+
+def group_names(call: Call, given: list[str]) -> tuple[str, ...]:
+    """The default group goes by its name, so that a repeat matches after it has had a new id."""
+    directory, project_id = call.services.homes.local, call.request.caller.project_id
+    if FIXED_GROUPS.keys() >= set(given):
+        return tuple(sorted(set(given)))
+    former = groups.former_default_ids(directory, project_id)
+    names = {
+        DEFAULT_GROUP if n in former else groups.key_of(directory, project_id, n) for n in given
+    }
+    return tuple(sorted(names))
+
+
+async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> LaunchOrder:
+    """With what the site needs to know of its names, and with the site that its networks are at."""
+    services, request = call.services, call.request
+    project_id, networks, keys = request.caller.project_id, services.networks, []
+    for name in given_groups:
+        if (key := await groups.find_key(services, project_id, name)) is None:
+            raise Invalid(groups.no_such_group(name))
+        keys.append(key)
+    site = order.site
+    try:
+        for server_id in filter(None, (model.server_id_of(nic.port_id) for nic in order.nics)):
+            await port_changes.server_with_port(services, request, server_id)
+            raise Conflict(f"Port {model.port_id_of(server_id)} is still in use.")
+        if order.nics:
+            site = await sites.site_for(services, request, project_id, order.nics, site)
+    except NotFound as error:
+        raise Invalid(error.message) from None
+    names = networks.names(project_id)
+    own = {key: names.groups.get(key, "") for key in keys if key not in FIXED_GROUPS}
+    if not (own or order.nics):
+        return order
+    if own and site in (None, services.homes.site):
+        networks.require_can_learn(project_id, own)
+    return replace(order, site=site, known=KnownNames(project_id, names.sequence, own))
+
+
+def _nic(choice: NetworkChoice) -> NicOrder:
+    if choice.port and choice.fixed_ip:
+        raise Invalid("A port has its address already, so give no fixed_ip with it.")
+    if choice.port:
+        return NicOrder(port_id=choice.port)
+    if not choice.uuid:
+        raise Invalid("Each of a server's networks needs a uuid or a port.")
+    return NicOrder(network_id=choice.uuid, address=ip_address(choice.fixed_ip or "", 4))

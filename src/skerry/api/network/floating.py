@@ -1,0 +1,207 @@
+"""/floatingips. Each is an address of one site's own network, and binds only at that site."""
+
+from functools import partial
+
+from msgspec import UNSET, UnsetType
+
+from skerry.api.compute.ages import aged_response
+from skerry.api.compute.fields import Fields, Key, Text
+from skerry.api.messages import Request, Response, json_response
+from skerry.api.network import model, port_changes, requests, sites
+from skerry.api.network.requests import New, sent_fields
+from skerry.api.network.routers import require_external
+from skerry.api.network.selection import Row, next_link, owned_by, select, trim, values_of
+from skerry.api.network.sites import Run
+from skerry.api.network.walks import Walks
+from skerry.api.services import Services
+from skerry.compute.attachments.ports import orders
+from skerry.compute.attachments.ports.floating import no_way_to
+from skerry.compute.attachments.ports.orders import Bound, FloatingFields, Scan
+from skerry.mapper import replace
+from skerry.mapper.ages import Freshness
+from skerry.models.ports import Floating, FloatingRow
+from skerry.networks import edits, subnets
+from skerry.networks.ids import EXTERNAL_NETWORK
+from skerry.runtime.errors import Invalid
+
+KIND, NOUN = "floatingip", "floating address"
+
+
+class _Changes(Fields):
+    description: Text | UnsetType = UNSET
+    port_id: Text | UnsetType | None = UNSET
+    fixed_ip_address: Text | None = None
+
+
+class _New(New, kw_only=True):
+    floating_network_id: Key
+    port_id: Text | UnsetType | None = UNSET
+    fixed_ip_address: Text | None = None
+    floating_ip_address: Text | None = None
+    # A site's own subnet, which chooses that site.
+    subnet_id: Text | None = None
+
+
+async def list_all(walks: Walks, services: Services, request: Request) -> Response:
+    port_id = request.args.get("port_id", "")
+    if request.query == f"port_id={port_id}" and (ahead := walks.port(request.caller, port_id)):
+        (port, listed), rows = ahead, []
+        if floating := port.floating:
+            row = FloatingRow(
+                id=floating.id, project_id=listed.server.project_id, floating=floating
+            )
+            rows.append(_row(Bound(replace(row, port_id=port_id), port.address, listed.server.id)))
+        return aged_response(request, {f"{KIND}s": rows}, Freshness(listed.age_ms))
+    select(request, [_row(_SAMPLE)])  # A filter is refused even if there is no row.
+    canvass = sites.Canvass(services, request)
+    rows, marker = await sites.page_of(request, partial(_after, services, request, canvass))
+    body: Row = {f"{KIND}s": [trim(request, row) for row in rows]}
+    if marker:
+        body[f"{KIND}s_links"] = next_link(request, marker)
+    return aged_response(request, body, Freshness(unavailable_sites=tuple(sorted(canvass.silent))))
+
+
+async def _after(
+    services: Services, request: Request, canvass: sites.Canvass, marker: str | None, limit: int
+) -> Run:
+    caller, is_descending = request.caller, sites.is_descending(request)
+    named = (tuple(values_of(request, name)) for name in ("port_id", "floating_ip_address"))
+    scan = Scan(caller.token, None, tuple(values_of(request, "id")), tuple(filter(None, named)))
+    scan = replace(scan, after=marker, is_descending=is_descending, limit=limit + 1)
+    runs = []
+    for project_id in sites.projects_listed(request):
+        if (ids := scan.ids or values_of(request, "port_id")) and all(ids):
+            homes = [await model.home_of_id(services, each) for each in ids]
+            asked = sorted({home.name for home in homes if home})
+        else:
+            asked = await sites.holding_ports(services, request, project_id)
+        for found in await canvass.ask(
+            asked, orders.FLOATING, replace(scan, project_id=project_id)
+        ):
+            own = (each for each in found.floating if project_id in (None, each.row.project_id))
+            rows = [_row(each) for each in own if sites.is_past(each.row.id, marker, is_descending)]
+            runs.append(Run(select(request, rows), found.reached))
+    return sites.merged(runs, is_descending, limit)
+
+
+async def of_project(services: Services, request: Request) -> list[Bound]:
+    """All of the caller's own."""
+    caller, canvass, found = request.caller, sites.Canvass(services, request), []
+    pages = dict.fromkeys(await sites.holding_ports(services, request, caller.project_id), "")
+    for page in await canvass.ask(pages, orders.FLOATING, Scan(caller.token, caller.project_id)):
+        found += page.floating
+        while page.reached and (home := model.site_of_id(services.homes.topology, page.reached)):
+            scan = Scan(caller.token, caller.project_id, after=page.reached)
+            page = await services.homes.read(home.name, orders.FLOATING, scan)
+            found += page.floating
+    return found
+
+
+async def show(services: Services, request: Request) -> Response:
+    return json_response({KIND: trim(request, await current(services, request))})
+
+
+async def current(services: Services, request: Request) -> Row:
+    return _row(await find(services, request, request.params["id"]))
+
+
+async def find(services: Services, request: Request, floating_id: str) -> Bound:
+    site, scan = (
+        await _site_of(services, floating_id),
+        Scan(request.caller.token, ids=(floating_id,)),
+    )
+    for found in (await services.homes.read(site, orders.FLOATING, scan)).floating:
+        return found
+    raise edits.not_found(NOUN, floating_id)
+
+
+async def create(services: Services, request: Request) -> Response:
+    body, topology = requests.body_of(request, KIND, _New), services.homes.topology
+    if body.name is not UNSET:
+        raise Invalid("A floating address has no name. Nothing was done.")
+    await require_external(services, request, body.floating_network_id)
+    site = None
+    if body.subnet_id:
+        home = model.site_of_id(topology, body.subnet_id)
+        if home is None or model.subnet_id(home) != body.subnet_id:
+            raise Invalid("A floating address comes from a site's own subnet, and that is none.")
+        site = home.name
+    site = await _site_with_port(services, request, body.port_id or "", site) or services.homes.site
+    wanted = (
+        str(subnets.parse_address(body.floating_ip_address)) if body.floating_ip_address else ""
+    )
+    order = orders.MakeFloating(requests.owner_of(request, body), wanted, _fields(body))
+    return json_response({KIND: await _send(services, request, site, order)}, 201)
+
+
+async def update(services: Services, request: Request) -> Response:
+    fields = _fields(requests.body_of(request, KIND, _Changes))
+    return json_response({KIND: await edit(services, request, fields)})
+
+
+async def edit(services: Services, request: Request, fields: FloatingFields) -> Row:
+    site = await _site_of(services, floating_id := request.params["id"])
+    await _site_with_port(services, request, fields.port_id or "", site)
+    return await _send(services, request, site, orders.EditFloating(floating_id, fields))
+
+
+async def delete(services: Services, request: Request) -> Response:
+    site = await _site_of(services, floating_id := request.params["id"])
+    await sites.send(services, request, site, orders.EditFloating(floating_id, None))
+    return Response(204)
+
+
+async def _send(services: Services, request: Request, site: str, order: orders.PortOrder) -> Row:
+    done = await sites.send(services, request, site, order)
+    assert done.floating is not None
+    return _row(done.floating)
+
+
+async def _site_of(services: Services, floating_id: str) -> str:
+    if (home := await model.home_of_id(services, floating_id)) is None:
+        raise edits.not_found(NOUN, floating_id)
+    return home.name
+
+
+async def _site_with_port(
+    services: Services, request: Request, port_id: str, site: str | None
+) -> str | None:
+    if not port_id:
+        return site
+    if server_id := model.server_id_of(port_id):
+        await port_changes.server_with_port(services, request, server_id)
+        raise no_way_to(port_id)
+    if (home := await model.home_of_id(services, port_id)) is None:
+        raise edits.not_found("port", port_id)
+    if site not in (None, home.name):
+        raise Invalid(
+            f"The floating address is at {site}, and the port is at {home.name}. Nothing was done. "
+            "Make one with that port_id, or with the subnet_id of that site's own subnet."
+        )
+    return home.name
+
+
+def _fields(body: _New | _Changes) -> FloatingFields:
+    port_id = UNSET if body.port_id is UNSET else body.port_id or ""
+    labels = sent_fields(body, "description")
+    return FloatingFields(port_id=port_id, fixed_address=body.fixed_ip_address or "", **labels)
+
+
+def _row(bound: Bound) -> Row:
+    row, floating = bound.row, bound.row.floating
+    return {
+        "id": row.id,
+        "description": floating.description,
+        "floating_network_id": EXTERNAL_NETWORK,
+        "floating_ip_address": floating.address,
+        "port_id": row.port_id or None,
+        "fixed_ip_address": bound.fixed_address or None,
+        "router_id": floating.needs[0] if row.port_id else None,
+        "status": "ACTIVE" if row.port_id else "DOWN",
+        "tags": list(floating.tags),
+        **model.times_of(row.id, floating.updated_at),
+        **owned_by(row.project_id),
+    }
+
+
+_SAMPLE = Bound(FloatingRow(id="0", project_id="", floating=Floating(id="0", address="")), "", "")

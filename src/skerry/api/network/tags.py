@@ -1,0 +1,96 @@
+"""The tags of any resource that has them."""
+
+from typing import Any
+
+from msgspec import UNSET, UnsetType
+
+from skerry.api.compute.fields import Fields, convert
+from skerry.api.messages import Request, Response, json_response
+from skerry.api.network import floating, networks, port_changes, requests, security_groups
+from skerry.api.services import Services
+from skerry.compute.attachments.ports.orders import FloatingFields, PortFields
+from skerry.models.plans import Group, Item, Network, Router, Subnet, Tags
+from skerry.runtime.errors import Conflict, Invalid, NotFound
+
+_ITEMS: dict[str, type[Item]] = {kind.kind(): kind for kind in (Network, Subnet, Router)}
+KINDS = (*_ITEMS, Group.kind(), "port", floating.KIND)
+MOST_TRIES = 10
+
+
+class _Body(Fields):
+    tags: Tags
+
+
+async def list_all(kind: str, services: Services, request: Request) -> Response:
+    return json_response({"tags": await _read(kind, services, request)})
+
+
+async def replace_all(kind: str, services: Services, request: Request) -> Response:
+    if len(set(tags := request.json(_Body).tags)) < len(tags):
+        raise Invalid("A tag is given twice. Nothing was done.")
+    await _write(kind, services, request, tags)
+    return json_response({"tags": tags})
+
+
+async def delete_all(kind: str, services: Services, request: Request) -> Response:
+    await _write(kind, services, request, ())
+    return Response(204)
+
+
+async def check(kind: str, services: Services, request: Request) -> Response:
+    _require_among(await _read(kind, services, request), request.params["tag"])
+    return Response(204)
+
+
+async def add_or_remove(kind: str, services: Services, request: Request) -> Response:
+    """It is tried again if another request changes the tags meanwhile."""
+    tag, is_added = request.params["tag"], request.method == "PUT"
+    for tries_left in reversed(range(MOST_TRIES)):
+        old = await _read(kind, services, request)
+        if not is_added:
+            _require_among(old, tag)
+        new = [each for each in dict.fromkeys((*old, tag)) if is_added or each != tag]
+        shape: Any = Tags
+        try:
+            await _write(kind, services, request, convert(new, shape, "tags"), old)
+            break
+        except Conflict as conflict:
+            if not (tries_left and conflict.details.get("has_other_tags")):
+                raise
+    return Response(201 if is_added else 204)
+
+
+def _require_among(tags: tuple[str, ...], tag: str) -> None:
+    if tag not in tags:
+        raise NotFound(f"It has no tag {tag[:255]!r}.")
+
+
+async def _read(kind: str, services: Services, request: Request) -> tuple[str, ...]:
+    if kind in _ITEMS:
+        networks.require_own(services, request.params["id"])
+        return (await requests.find_item(services, request, _ITEMS[kind]))[2].tags
+    if kind == Group.kind():
+        return (await security_groups.find(services, request, Group))[2].tags
+    current = floating.current if kind == floating.KIND else port_changes.current
+    return tuple((await current(services, request))["tags"])
+
+
+async def _write(
+    kind: str,
+    services: Services,
+    request: Request,
+    tags: tuple[str, ...],
+    old: tuple[str, ...] | UnsetType = UNSET,
+) -> None:
+    fields: dict[str, Any] = {"tags": tags} | ({} if old is UNSET else {"old_tags": old})
+    if kind in _ITEMS:
+        networks.require_own(services, request.params["id"])
+        project_id, _, item = await requests.find_item(services, request, _ITEMS[kind])
+        await requests.change(services, request, project_id, patch={item.id: fields})
+    elif kind == Group.kind():
+        await security_groups.patch_group(services, request, fields)
+    elif kind == floating.KIND:
+        await floating.edit(services, request, FloatingFields(**fields))
+    else:
+        port = await port_changes.current(services, request)
+        await port_changes.edit(services, request, port, PortFields(**fields))

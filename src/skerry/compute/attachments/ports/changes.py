@@ -1,0 +1,189 @@
+"""The transactions that make, change and delete a site's ports, and give them to servers."""
+
+from ipaddress import IPv4Network
+
+from msgspec import UNSET
+
+from skerry.compute import drivers
+from skerry.compute.actions import visible_server
+from skerry.compute.attachments import ports
+from skerry.compute.attachments.addresses.network import network_of
+from skerry.compute.attachments.interface import SiteFacts
+from skerry.compute.attachments.ports import floating, making, memberships, orders, rows
+from skerry.compute.attachments.ports.guards import labelled, own_row, require_changeable
+from skerry.compute.attachments.ports.orders import Done, PortFields, PortOrder
+from skerry.compute.lifecycle import DELETING
+from skerry.compute.limits import MAX_NICS
+from skerry.compute.settings import reconciled_settings, settings_of
+from skerry.directory import Caller, Tokens
+from skerry.mapper import Homes, Transaction, replace
+from skerry.models.filters import DEFAULT_GROUP
+from skerry.models.hosts import Host
+from skerry.models.ports import NicOrder, Port, PortRow
+from skerry.models.servers import Server
+from skerry.net.rpc import any_node
+from skerry.networks import ids, shares, subnets
+from skerry.networks.protocol import Readiness
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
+
+_TAKE_NICS = ("ACTIVE", "SHUTOFF", "PAUSED")
+
+
+def serve_changes(homes: Homes, tokens: Tokens) -> None:
+    number = homes.topology.group(homes.site).number
+
+    def change(tx: Transaction, asked: tuple[str, PortOrder]) -> Done:
+        caller, order = tokens.check(asked[0]), asked[1]
+        if not isinstance(order, orders.Regroup | orders.SetFirstGroups):
+            takes_more = isinstance(order, orders.MakePort | orders.MakeFloating | orders.Attach)
+            reconciled_settings(tx, homes.site, takes_more)
+        site = SiteFacts(number, settings_of(tx, homes.site))
+        match order:
+            case orders.MakePort():
+                return _make(tx, site, caller, order)
+            case orders.EditPort():
+                return _edit(tx, site, own_row(tx, caller, PortRow, order.port_id), order.fields)
+            case orders.MakeFloating():
+                return floating.make(tx, site, caller, order)
+            case orders.EditFloating():
+                return floating.edit(tx, site, caller, order)
+        server = visible_server(tx, caller, order.server_id)
+        caller.require("member", server.project_id)
+        if server.task == DELETING:
+            raise Conflict(f"Instance {server.id} is being deleted. Nothing was done.")
+        require_changeable(tx, server.id)
+        if isinstance(order, orders.Attach | orders.Detach):
+            _require_takes_nics(tx, caller, server)
+        match order:
+            case orders.Attach():
+                server = _attach(tx, site, server, order.nic)
+            case orders.Detach():
+                server = _detach(tx, server, order.port_id)
+            case orders.Regroup():
+                server = _regroup(tx, server, order.key, order.is_leaving)
+            case orders.SetFirstGroups():
+                groups = memberships.named(tx, server.project_id, order.groups, server.all_groups)
+                server = memberships.put_first_port_in(tx, server, groups)
+        return Done(servers=(rows.save_server(tx, server),))
+
+    homes.serve_write(orders.CHANGE, change, any_node)
+
+
+def _make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakePort) -> Done:
+    project_id, fields = order.project_id, order.fields
+    caller.require("member", project_id)
+    shares.require_room(tx, project_id, "port")
+    # Its network may have a subnet by now. The site's own network needs no plan.
+    is_stale = shares.confirmed_copy(tx, project_id).version < order.version
+    if is_stale and order.nic.network_id != ids.site_network_id(site.number):
+        raise shares.unready(Readiness(project_id))
+    port = replace(_draft(tx, site, project_id, order.nic), is_lasting=True)
+    has_security = port.has_security if fields.has_security is UNSET else fields.has_security
+    if fields.groups is UNSET and has_security:
+        fields = replace(fields, groups=(DEFAULT_GROUP,))
+    port = making.finished(tx, project_id, _with_fields(tx, site, project_id, port, fields))
+    return Done(rows.put_port(tx, project_id, port))
+
+
+def _draft(tx: Transaction, site: SiteFacts, project_id: str, nic: NicOrder) -> Port:
+    plan = shares.confirmed_copy(tx, project_id, for_ports=True)
+    if not (drafts := making.draft_ports(tx, site, project_id, plan, nic)):
+        message = making.no_free_address(nic.network_id).message
+        raise shares.unready(Readiness(project_id), message, Conflict, tries=1)
+    return drafts[0]
+
+
+def _edit(tx: Transaction, site: SiteFacts, row: PortRow, fields: PortFields | None) -> Done:
+    port = _with_fields(tx, site, row.project_id, row.port, fields) if fields else None
+    is_enforced = port is None or _enforced_parts(port) != _enforced_parts(row.port)
+    require_changeable(tx, row.server_id, is_enforced)
+    holder = tx.get(Server, row.server_id)
+    if port is None and holder and (holder.power == "suspended" or holder.task == "suspending"):
+        raise Conflict(f"Instance {holder.id} is suspended, and needs that NIC. Nothing was done.")
+    server = rows.change_port(tx, row, port)
+    return Done(tx.get(PortRow, row.id), servers=(server,) if server else ())
+
+
+def _enforced_parts(port: Port) -> tuple[object, ...]:
+    return set(port.groups), port.pairs, port.has_security, port.is_up
+
+
+def _with_fields(
+    tx: Transaction, site: SiteFacts, project_id: str, port: Port, fields: PortFields
+) -> Port:
+    names = ("name", "pairs", "has_security", "is_up")
+    given = {name: value for name in names if (value := getattr(fields, name)) is not UNSET}
+    port = replace(labelled(port, fields), **given)
+    if fields.groups is not UNSET:
+        groups = memberships.named(tx, project_id, fields.groups, memberships.groups_of(port))
+        port = memberships.port_in(port, groups)
+    pairs = list(map(subnets.parse_network, port.pairs))
+    if len(set(pairs)) < len(pairs):
+        raise Invalid("An allowed address pair is given twice. Nothing was done.")
+    if port.is_on_site_network:
+        shared = IPv4Network(network_of(site.settings, site.number).cidr)
+        if not port.has_security or (fields.pairs and any(map(shared.overlaps, pairs))):
+            raise Forbidden(
+                f"Other projects share {shared}, so a port there keeps its port security, and has "
+                "no allowed address pair in that range. Nothing was done. Use your own network."
+            )
+    if not port.has_security and (port.groups or port.pairs):
+        raise Conflict(
+            "A port with security groups or allowed address pairs needs port security. Nothing "
+            "was done."
+        )
+    return rows.stamped(tx, port)
+
+
+def _require_takes_nics(tx: Transaction, caller: Caller, server: Server) -> None:
+    if server.locked and not caller.is_admin:
+        raise Conflict(f"Instance {server.id} is locked. Nothing was done. Unlock it first.")
+    if server.status not in _TAKE_NICS or server.task:
+        raise Conflict(
+            f"Cannot change the interfaces of instance {server.id} while it is "
+            f"{server.task or server.status}. Nothing was done."
+        )
+    host = tx.get(Host, server.host or "")
+    if host and host.real_guests and not drivers.can_run(host, "networked"):
+        raise Conflict(f"The host of instance {server.id} gives no guest a NIC. Nothing was done.")
+
+
+def _attach(tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder) -> Server:
+    if len(server.ports) + bool(server.address) >= MAX_NICS:
+        raise Invalid(f"A server has at most {MAX_NICS} NICs. Nothing was done.")
+    if nic.port_id:
+        port = ports.free_port(tx, server.project_id, nic.port_id).port
+    elif not (port := _draft(tx, site, server.project_id, nic)).address:
+        message = f"Network {nic.network_id} has no subnet. Nothing was done."
+        raise shares.unready(Readiness(server.project_id), message, Invalid, tries=1)
+    elif port.has_security:
+        port = replace(port, groups=(DEFAULT_GROUP,))
+    if not server.has_nic:
+        server = memberships.put_first_port_in(tx, server, {})
+    return replace(server, ports=(*server.ports, ports.attach(tx, server, port)))
+
+
+def _detach(tx: Transaction, server: Server, port_id: str) -> Server:
+    left = tuple(port for port in server.ports if port.id != port_id)
+    if left == server.ports:
+        raise NotFound(f"The server has no port with the id {port_id[:255]}.")
+    rows.let_go(tx, server.id, port_id)
+    return replace(server, ports=left)
+
+
+def _regroup(tx: Transaction, server: Server, key: str, is_leaving: bool) -> Server:
+    project_id, held = server.project_id, server.all_groups
+    if is_leaving and key not in held:
+        raise NotFound(f"Server {server.id} is not in the security group {key}.")
+    if not (is_leaving or all(port.has_security for port in server.ports)):
+        raise Invalid(f"A port of server {server.id} has no port security, so it takes no group.")
+
+    def after(groups: memberships.Groups) -> memberships.Groups:
+        keys = [each for each in (*groups, key) if not (is_leaving and each == key)]
+        return memberships.named(tx, project_id, keys, held)
+
+    changed = [memberships.port_in(p, after(memberships.groups_of(p))) for p in server.ports]
+    saved = [rows.put_port(tx, project_id, rows.stamped(tx, p), server.id).port for p in changed]
+    if server.address or not server.ports:
+        server = memberships.put_first_port_in(tx, server, after(memberships.first_groups(server)))
+    return replace(server, ports=tuple(saved))

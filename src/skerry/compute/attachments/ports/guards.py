@@ -1,0 +1,40 @@
+"""What is checked before any change to a stored port or floating address."""
+
+from typing import TypeVar
+
+from msgspec import UNSET
+
+from skerry.compute.attachments.ports.orders import Labels
+from skerry.compute.edits import require_enforcing_host
+from skerry.compute.settings import require_labels_known
+from skerry.directory import Caller
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.ports import Floating, FloatingRow, Port, PortRow
+from skerry.models.servers import Server
+from skerry.networks import edits
+
+R = TypeVar("R", PortRow, FloatingRow)
+T = TypeVar("T", Port, Floating)
+
+
+def own_row(reader: Reader, caller: Caller, kind: type[R], row_id: str) -> R:
+    row = reader.get(kind, row_id)
+    if row is None or not caller.has("reader", row.project_id):
+        raise edits.not_found(kind.schema.name.replace("_", " "), row_id)
+    caller.require("member", row.project_id)
+    return row
+
+
+def require_changeable(tx: Transaction, server_id: str, is_enforced: bool = True) -> None:
+    """Of a port's server, if it has one. Only a change that its host enforces needs that host."""
+    if server := tx.get(Server, server_id):
+        require_labels_known(tx, server)
+        if is_enforced:
+            require_enforcing_host(tx, server)
+
+
+def labelled(thing: T, labels: Labels) -> T:
+    if labels.old_tags not in (UNSET, thing.tags):
+        raise edits.tags_changed()
+    given = {"description": labels.description, "tags": labels.tags}
+    return replace(thing, **{name: value for name, value in given.items() if value is not UNSET})

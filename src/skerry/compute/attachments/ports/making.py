@@ -1,0 +1,123 @@
+"""Working out a new port: whether its network can have it here, and its addresses."""
+
+import socket
+from collections.abc import Iterator
+from ipaddress import IPv4Address
+from itertools import chain, islice
+
+from skerry.compute.attachments.addresses import claim_mac_block
+from skerry.compute.attachments.addresses.network import check_free, find_free, network_of
+from skerry.compute.attachments.interface import SiteFacts
+from skerry.mapper import Transaction, replace
+from skerry.models.filters import mac_of, tenant_mac
+from skerry.models.plans import Network, Plan, Subnet
+from skerry.models.ports import NicOrder, Port, PortRow
+from skerry.models.servers import new_id
+from skerry.networks import edits, ids, shares, subnets
+from skerry.networks.protocol import Readiness
+from skerry.runtime.errors import Conflict, Invalid
+
+RANDOM_DRAWS = 16
+
+
+def draft_ports(
+    tx: Transaction, site: SiteFacts, project_id: str, plan: Plan, nic: NicOrder, count: int = 1
+) -> list[Port]:
+    """That many, or as many as there are addresses for. It writes nothing."""
+    if nic.network_id == ids.site_network_id(site.number):
+        port = Port(id="", network_id=nic.network_id, mac="")
+        if nic.subnet_id not in ("", subnet_id := ids.site_subnet_id(site.number)):
+            raise _not_on_network(nic)
+        found = site_addresses(tx, site, nic.address, count)
+        drafts = [replace(port, subnet_id=subnet_id, address=address) for address in found]
+    else:
+        drafts = list(islice(_on_own_network(tx, site, project_id, plan, nic, count), count))
+    return [replace(draft, id=new_id(site.number, tx.now_ms, tx.random)) for draft in drafts]
+
+
+def site_addresses(tx: Transaction, site: SiteFacts, wanted: str = "", count: int = 1) -> list[str]:
+    cidr = network_of(site.settings, site.number).cidr
+    return [check_free(tx, cidr, wanted)] if wanted else find_free(tx, cidr, count)
+
+
+def finished(tx: Transaction, project_id: str, draft: Port) -> Port:
+    """With its project's block of MAC addresses, which also numbers the project's tunnels."""
+    step = claim_mac_block(tx, project_id)
+    return replace(draft, mac=draft.mac or mac_of(draft.address, project_id, step), mac_step=step)
+
+
+def no_free_address(network_id: str) -> Conflict:
+    return Conflict(f"No more IP addresses available on network {network_id}. Nothing was done.")
+
+
+def require_open(project_id: str, plan: Plan, *item_ids: str) -> None:
+    for item_id in item_ids:
+        if item_id in plan.closing:
+            message = f"{item_id.partition(' ')[0]} is being deleted. Nothing was done."
+            raise shares.unready(Readiness(project_id), message, Conflict, tries=1)
+
+
+def _on_own_network(
+    tx: Transaction, site: SiteFacts, project_id: str, plan: Plan, nic: NicOrder, count: int
+) -> Iterator[Port]:
+    def unless_stale(refusal: Invalid) -> Exception:
+        return shares.unready(Readiness(project_id), refusal.message, Invalid, tries=1)
+
+    network, here = plan.find(Network, nic.network_id), site.settings.site
+    if network is None or network.site != here:
+        raise unless_stale(Invalid(f"There is no network {nic.network_id} at {here}."))
+    require_open(project_id, plan, network.id)
+    port = Port(id="", network_id=network.id, mac="", names={network.id: network.name})
+    port = replace(port, has_security=network.has_security)
+    choices = [each for each in plan.subnets_of(network.id) if nic.subnet_id in ("", each.id)]
+    if nic.address:
+        wanted = int(subnets.parse_address(nic.address))
+        choices = [each for each in choices if wanted in subnets.hosts_of(each.cidr)]
+    if not choices and (nic.subnet_id or nic.address):
+        raise unless_stale(_not_on_network(nic))
+    if not choices:
+        yield replace(port, mac=tenant_mac(0, tx.random.getrandbits(32)))
+    for subnet in choices:
+        require_open(project_id, plan, need := edits.gateway_use(subnet))
+        if nic.address and (nic.address == subnet.gateway or _is_taken(tx, network.id, wanted)):
+            raise Conflict(f"The address {nic.address} is in use. Nothing was created.")
+        for number in [wanted] if nic.address else _free_numbers(tx, subnet, count):
+            address, mac = socket.inet_ntoa(number.to_bytes(4)), tenant_mac(network.number, number)
+            yield replace(port, subnet_id=subnet.id, address=address, mac=mac, needs=(need,))
+
+
+def _not_on_network(nic: NicOrder) -> Invalid:
+    wanted = " in ".join(filter(None, (nic.address, nic.subnet_id and f"subnet {nic.subnet_id}")))
+    return Invalid(f"Network {nic.network_id} cannot give a port {wanted}. Nothing was done.")
+
+
+def _free_numbers(tx: Transaction, subnet: Subnet, count: int) -> Iterator[int]:
+    """At random, so that a freed address is rarely reused soon, until that finds too few."""
+    pools, given = subnets.ranges_of(subnet), set[int]()
+    chosen = (
+        tx.random.choices(pools, list(map(len, pools)), k=RANDOM_DRAWS + count) if pools else []
+    )
+    drawn = (n for n in map(tx.random.choice, chosen) if not _is_taken(tx, subnet.network_id, n))
+    for number in chain(drawn, *(_gaps(tx, subnet.network_id, pool) for pool in pools)):
+        if number not in given:
+            given.add(number)
+            yield number
+
+
+def _gaps(tx: Transaction, network_id: str, numbers: range) -> Iterator[int]:
+    """By halving, which counts keys and reads no port."""
+    within = tx.query(PortRow).where(network_id=network_id, number__gte=numbers.start)
+    taken = within.where(number__lt=numbers.stop).count()
+    if taken == 0:
+        yield from numbers
+    elif taken < len(numbers):
+        yield from _gaps(tx, network_id, numbers[: len(numbers) // 2])
+        yield from _gaps(tx, network_id, numbers[len(numbers) // 2 :])
+
+
+def _is_taken(tx: Transaction, network_id: str, number: int) -> bool:
+    return bool(tx.query(PortRow).where(network_id=network_id, number=number).count())
+
+
+def port_at(tx: Transaction, network_id: str, address: str) -> PortRow | None:
+    return tx.query(PortRow).where(network_id=network_id, number=int(IPv4Address(address))).first()

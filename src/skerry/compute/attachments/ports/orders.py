@@ -1,0 +1,137 @@
+"""What an endpoint asks of the site that stores a port or a floating address."""
+
+from typing import Annotated
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from skerry.mapper import Procedure
+from skerry.models.directory import Name, Text
+from skerry.models.plans import Counts, Tags
+from skerry.models.ports import FloatingRow, NicOrder, PortRow
+from skerry.models.servers import Server
+
+MAX_PAIRS = 10
+
+
+class Labels(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """In each of these records, what is unset stays as it is."""
+
+    description: Text | UnsetType = UNSET
+    tags: Tags | UnsetType = UNSET
+    # It is refused unless the tags are still these, so that one of them can be added or removed.
+    old_tags: Tags | UnsetType = UNSET
+
+
+class PortFields(Labels, frozen=True, kw_only=True):
+    name: Text | UnsetType = UNSET
+    groups: tuple[Name, ...] | UnsetType = UNSET
+    pairs: Annotated[tuple[Text, ...], Meta(max_length=MAX_PAIRS)] | UnsetType = UNSET
+    has_security: bool | UnsetType = UNSET
+    is_up: bool | UnsetType = UNSET
+
+
+class FloatingFields(Labels, frozen=True, kw_only=True):
+    # Empty for none.
+    port_id: Text | UnsetType = UNSET
+    # If it is given, that port must have it.
+    fixed_address: Text = ""
+
+
+class MakePort(Struct, frozen=True, tag=True):
+    project_id: str
+    nic: NicOrder
+    fields: PortFields
+    # Of the project's plan, as the endpoint knows it.
+    version: int
+
+
+class MakeFloating(Struct, frozen=True, tag=True):
+    project_id: str
+    address: Text
+    fields: FloatingFields
+
+
+class EditPort(Struct, frozen=True, tag=True):
+    port_id: str
+    # None deletes it.
+    fields: PortFields | None
+
+
+class EditFloating(Struct, frozen=True, tag=True):
+    floating_id: str
+    # None deletes it.
+    fields: FloatingFields | None
+
+
+class Attach(Struct, frozen=True, tag=True):
+    server_id: str
+    nic: NicOrder
+
+
+class Detach(Struct, frozen=True, tag=True):
+    server_id: str
+    port_id: str
+
+
+class Regroup(Struct, frozen=True, tag=True):
+    """Put all of a server's ports into a security group, or take them out of it."""
+
+    server_id: str
+    key: Name
+    is_leaving: bool
+
+
+class SetFirstGroups(Struct, frozen=True, tag=True):
+    """For the port that a plain launch gave the server."""
+
+    server_id: str
+    groups: tuple[Name, ...]
+
+
+PortOrder = (
+    MakePort | MakeFloating | EditPort | EditFloating | Attach | Detach | Regroup | SetFirstGroups
+)
+
+
+class Bound(Struct, frozen=True, array_like=True):
+    """A floating address, with its port's address and server if it has a port."""
+
+    row: FloatingRow
+    fixed_address: str
+    server_id: str
+
+
+class Done(Struct, frozen=True, omit_defaults=True):
+    port: PortRow | None = None
+    floating: Bound | None = None
+    # Those that changed, for the endpoint's listings.
+    servers: tuple[Server, ...] = ()
+
+
+class Scan(Struct, frozen=True, omit_defaults=True):
+    token: str
+    # None for every project.
+    project_id: str | None = None
+    # If there are any, only these are read.
+    ids: Annotated[tuple[str, ...], Meta(max_length=200)] = ()
+    # A row is sent only if it holds one text of each of these lists. That spares most of the rows
+    # that the endpoint's exact filters would drop.
+    needles: Annotated[tuple[tuple[str, ...], ...], Meta(max_length=32)] = ()
+    after: str | None = None
+    is_descending: bool = False
+    limit: Annotated[int, Meta(ge=1, le=1001)] = 1000
+
+
+class Found(Struct, frozen=True):
+    # Each with whether its server's guest runs.
+    ports: list[tuple[PortRow, bool]] = []
+    floating: list[Bound] = []
+    # The last id that was read, if more rows follow it.
+    reached: str | None = None
+
+
+# Each takes a token.
+CHANGE = Procedure[tuple[str, PortOrder], Done]("compute.change_port", tuple[str, PortOrder], Done)
+COUNTS = Procedure[tuple[str, str], Counts]("compute.count_ports", tuple[str, str], Counts)
+PORTS = Procedure[Scan, Found]("compute.ports", Scan, Found)
+FLOATING = Procedure[Scan, Found]("compute.floating_addresses", Scan, Found)

@@ -1,0 +1,19 @@
+"""All that a site's node does for projects' ports and plans."""
+
+from functools import partial
+
+from skerry.compute.attachments.ports.changes import serve_changes
+from skerry.compute.attachments.ports.memberships import relabel
+from skerry.compute.attachments.ports.reads import serve_reads
+from skerry.compute.settings import require_all_known
+from skerry.directory import Tokens
+from skerry.mapper import Homes
+from skerry.networks.copier import Copier, Holders
+from skerry.networks.recovery import serve_shares
+
+
+def serve_ports(homes: Homes, tokens: Tokens) -> None:
+    serve_changes(homes, tokens)
+    serve_reads(homes, tokens)
+    serve_shares(homes)
+    Copier(homes, tokens, Holders(partial(require_all_known, site=homes.site), relabel))

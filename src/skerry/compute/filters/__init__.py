@@ -1,0 +1,5 @@
+"""What a site tells each host with a bridge to let through, to join and to route."""
+
+from skerry.compute.filters.feed import FILTERS, FilterFeed, FilterNews, FilterPoll
+
+__all__ = ["FILTERS", "FilterFeed", "FilterNews", "FilterPoll"]

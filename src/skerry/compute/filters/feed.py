@@ -1,0 +1,199 @@
+"""Tells each host with a bridge its filters, and tells it again when those change.
+
+Filters are worked out from servers, claims and plans, so no launch writes anything for them. A
+replica keeps its list of ports only once such a host has asked.
+"""
+
+import asyncio
+from collections import defaultdict
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from skerry.compute.attachments import addresses
+from skerry.compute.attachments.addresses.network import network_of
+from skerry.compute.claims import is_unheard
+from skerry.compute.filters import outlets
+from skerry.compute.filters.machine import MachineFilters
+from skerry.compute.filters.project import ProjectFilters, Wiring, wiring_of
+from skerry.compute.protocol import HOLD_S
+from skerry.compute.sessions import is_agent_of, require_hosts
+from skerry.compute.settings import settings_of
+from skerry.directory import project_region
+from skerry.directory.standing import awaits
+from skerry.mapper import Homes, Reader, RecordChange
+from skerry.models.filters import DEFAULT_GROUP, Filters
+from skerry.models.hosts import Claim
+from skerry.models.plans import NetworkNames, Plan, PlanCopy
+from skerry.models.ports import Outlet
+from skerry.models.servers import Server
+from skerry.net.rpc import Method
+from skerry.net.topology import Identity
+from skerry.networks import shares
+from skerry.networks.protocol import JOIN
+from skerry.runtime.errors import SkerryError
+
+CHORE_WITHIN_S = 0.5
+
+
+class FilterPoll(msgspec.Struct, frozen=True):
+    hosts: frozenset[str]
+    # Of the news that they have.
+    digest: bytes
+
+
+class FilterNews(msgspec.Struct, frozen=True):
+    filters: Filters
+    # Guests that have no port that is theirs to use, such as a copy that an evacuation left.
+    barred: frozenset[str]
+    digest: bytes = b""
+
+
+# At any replica. It waits for news, and gives None if there is none in time.
+FILTERS = Method[FilterPoll, FilterNews | None]("agent.filters", FilterPoll, FilterNews | None)
+
+
+class _Draft(msgspec.Struct):
+    news: FilterNews
+    projects: set[str]
+    # None if its outlets are as they should be, or the site does not know enough to tell.
+    wanted_outlets: list[str] | None
+
+
+class FilterFeed:
+    def __init__(self, homes: Homes) -> None:
+        self._homes = homes
+        # Each project's servers that have ports, as of `_revision`.
+        self._servers: defaultdict[str, dict[str, Wiring]] = defaultdict(dict)
+        # Each with what it was worked out from beside those.
+        self._projects: dict[str, tuple[object, ProjectFilters]] = {}
+        self._revision: int | None = None
+        # The polls that wait, each with the hosts and the projects that it depends on.
+        self._held: dict[asyncio.Future[None], set[str]] = {}
+        homes.rpc.serve(FILTERS, self._poll, is_agent_of(homes.site))
+        outlets.serve_outlets(homes)
+
+    async def _poll(self, peer: Identity, poll: FilterPoll) -> FilterNews | None:
+        require_hosts(peer, poll.hosts)
+        homes, now = self._homes, self._homes.runtime.clock.monotonic
+        await homes.sync()
+        if self._revision is None:
+            homes.watch(Server, lambda _: self._catch_up())
+            for kind in (Claim, Outlet, PlanCopy, NetworkNames):
+                homes.watch(kind, self._note_rows)
+        deadline, hosts = now() + HOLD_S, sorted(poll.hosts) or [""]
+        while True:
+            self._catch_up()
+            draft = self._draft(homes.local, hosts)
+            change = asyncio.get_running_loop().create_future()
+            self._held[change] = {*hosts, *draft.projects}
+            try:
+                await self._do_chores(hosts[0], draft)
+                if draft.news.digest != poll.digest:
+                    return draft.news
+                if not (await asyncio.wait([change], timeout=max(0, deadline - now())))[0]:
+                    return None
+            finally:
+                del self._held[change]
+
+    async def _do_chores(self, host: str, draft: _Draft) -> None:
+        """A plain launch joins no project, though its default group may be in that one's plan."""
+        homes, local = self._homes, self._homes.local
+        with suppress(SkerryError):
+            for project_id in sorted(draft.projects):
+                has_plan = shares.names_in(local, project_id).sequence
+                if has_plan and not shares.share_of(local, project_id).joined_at:
+                    await homes.rpc.call_group(homes.site, JOIN, project_id, CHORE_WITHIN_S)
+            if draft.wanted_outlets is not None:
+                wanted = host, draft.wanted_outlets
+                await homes.write(homes.site, outlets.SET, wanted, CHORE_WITHIN_S)
+
+    def _draft(self, reader: Reader, hosts: list[str]) -> _Draft:
+        """A host keeps the ports that it has of a guest that is neither given any nor barred."""
+        site = self._homes.topology.group(self._homes.site)
+        network = network_of(settings_of(reader, site.name), site.number)
+        machine, barred, projects, is_whole = (
+            MachineFilters(reader, hosts, network),
+            [],
+            set(),
+            True,
+        )
+        claims = [claim for host in hosts for claim in reader.query(Claim).where(host=host)]
+        for claim, guest in ((claim, claim.guest) for claim in claims if claim.guest):
+            projects.add(guest.project_id)
+            wiring = self._servers.get(guest.project_id, {}).get(claim.server_id)
+            has_address = addresses.is_held_for(reader, guest.address or "", claim.server_id)
+            if claim.tombstone or ((guest.address or claim.unknown) and not has_address):
+                barred.append(claim.server_id)
+            elif claim.unknown:
+                continue
+            elif _is_from_backup(reader, claim):
+                is_whole = False
+            elif wiring is None:
+                barred.append(claim.server_id)
+            elif (project := self._project(reader, guest.project_id)).knows(wiring):
+                machine.add(project, wiring)
+            else:
+                is_whole = False
+        filters, digest = machine.finish(barred)
+        is_due = is_whole and machine.wanted_outlets != machine.outlets.keys()
+        news = FilterNews(filters, frozenset(barred), digest)
+        return _Draft(news, projects, sorted(machine.wanted_outlets) if is_due else None)
+
+    def _project(self, reader: Reader, project_id: str) -> ProjectFilters:
+        plan, names = shares.copy_of(reader, project_id), shares.names_in(reader, project_id)
+        unknown = set[str]()
+        if (plan or Plan()).version < names.sequence:
+            unknown = names.groups.keys() - (plan or Plan()).items.keys()
+        # A restored site may have forgotten that the project has edited its default group.
+        if plan is None and awaits(reader, project_region(self._homes.topology, project_id)):
+            unknown.add(DEFAULT_GROUP)
+        basis, kept = (plan and plan.version, unknown), self._projects.get(project_id)
+        if kept is None or kept[0] != basis:
+            servers = self._servers[project_id]
+            kept = basis, ProjectFilters(reader, project_id, servers, plan, unknown)
+            self._projects[project_id] = kept
+        return kept[1]
+
+    def _catch_up(self) -> None:
+        homes = self._homes
+        changes = None if self._revision is None else homes.changes(Server, self._revision)
+        self._revision = homes.local.revision
+        if changes is None:
+            self._servers.clear()
+            self._projects.clear()
+            for server in homes.local.query(Server):
+                self._note(server, wiring_of(server))
+            self._wake(None)
+        for change in changes or ():
+            if after := change.after:
+                self._note(after, wiring_of(after))
+            elif before := change.before:
+                self._note(before, None)
+
+    def _note(self, server: Server, wiring: Wiring | None) -> None:
+        servers = self._servers[server.project_id]
+        if servers.pop(server.id, None) != wiring:
+            self._projects.pop(server.project_id, None)
+            self._wake(server.project_id)
+        if wiring is not None:
+            servers[server.id] = wiring
+        elif not servers:
+            del self._servers[server.project_id]
+
+    def _note_rows(self, changes: list[RecordChange[Any]] | None) -> None:
+        """Each one's key begins with a host or a project."""
+        for change in changes or ():
+            if row := change.after or change.before:
+                self._wake(row.schema.primary.values(row)[0])
+
+    def _wake(self, host_or_project: str | None) -> None:
+        for change, interests in self._held.items():
+            if not change.done() and (host_or_project is None or host_or_project in interests):
+                change.set_result(None)
+
+
+def _is_from_backup(reader: Reader, claim: Claim) -> bool:
+    """Then its host may know of a later change of groups, and keeps the port that it has."""
+    return claim.revision <= reader.restored_at and is_unheard(reader, claim.host)

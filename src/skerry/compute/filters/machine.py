@@ -1,0 +1,81 @@
+"""Putting together what one machine is told."""
+
+import hashlib
+from collections import defaultdict
+
+import msgspec
+
+from skerry.compute.attachments.addresses.network import Network as SiteNetwork
+from skerry.compute.filters.outlets import outlets_on
+from skerry.compute.filters.project import ProjectFilters, Wiring
+from skerry.mapper import Reader
+from skerry.models import filters
+from skerry.models.filters import Filters, Outside, Segment, router_mac
+from skerry.models.hosts import Host
+from skerry.models.plans import Router
+from skerry.models.ports import Port
+
+
+class MachineFilters:
+    def __init__(self, reader: Reader, hosts: list[str], site_network: SiteNetwork) -> None:
+        """Its first host stands for it."""
+        self._reader, self._hosts, self._site_network = reader, hosts, site_network
+        self._filters = Filters()
+        self._wirings: defaultdict[ProjectFilters, list[Wiring]] = defaultdict(list)
+        self.outlets = outlets_on(reader, hosts[0])
+        # By their routers' ids. It is whole once `finish` has run.
+        self.wanted_outlets: set[str] = set()
+
+    def add(self, project: ProjectFilters, wiring: Wiring) -> None:
+        self._wirings[project].append(wiring)
+        self._filters.ports.update({key: project.port(p) for key, p in wiring.ports.items()})
+
+    def finish(self, barred: list[str]) -> tuple[Filters, bytes]:
+        """With a digest of them and of the barred, for which a large group is not encoded again."""
+        found, digest = self._filters, hashlib.sha256()
+        for project, wirings in self._wirings.items():
+            ports = [port for wiring in wirings for port in wiring.ports.values()]
+            keys = {key for port in ports for key in port.groups}
+            for name, (group, its_digest) in project.groups(keys).items():
+                found.groups[name] = group
+                digest.update(name.encode() + its_digest)
+            # Of a moving server's two hosts, only one may answer for its floating address.
+            homed = [
+                p
+                for w in wirings
+                for p in w.ports.values()
+                if w.hosts[:1] and w.hosts[0] in self._hosts
+            ]
+            for network in dict.fromkeys(filter(None, map(project.network_of, ports))):
+                domain = project.domain(network)
+                if domain in found.networks:
+                    continue
+                joined = project.plan.networks_with(network.id)
+                peers = self._peers({host for each in joined for host in project.hosts_on(each)})
+                found.networks.update(
+                    {project.vni(n): Segment(domain, n.mtu, peers) for n in joined}
+                )
+                if (router := project.plan.router_of(network.id)) and router.is_up:
+                    mac, legs = router_mac(router.id, self._hosts[0]), project.legs(router)
+                    found.routers[domain] = filters.Router(mac, legs, self._outside(router, homed))
+        digest.update(msgspec.msgpack.encode((found.ports, found.networks, found.routers, barred)))
+        return found, digest.digest()
+
+    def _peers(self, names: set[str]) -> tuple[str, ...]:
+        hosts = filter(None, (self._reader.get(Host, name) for name in names - set(self._hosts)))
+        ends = {(host.hypervisor and host.hypervisor.tunnel_address) or host.ip for host in hosts}
+        return tuple(sorted(end for end in ends if end and ":" not in end))
+
+    def _outside(self, router: Router, homed: list[Port]) -> Outside | None:
+        if not router.has_gateway:
+            return None
+        floating = {
+            port.floating.address: port.address
+            for port in homed
+            if port.floating and router.id in port.floating.needs
+        }
+        outlet = None
+        if router.has_snat:
+            self.wanted_outlets.add(router.id)
+            outlet = self.outlets.get(router.id)
+        return Outside(*self._site_network, floating, outlet) if floating or outlet else None

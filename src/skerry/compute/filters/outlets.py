@@ -1,0 +1,44 @@
+"""The addresses from which real hosts' routers send, each claimed on the site's own network."""
+
+from skerry.compute.attachments.interface import SiteFacts
+from skerry.compute.attachments.ports import making, rows
+from skerry.compute.settings import reconciled_settings
+from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.models.hosts import Address, Host
+from skerry.models.ports import Outlet
+from skerry.models.servers import new_id
+
+# It takes a host, and all the routers that need an outlet there.
+SET = Procedure[tuple[str, list[str]], None]("compute.set_outlets", tuple[str, list[str]], None)
+
+
+def outlets_on(reader: Reader, host: str) -> dict[str, str]:
+    """Each one's address by its router's id."""
+    return {each.router_id: each.address for each in reader.query(Outlet).where(host=host)}
+
+
+def serve_outlets(homes: Homes) -> None:
+    number = homes.topology.group(homes.site).number
+
+    def set_outlets(tx: Transaction, wanted: tuple[str, list[str]]) -> None:
+        host, router_ids = wanted
+        site = SiteFacts(number, reconciled_settings(tx, homes.site))
+        for outlet in tx.query(Outlet).where(host=host).all():
+            if outlet.router_id not in router_ids:
+                rows.delete_outlet(tx, outlet)
+        _free_those_of_removed_hosts(tx)
+        for router_id in sorted(set(router_ids) - outlets_on(tx, host).keys()):
+            for address in making.site_addresses(tx, site):
+                outlet_id = new_id(number, tx.now_ms, tx.random)
+                tx.add(Address(address=address, server_id=outlet_id))
+                tx.add(Outlet(host=host, router_id=router_id, id=outlet_id, address=address))
+
+    homes.serve_write(SET, set_outlets, homes.rpc.own_group)
+
+
+def _free_those_of_removed_hosts(tx: Transaction) -> None:
+    host = ""
+    while first := tx.query(Outlet).where(host__gt=host).first():
+        if not tx.row(Host, host := first.host):
+            for outlet in tx.query(Outlet).where(host=host).all():
+                rows.delete_outlet(tx, outlet)

@@ -1,0 +1,163 @@
+"""One project's ports, groups, networks and routers at a site, in the terms of its hosts."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterable
+from ipaddress import IPv4Network, collapse_addresses
+from typing import NamedTuple
+
+import msgspec
+
+from skerry.compute import claims
+from skerry.mapper import Reader, replace
+from skerry.models import filters
+from skerry.models.filters import FIXED_GROUPS, Lease, Leg, Nic, Rule, SecurityGroup, mac_block
+from skerry.models.hosts import MacBlock
+from skerry.models.plans import Group, GroupRule, Network, Plan, Router, Subnet
+from skerry.models.ports import Port
+from skerry.models.servers import Server
+from skerry.networks import rules
+from skerry.networks.subnets import parse_network
+
+
+class Wiring(NamedTuple):
+    """All that filters depend on in a server."""
+
+    # By their keys.
+    ports: dict[str, Port]
+    # Empty unless it has a stored port. The first is the one that its guest is meant to run on.
+    hosts: tuple[str | None, ...]
+
+
+def wiring_of(server: Server) -> Wiring | None:
+    ports = {filters.port_key(server.id, port.id): port for port in server.ports}
+    hosts = (server.host, *claims.hosts_of(server)) if ports else ()
+    if server.address and (mac := server.mac):
+        first = Port(
+            id="", network_id="", mac=mac, address=server.address, groups=server.group_keys
+        )
+        ports = {server.id: first} | ports
+    return Wiring(ports, hosts) if ports else None
+
+
+class ProjectFilters:
+    """It is kept until the project's servers or plan change, as every host may ask for it."""
+
+    def __init__(
+        self,
+        reader: Reader,
+        project_id: str,
+        servers: dict[str, Wiring],
+        plan: Plan | None,
+        unknown_groups: set[str],
+    ) -> None:
+        """`unknown_groups` may have rules that the site has yet to hear of."""
+        self.project_id, self.servers, self.plan = project_id, servers, plan or Plan()
+        self._has_plan, self._unknown = plan is not None, unknown_groups
+        self._ports = [port for _, each in sorted(servers.items()) for port in each.ports.values()]
+        # No other project at the site has its block of MAC addresses, so none has its VXLAN ids.
+        steps = sorted({port.mac_step for port in self._ports if not port.is_on_site_network})
+        held = filter(None, (reader.get(MacBlock, mac_block(project_id, step)) for step in steps))
+        self._block = next((each.number for each in held if each.project_id == project_id), None)
+        self._rules = self._rules_by_group()
+        self._remote = {rule.remote_group for listed in self._rules.values() for rule in listed}
+        self._groups: dict[str, tuple[SecurityGroup, bytes]] = {}
+        self._domains: dict[str, int] = {}
+
+    def knows(self, wiring: Wiring) -> bool:
+        return self._has_plan or all(port.is_on_site_network for port in wiring.ports.values())
+
+    def network_of(self, port: Port) -> Network | None:
+        """None for the site's own, and for one that has gone."""
+        return None if self._block is None else self.plan.find(Network, port.network_id)
+
+    def vni(self, network: Network) -> int:
+        assert self._block is not None
+        return self._block << 8 | network.number
+
+    def domain(self, network: Network) -> int:
+        if network.id not in self._domains:
+            self._domains[network.id] = min(map(self.vni, self.plan.networks_with(network.id)))
+        return self._domains[network.id]
+
+    def port(self, port: Port) -> filters.Port:
+        network = self.network_of(port)
+        closed = filters.Port(
+            Nic(port.address, port.mac), network=self.vni(network) if network else None
+        )
+        if not (port.is_up and (network.is_up if network else port.is_on_site_network)):
+            return closed
+        subnet, lease = self.plan.find(Subnet, port.subnet_id), None
+        if subnet and subnet.has_dhcp:
+            length = IPv4Network(subnet.cidr).prefixlen
+            lease = Lease(length, subnet.gateway, subnet.name_servers, subnet.routes)
+        return replace(
+            closed,
+            groups=tuple(map(self._name, port.groups)),
+            pairs=_collapsed(port.pairs),
+            is_open=network is not None and not port.has_security,
+            lease=lease,
+        )
+
+    def groups(self, keys: set[str]) -> dict[str, tuple[SecurityGroup, bytes]]:
+        """Those that are known, and those that their rules name, each with a digest."""
+        remote = {rule.remote_group for key in keys for rule in self._rules.get(key, ())}
+        known = sorted(filter(None, (keys | remote) - self._unknown))
+        return {
+            self._name(key): self._group(key)
+            for key in known
+            if self._has_plan or key in FIXED_GROUPS
+        }
+
+    def hosts_on(self, network: Network) -> set[str]:
+        return {
+            host
+            for wiring in self.servers.values()
+            if any(port.network_id == network.id for port in wiring.ports.values())
+            for host in filter(None, wiring.hosts)
+        }
+
+    def legs(self, router: Router) -> tuple[Leg, ...]:
+        addresses, behind = defaultdict(list), self.plan.subnets_behind(router.id)
+        for subnet in behind:
+            addresses[subnet.network_id].append(f"{subnet.gateway}/{subnet.cidr.partition('/')[2]}")
+        neighbours, subnet_ids = defaultdict(list), {subnet.id for subnet in behind}
+        for port in (port for port in self._ports if port.subnet_id in subnet_ids):
+            neighbours[port.network_id].append(Nic(port.address, port.mac))
+        return tuple(
+            Leg(self.vni(network), tuple(addresses[network.id]), tuple(neighbours[network.id]))
+            for network in self.plan.all(Network)
+            if network.id in addresses
+        )
+
+    def _group(self, key: str) -> tuple[SecurityGroup, bytes]:
+        if key not in self._groups:
+            members, prefixes = [], defaultdict[int, list[str]](list)
+            for port in (p for p in self._ports if key in self._remote and key in p.groups):
+                if port.is_on_site_network:
+                    members.append(Nic(port.address, port.mac))
+                elif network := self.network_of(port):
+                    prefixes[self.domain(network)] += port.address, *port.pairs
+            senders = [(at, each) for at in sorted(prefixes) for each in _collapsed(prefixes[at])]
+            named = [
+                replace(rule, remote_group=rule.remote_group and self._name(rule.remote_group))
+                for rule in self._rules.get(key, ())
+            ]
+            group = SecurityGroup(tuple(named), tuple(members), tuple(senders))
+            self._groups[key] = group, hashlib.sha256(msgspec.msgpack.encode(group)).digest()
+        return self._groups[key]
+
+    def _rules_by_group(self) -> dict[str, list[Rule]]:
+        found = {name: list(fixed.rules) for name, fixed in FIXED_GROUPS.items()}
+        found |= {group.id: [] for group in self.plan.all(Group)}
+        for rule in self.plan.all(GroupRule):
+            found[rule.group_id] += filter(None, [rules.enforced(rule)])
+        return found
+
+    def _name(self, key: str) -> str:
+        return f"{self.project_id}/{key}"
+
+
+def _collapsed(prefixes: Iterable[str]) -> tuple[str, ...]:
+    """The firewall takes no set whose members overlap."""
+    return tuple(map(str, collapse_addresses(map(parse_network, prefixes))))

@@ -1,0 +1,338 @@
+"""A site leader's side: it joins the projects that the site serves, and keeps their plans current.
+
+The directory's feed is the only signal that a plan has changed, so an idle site sends nothing.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
+
+from skerry.directory import Tokens, project_region
+from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
+from skerry.mapper.ages import some_of
+from skerry.mapper.large_tables import resumable
+from skerry.models.directory import Project
+from skerry.models.plans import (
+    Allowed,
+    ChangedItem,
+    Group,
+    Network,
+    NetworkNames,
+    Plan,
+    PlanCopy,
+    Share,
+    Use,
+)
+from skerry.models.ports import FloatingRow, PortRow
+from skerry.models.servers import Server
+from skerry.net.rpc import any_node
+from skerry.net.topology import Identity
+from skerry.networks import edits, protocol, shares
+from skerry.networks.allowances import has_room, highest, idle_in, with_more
+from skerry.networks.protocol import Inquiry, Readiness, Standing, Statement, Want
+from skerry.runtime.backoff import Backoff
+from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
+
+STEP_S = 3.0
+PROJECTS_AT_ONCE = 32
+# A site leaves a project that has had nothing there at two sweeps in a row.
+SWEEP_EVERY_S = 3600.0
+
+
+class Holders(NamedTuple):
+    """What only the site's compute service knows."""
+
+    # It refuses while a host may yet bring back a server that the site has forgotten.
+    require_all_known: Callable[[Reader], None]
+    # It makes one batch of an item's holders show the plan. False if one has to be asked again.
+    relabel: Callable[[Transaction, ChangedItem, Plan], bool]
+
+
+@dataclass
+class _Round:
+    # One for each request that waits.
+    tokens: list[str] = field(default_factory=list)
+    outcome: asyncio.Future[SkerryError | None] = field(default_factory=asyncio.Future)
+
+
+async def recall(
+    homes: Homes, sites: list[str], asked: tuple[str, str, Allowed]
+) -> tuple[bool, list[str]]:
+    """Whether any of the sites had an idle allowance to return, and those that are silent."""
+
+    async def ask(site: str) -> bool | None:
+        with suppress(SkerryError):
+            return await homes.rpc.call_group(site, protocol.RECALL, asked, STEP_S)
+        return None
+
+    answers = await asyncio.gather(*map(ask, sites))
+    return any(answers), [site for site, gave in zip(sites, answers, strict=True) if gave is None]
+
+
+class Copier:
+    def __init__(self, homes: Homes, tokens: Tokens, holders: Holders) -> None:
+        self._homes, self._tokens, self._holders = homes, tokens, holders
+        self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._next_rounds: dict[tuple[str, Allowed | None], _Round | None] = {}
+        self._is_watching, self._has_news = False, asyncio.Event()
+        # Projects that may need something done, in order.
+        self._noted: dict[str, None] = {}
+        self._busy, self._first_tries = set[str](), asyncio.Semaphore(PROJECTS_AT_ONCE)
+        homes.rpc.serve(protocol.PREPARE, self._prepare, any_node)
+        homes.rpc.serve(protocol.FIND_HOLDER, self._find_holder, any_node)
+        homes.rpc.serve(protocol.RECALL, self._recall, any_node)
+        homes.rpc.serve(protocol.JOIN, self._join, homes.rpc.own_group)
+        homes.while_leading(self._run)
+        homes.while_leading(self._sweep)
+
+    async def _prepare(self, _: Identity, asked: tuple[str, Readiness]) -> str | None:
+        token, (project_id, kind) = asked[0], (asked[1].project_id, asked[1].needs_room_for)
+        await self._admit(token, project_id)
+        await self._homes.write_now(lambda tx: shares.join(tx, project_id, asked[1].for_ports))
+        if (project_id, kind) not in self._next_rounds:
+            self._homes.runtime.spawn(self._run_rounds(project_id, kind), "prepare for a project")
+        next_round = self._next_rounds.get((project_id, kind)) or _Round()
+        self._next_rounds[project_id, kind] = next_round
+        next_round.tokens.append(token)
+        refusal = await asyncio.shield(next_round.outcome)
+        if refusal is None or isinstance(refusal, Unavailable):
+            return refusal.message if refusal else None
+        raise refusal
+
+    async def _run_rounds(self, project_id: str, kind: Allowed | None) -> None:
+        """One exchange at a time, which serves all who began to wait before it."""
+        while (due := self._next_rounds[project_id, kind]) is not None:
+            self._next_rounds[project_id, kind] = None
+            try:
+                if kind is None:
+                    await self._exchange(project_id)
+                else:
+                    await self._gain_room(due.tokens[-1], project_id, kind, len(due.tokens))
+            except SkerryError as error:
+                due.outcome.set_result(error)
+            else:
+                due.outcome.set_result(None)
+        del self._next_rounds[project_id, kind]
+
+    async def _gain_room(self, token: str, project_id: str, kind: Allowed, count: int) -> None:
+        homes, has_recalled_all, silent = self._homes, False, list[str]()
+        while True:
+            share = shares.share_of(homes.local, project_id)
+            if shares.is_confirmed(homes.local, share, for_ports=True) and has_room(share, kind):
+                return
+            if kind in share.overdrawn:
+                await homes.write_now(partial(self._give_back, project_id, kind))
+            used = share.used.get(kind, 0)
+            standing = await self._exchange(project_id, Want(token, kind, used + 1, used + count))
+            if standing.join.granted != share.granted:
+                return  # Another request may have taken it already, and this one then asks again.
+            if has_room(shares.share_of(homes.local, project_id), kind):
+                return
+            if has_recalled_all or not standing.rivals:
+                break
+            gave, silent = await recall(homes, list(standing.rivals), (token, project_id, kind))
+            has_recalled_all = bool(silent) or not gave
+        if silent:
+            raise Unavailable(
+                f"Cannot check the quota, as {some_of(silent)} may hold some. Nothing was done."
+            )
+        raise edits.over_quota(kind, shares.confirmed_copy(homes.local, project_id).limit(kind))
+
+    async def _recall(self, _: Identity, asked: tuple[str, str, Allowed]) -> bool:
+        (token, project_id, kind), homes = asked, self._homes
+        await self._admit(token, project_id)
+        # It may have missed the answer that granted some, or have forgotten that in a restore.
+        await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports=True))
+        await self._exchange(project_id)
+        if had_any := await homes.write_now(partial(self._give_back, project_id, kind)):
+            await self._exchange(project_id)
+        return had_any
+
+    def _give_back(self, project_id: str, kind: Allowed, tx: Transaction) -> bool:
+        self._holders.require_all_known(tx)
+        share = shares.share_of(tx, project_id)
+        if (idle := idle_in(share, kind)) > 0:
+            tx.put(share, returned=with_more(share.returned, kind, idle))
+        return idle > 0
+
+    async def _find_holder(self, _: Identity, inquiry: Inquiry) -> str | None:
+        homes, project_id = self._homes, inquiry.project_id
+        await self._admit(inquiry.token, project_id)
+        if (shares.copy_of(homes.local, project_id) or Plan()).version < inquiry.version:
+            await homes.write_now(lambda tx: shares.join(tx, project_id))
+            await self._exchange(project_id)
+        self._holders.require_all_known(reader := await homes.sync(STEP_S))
+        uses = reader.query(Use).where(project_id=project_id)
+        found = (uses.where(item_id=item_id).first() for item_id in inquiry.item_ids)
+        return next((use.holder_id for use in found if use), None)
+
+    async def _join(self, _: Identity, project_id: str) -> None:
+        self._require_leader()
+        await self._homes.write_now(lambda tx: shares.join(tx, project_id))
+
+    async def _admit(self, token: str, project_id: str) -> None:
+        self._require_leader()
+        (await self._tokens.authenticate(token)).require("member", project_id)
+
+    def _require_leader(self) -> None:
+        if not self._homes.is_leader:
+            raise Elsewhere("This node does not lead its site.", self._homes.leader)
+
+    async def _exchange(self, project_id: str, want: Want | None = None) -> Standing:
+        """Tell the region of the site's share, and store its answer."""
+        homes = self._homes
+        async with self._turns.setdefault(project_id, asyncio.Lock()):
+            share = shares.share_of(homes.local, project_id)
+            if share.turn < homes.local.restored_at:
+                share = await homes.write_now(
+                    lambda tx: tx.put(shares.share_of(tx, project_id), turn=tx.revision)
+                )
+            join = shares.as_join(share, homes.site)
+            copy = shares.copy_of(homes.local, project_id)
+            statement = Statement(join, want, copy.version if copy else None)
+            region = project_region(homes.topology, project_id)
+            try:
+                standing = await homes.write(region, protocol.STATE, statement, STEP_S)
+            except SkerryError as error:
+                raise Unavailable(
+                    f"{homes.site} cannot ask {region} about the project's networks: {error}"
+                ) from None
+            await homes.write_now(partial(_take, share.turn, standing))
+        return standing
+
+    async def _run(self) -> None:
+        homes = self._homes
+        if not self._is_watching:
+            self._is_watching = True
+            for kind in (Share, NetworkNames, ChangedItem, Project):
+                homes.watch(kind, self._note)
+        self._noted = {"": None}
+        while True:
+            self._has_news.clear()
+            noted, self._noted = self._noted, {}
+            for project_id in await self._every_project() if "" in noted else noted:
+                if project_id not in self._busy and self._is_due(project_id):
+                    self._busy.add(project_id)
+                    homes.runtime.spawn(self._see_to(project_id), "copy a project's plan")
+            await self._has_news.wait()
+
+    def _note(self, changes: list[RecordChange[Any]] | None) -> None:
+        """The empty name stands for every project."""
+        if self._homes.is_leader:
+            rows = filter(None, (change.after for change in changes or ()))
+            keys = [row.schema.primary.values(row)[0] for row in rows]
+            self._noted |= dict.fromkeys([""] if changes is None else keys)
+            self._has_news.set()
+
+    async def _every_project(self) -> list[str]:
+        local, collect = self._homes.local, partial(self._homes.runtime.long_work.collect, "")
+        joined = await collect(share.project_id for share in resumable(local.query(Share)))
+        named = resumable(local.query(NetworkNames))
+        return joined + await collect(n.project_id if self._is_meant(n) else None for n in named)
+
+    def _is_meant(self, names: NetworkNames) -> bool:
+        """Whether the project has a network or a reserve here, and so must be ready for a cut."""
+        site, project = self._homes.site, self._homes.local.get(Project, names.project_id)
+        reserves = dict(project.reserves) if project and names.sequence else {}
+        return site in reserves or site in names.networks.values()
+
+    def _lacks_join(self, project_id: str) -> bool:
+        local = self._homes.local
+        share, names = shares.share_of(local, project_id), shares.names_in(local, project_id)
+        has_network = self._homes.site in names.networks.values()
+        return not (share.ports_at if has_network else share.joined_at) and self._is_meant(names)
+
+    def _is_due(self, project_id: str) -> bool:
+        local = self._homes.local
+        if self._lacks_join(project_id):
+            return True
+        if (share := local.get(Share, project_id)) is None:
+            return False
+        copy = shares.copy_of(local, project_id)
+        return (
+            share.confirmed < max(share.turn, local.restored_at)
+            or copy is None
+            or copy.version < shares.names_in(local, project_id).sequence
+            or local.query(ChangedItem).where(project_id=project_id).first() is not None
+        )
+
+    async def _see_to(self, project_id: str) -> None:
+        """Only its first try takes a turn, so a silent region holds up no other's projects."""
+        backoff = Backoff(self._homes.runtime.random, 0.2, 2.0)
+        async with self._first_tries:
+            is_done = await self._try(project_id)
+        while self._homes.is_leader and self._is_due(project_id):
+            if not is_done:
+                await backoff.pause()
+            is_done = await self._try(project_id) and not is_done
+        self._busy.remove(project_id)
+
+    async def _try(self, project_id: str) -> bool:
+        homes = self._homes
+        with suppress(SkerryError):
+            if self._lacks_join(project_id):
+                sites = shares.names_in(homes.local, project_id).networks.values()
+                await homes.write_now(lambda tx: shares.join(tx, project_id, homes.site in sites))
+            changed = homes.local.query(ChangedItem).where(project_id=project_id).all()
+            await self._exchange(project_id)
+            return all([await self._relabel(item) for item in changed])
+        return False
+
+    async def _relabel(self, item: ChangedItem) -> bool:
+        """One that was noted again after the region was asked has to wait for the next answer."""
+
+        def some(seen: ChangedItem, tx: Transaction) -> tuple[bool, ChangedItem | None]:
+            key, plan = (seen.project_id, seen.item_id), shares.copy_of(tx, seen.project_id)
+            if plan is None or tx.get(ChangedItem, *key) != seen:
+                return False, None
+            return self._holders.relabel(tx, seen, plan), tx.get(ChangedItem, *key)
+
+        while True:
+            goes_on, left = await self._homes.write_now(partial(some, item))
+            if not (goes_on and left):
+                return goes_on
+            item = left
+
+    async def _sweep(self) -> None:
+        homes, idle = self._homes, dict[str, int]()
+        while True:
+            await asyncio.sleep(SWEEP_EVERY_S)
+            was_idle, idle = idle, {s.project_id: s.revision for s in homes.local.query(Share)}
+            servers = resumable(homes.local.query(Server)) if idle else ()
+            for busy in await homes.runtime.long_work.collect("", (s.project_id for s in servers)):
+                idle.pop(busy, None)
+            for project_id, _ in sorted(idle.items() & was_idle.items()):
+                with suppress(SkerryError):
+                    await homes.write_now(partial(self._leave, project_id))
+
+    def _leave(self, project_id: str, tx: Transaction) -> None:
+        self._holders.require_all_known(tx)
+        kinds = (Use, PortRow, FloatingRow, ChangedItem)
+        is_used = any(tx.query(kind).where(project_id=project_id).first() for kind in kinds)
+        if not (is_used or self._is_meant(shares.names_in(tx, project_id))):
+            share = shares.share_of(tx, project_id)
+            tx.put(share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted)
+
+
+def _take(turn: int, standing: Standing, tx: Transaction) -> None:
+    project_id = standing.join.project_id
+    before, old = shares.share_of(tx, project_id), tx.get(PlanCopy, project_id)
+    if before.turn == turn and not before.joined_at:
+        tx.delete(before)
+        tx.delete(PlanCopy(project_id=project_id, plan=Plan()))
+        return
+    share = replace(before, confirmed=max(before.confirmed, turn), overdrawn=standing.overdrawn)
+    returned = highest(share.returned, standing.join.returned)
+    if (share := replace(share, granted=standing.join.granted, returned=returned)) != before:
+        tx.put(share)
+    if plan := standing.plan:
+        tx.put(PlanCopy(project_id=project_id, plan=plan))
+        for item in old.plan.items.values() if old else ():
+            now = plan.items.get(item.id)
+            is_renamed = isinstance(item, Group | Network) and not (now and now.name == item.name)
+            if is_renamed and tx.query(Use).where(project_id=project_id, item_id=item.id).first():
+                shares.look_again(tx, project_id, item.id)

@@ -1,0 +1,254 @@
+"""A change to a plan, and the rules that every plan keeps. Nothing here does any I/O."""
+
+from collections import Counter
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
+from skerry.models.plans import (
+    DEFAULT_LIMITS,
+    MAX_MTU,
+    MAX_NETWORKS,
+    AnyItem,
+    Group,
+    GroupRule,
+    Interface,
+    Item,
+    ItemT,
+    Limits,
+    Network,
+    Plan,
+    Router,
+    Subnet,
+)
+from skerry.networks import rules, subnets
+from skerry.runtime.errors import Conflict, Invalid, NotFound
+
+MIN_MTU = 68
+# A plan crosses the WAN whole.
+MAX_PLAN_BYTES = 512 << 10
+_LABELS = ("name", "description", "tags")
+_EDITABLE: dict[type[Item], tuple[str, ...]] = {
+    Group: _LABELS,
+    Network: (*_LABELS, "is_up", "has_security", "site"),
+    Subnet: (*_LABELS, "gateway", "pools", "name_servers", "routes", "has_dhcp"),
+    Router: (*_LABELS, "is_up", "has_gateway", "has_snat"),
+    Interface: _LABELS,
+}
+_FEW = Meta(max_length=500)
+
+
+class Edit(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """All of it is done, or none."""
+
+    add: Annotated[tuple[AnyItem, ...], _FEW] = ()
+    # New values of fields, by their item's id. With `old_tags`, it must still have those.
+    patch: Annotated[dict[str, dict[str, Any]], _FEW] = {}
+    remove: Annotated[tuple[str, ...], _FEW] = ()
+    limits: Limits = {}
+    # The default group and its first rules, for an edit of it. A plan that has it ignores them.
+    defaults: Annotated[tuple[Group | GroupRule, ...], _FEW] = ()
+
+
+def not_found(noun: str, item_id: str) -> NotFound:
+    return NotFound(f"There is no {noun} with the id {item_id[:255]}.")
+
+
+def over_quota(kind: str, limit: int) -> Conflict:
+    """Neutron's status for this is 409."""
+    return Conflict(
+        f"Quota exceeded for resources: ['{kind}']. The limit is {limit}. Nothing was done.",
+        is_over_quota=True,
+    )
+
+
+def tags_changed() -> Conflict:
+    return Conflict("Its tags keep changing. Nothing was done. Try again.", has_other_tags=True)
+
+
+def required(plan: Plan, kind: type[ItemT], item_id: str) -> ItemT:
+    if (item := plan.find(kind, item_id)) is None:
+        raise not_found("item" if kind is Item else kind.noun(), item_id)
+    return item
+
+
+def edited(before: Plan, edit: Edit, now_ms: int) -> Plan:
+    plan = replace(before, items=dict(before.items), limits=_limits(before.limits | edit.limits))
+    for item in (*(() if DEFAULT_GROUP in plan.items else edit.defaults), *edit.add):
+        if item.id in plan.items:
+            raise Conflict(f"The id {item.id} is taken. Nothing was done.")
+        if isinstance(item, Network):
+            item = replace(item, number=_free_number(plan))
+        _put(plan, replace(item, created_at=now_ms, updated_at=now_ms))
+    for item_id, fields in edit.patch.items():
+        _put(plan, replace(_patched(required(plan, Item, item_id), fields), updated_at=now_ms))
+    for item_id in edit.remove:
+        _remove(plan, required(plan, Item, item_id))
+    _check_room(before, plan)
+    return plan
+
+
+def withdrawn(before: Plan, after: Plan) -> dict[str, str | None]:
+    """What servers and ports could use, and now cannot, each with its site. None is any site."""
+    kept = _usable(after)
+    return {item_id: site for item_id, site in _usable(before).items() if item_id not in kept}
+
+
+def counts_in(plan: Plan) -> Counter[str]:
+    counts = Counter(item.kind() for item in plan.items.values())
+    if DEFAULT_GROUP not in plan.items:
+        counts.update({Group.kind(): 1, GroupRule.kind(): len(FIXED_GROUPS[DEFAULT_GROUP].rules)})
+    return counts
+
+
+def gateway_use(subnet: Subnet) -> str:
+    """A subnet's ports hold this, so that none can have the address of a new gateway."""
+    return f"{subnet.id} {subnet.gateway}"
+
+
+def _usable(plan: Plan) -> dict[str, str | None]:
+    """Only a floating address uses a router, for its gateway, or an interface."""
+    sites = {network.id: network.site for network in plan.all(Network)}
+    found: dict[str, str | None] = {**sites}
+    found |= {group.id: None for group in plan.all(Group) if group.id != DEFAULT_GROUP}
+    found |= {gateway_use(subnet): sites[subnet.network_id] for subnet in plan.all(Subnet)}
+    for interface in plan.all(Interface):
+        if required(plan, Router, interface.router_id).has_gateway:
+            site = sites[required(plan, Subnet, interface.subnet_id).network_id]
+            found |= dict.fromkeys((interface.id, interface.router_id), site)
+    return found
+
+
+def _limits(limits: Limits) -> Limits:
+    if unknown := sorted(limits.keys() - DEFAULT_LIMITS.keys()):
+        raise Invalid(f"There is no quota of {unknown[0][:60]!r}. Nothing was done.")
+    return {kind: limit for kind, limit in limits.items() if limit != DEFAULT_LIMITS[kind]}
+
+
+def _check_room(before: Plan, after: Plan) -> None:
+    had, has = counts_in(before), counts_in(after)
+    for kind in DEFAULT_LIMITS:
+        if has[kind] > had[kind] and 0 <= after.limit(kind) < has[kind]:
+            raise over_quota(kind, after.limit(kind))
+    if len(msgspec.msgpack.encode(after.items)) > MAX_PLAN_BYTES:
+        raise Conflict(
+            f"A project's groups, rules, networks and routers may take {MAX_PLAN_BYTES >> 10} kB "
+            "in all. Nothing was done. Delete some, or shorten their descriptions and tags."
+        )
+
+
+def _free_number(plan: Plan) -> int:
+    taken = {network.number for network in plan.all(Network)}
+    for number in range(1, MAX_NETWORKS + 1):
+        if number not in taken:
+            return number
+    raise over_quota(Network.kind(), MAX_NETWORKS)
+
+
+def _patched(item: Any, fields: dict[str, Any]) -> AnyItem:
+    fields = dict(fields)
+    if fields.pop("old_tags", None) not in (None, list(item.tags)):
+        raise tags_changed()
+    if fixed := sorted(fields.keys() - _EDITABLE.get(type(item), ())):
+        raise Invalid(f"A {item.noun()}'s {fixed[0][:60]} cannot change. Nothing was done.")
+    if isinstance(item, Network) and item.site:
+        fields = fields | {"site": item.site}
+    try:
+        patched: AnyItem = msgspec.convert(msgspec.to_builtins(item) | fields, type(item))
+    except msgspec.ValidationError as error:
+        raise Invalid(f"The {item.noun()} would not be valid: {error}") from None
+    return patched
+
+
+def _put(plan: Plan, item: AnyItem) -> None:
+    match item:
+        case Group():
+            _check_group(item)
+        case GroupRule():
+            _check_rule(plan, item)
+        case Network() if not MIN_MTU <= item.mtu <= MAX_MTU:
+            raise Invalid(f"A network's mtu is from {MIN_MTU} to {MAX_MTU}.")
+        case Subnet():
+            _check_subnet(plan, item)
+        case Interface():
+            _check_interface(plan, item)
+    plan.items[item.id] = item
+    if isinstance(item, Network):
+        _share_site(plan, item.id)
+    elif isinstance(item, Interface):
+        _share_site(plan, required(plan, Subnet, item.subnet_id).network_id)
+
+
+def _check_group(group: Group) -> None:
+    if group.id == DEFAULT_GROUP != group.name:
+        raise Conflict("The default security group cannot be renamed. Nothing was done.")
+    if group.id != DEFAULT_GROUP and FIXED_GROUPS.keys() & {group.id, group.name}:
+        raise Conflict(f"The security group {group.name} already exists. Nothing was done.")
+
+
+def _check_rule(plan: Plan, rule: GroupRule) -> None:
+    rules.check(rule)
+    required(plan, Group, rule.group_id)
+    if rule.remote_group_id is not None and rule.remote_group_id not in FIXED_GROUPS:
+        required(plan, Group, rule.remote_group_id)
+    for other in plan.all(GroupRule):
+        is_alike = (other.group_id, other.first_port) == (rule.group_id, rule.first_port)
+        if is_alike and rules.meaning_of(other) == rules.meaning_of(rule):
+            raise Conflict(f"Security group rule already exists. Rule id is {other.id}.")
+
+
+def _check_subnet(plan: Plan, subnet: Subnet) -> None:
+    required(plan, Network, subnet.network_id)
+    subnets.check(subnet)
+    _check_apart(subnet, plan.subnets_of(subnet.network_id), "of the same network")
+    old = plan.find(Subnet, subnet.id)
+    if old and old.gateway != subnet.gateway and plan.interface_on(subnet.id):
+        raise Conflict(f"A router has the gateway of subnet {subnet.id}. Nothing was done.")
+
+
+def _check_interface(plan: Plan, interface: Interface) -> None:
+    router = required(plan, Router, interface.router_id)
+    subnet = required(plan, Subnet, interface.subnet_id)
+    if subnet.gateway is None:
+        raise Invalid(f"Subnet {subnet.id} has no gateway_ip for a router to take.")
+    if other := plan.interface_on(subnet.id):
+        raise Invalid(f"Router {other.router_id} already has a port on subnet {subnet.id}.")
+    if (joined := plan.router_of(subnet.network_id)) and joined != router:
+        raise Conflict(f"A network has one router, and this one's is {joined.id}.")
+    _check_apart(subnet, plan.subnets_behind(router.id), "on the same router")
+
+
+def _check_apart(subnet: Subnet, others: list[Subnet], relation: str) -> None:
+    network = subnets.parse_cidr(subnet.cidr)
+    for other in others:
+        if other.id != subnet.id and network.overlaps(subnets.parse_cidr(other.cidr)):
+            raise Invalid(f"{subnet.cidr} overlaps with another subnet {relation}, {other.cidr}.")
+
+
+def _share_site(plan: Plan, network_id: str) -> None:
+    joined = plan.networks_with(network_id)
+    sites = sorted({network.site for network in joined} - {""})
+    if len(sites) > 1:
+        raise Conflict(
+            f"A router joins networks at one site, and these are at {sites[0]} and {sites[1]}. "
+            "Nothing was done."
+        )
+    for network in joined if sites else ():
+        plan.items[network.id] = replace(network, site=sites[0])
+
+
+def _remove(plan: Plan, item: Item) -> None:
+    """A group takes the rules that name it along, and a network its subnets."""
+    gone = {item.id, *(subnet.id for subnet in plan.subnets_of(item.id))}
+    gone |= {r.id for r in plan.all(GroupRule) if item.id in (r.group_id, r.remote_group_id)}
+    for interface in plan.all(Interface):
+        if gone & {interface.router_id, interface.subnet_id}:
+            raise Conflict(
+                f"The {item.noun()} is in use: router {interface.router_id} has a port on subnet "
+                f"{interface.subnet_id}. Nothing was done. Remove that interface first."
+            )
+    for item_id in gone:
+        del plan.items[item_id]

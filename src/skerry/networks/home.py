@@ -1,0 +1,216 @@
+"""A region's side: it decides its projects' plans, and grants sites their allowances.
+
+Only sites know what is in use. So whatever an edit withdraws is first marked as closing, and goes
+only once every joined site has seen that mark and has no use of it.
+"""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+
+from skerry.directory import Tokens, log, project_region, ticks
+from skerry.directory.home import require_restored
+from skerry.mapper import Homes, Reader, Transaction, replace
+from skerry.mapper.large_tables import resumable
+from skerry.models.directory import Project, Role
+from skerry.models.plans import (
+    ALLOWED_KINDS,
+    Allowed,
+    Group,
+    Join,
+    Network,
+    NetworkNames,
+    Plan,
+    Router,
+    StoredPlan,
+)
+from skerry.net.rpc import any_node
+from skerry.net.topology import Identity
+from skerry.networks import edits, ids, protocol
+from skerry.networks.allowances import allowance_of, highest, with_more
+from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
+from skerry.networks.recovery import PLANS, digest_of, recover_plans
+from skerry.recovery import DEPOSITS, Deposits
+from skerry.runtime.errors import Elsewhere, Forbidden, Invalid, SkerryError, Unavailable
+
+# Longer than any request, so that its endpoint has given the deletion up.
+REOPEN_AFTER_S = 12.0
+RETRY_S = 1.0
+FIRST_GRANT = 8
+# Beyond its need, a site is granted at most this share of what is free.
+SPARE_SHARE = 1 / 16
+
+
+def require_upgraded(reader: Reader) -> None:
+    if not ticks.has_begun(reader):
+        raise Unavailable(
+            "Some nodes are not upgraded yet, and know no ports, networks or security groups of a "
+            "project's own. Nothing was done. Finish the upgrade, and try again."
+        )
+
+
+class PlanHome:
+    def __init__(self, homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
+        self._homes, self._tokens, self._deposits = homes, tokens, deposits
+        self._origin = homes.topology.group(homes.group).number
+        self._has_news = asyncio.Event()
+        homes.rpc.serve(protocol.PLAN, self._read_plan, any_node)
+        homes.serve_read(protocol.JOINS, self._read_joins, any_node)
+        deposits.serve_write(protocol.CHANGE, self._change, any_node)
+        deposits.serve_write(protocol.REOPEN, self._reopen, any_node)
+        deposits.serve_write(protocol.STATE, self._state, lambda peer: peer.role == "site")
+        recover_plans(homes, deposits)
+        homes.watch(StoredPlan, lambda _: self._has_news.set())
+        homes.while_leading(self._tidy)
+
+    async def _read_plan(self, _: Identity, asked: tuple[str, str]) -> Plan:
+        """It shows no change that a restore could undo."""
+        (token, project_id), homes = asked, self._homes
+        if not homes.is_leader:
+            raise Elsewhere("This node does not lead its region.", homes.leader)
+        (await self._tokens.authenticate(token)).require("reader", project_id)
+        plan, failure = self._plan(await homes.sync(), project_id), asyncio.Future[object]()
+        self._deposits.when_stored(failure.set_result)
+        if error := await asyncio.shield(failure):
+            raise Unavailable(f"{homes.group} cannot confirm the project's networks. {error}")
+        return plan
+
+    def _read_joins(self, reader: Reader, asked: tuple[str, str]) -> list[Join]:
+        token, project_id = asked
+        self._tokens.check(token).require("reader", project_id)
+        self._require_home(reader, project_id)
+        return self._joins(reader, project_id)
+
+    def _change(self, tx: Transaction, change: Change) -> Changed | Awaited:
+        project_id, proof = change.project_id, change.clearance
+        role: Role = "admin" if change.edit.limits else "member"
+        self._tokens.check(change.token).require(role, project_id)
+        require_upgraded(tx)
+        before = self._plan(tx, project_id)
+        if not (before.version or tx.row(Project, project_id)):
+            raise edits.not_found("project", project_id)
+        after = edits.edited(before, change.edit, tx.now_ms)
+        gone = edits.withdrawn(before, after)
+        places = set(gone.values())
+        joined = (join.site for join in self._joins(tx, project_id) if join.is_joined)
+        sites = frozenset(site for site in joined if places & {site, None})
+        is_clear = sites <= proof.sites and proof.epoch == tx.restored_at
+        was_seen = all(0 < before.closing.get(item_id, 0) <= proof.version for item_id in gone)
+        if not sites or (is_clear and was_seen):
+            closing = {key: at for key, at in before.closing.items() if key not in gone}
+            return Changed(self._store(tx, project_id, replace(after, closing=closing)))
+        # Not before the sites have been asked once, as the mark would refuse launches for nothing.
+        if is_clear and not gone.keys() <= before.closing.keys():
+            closing = dict.fromkeys(gone, log.next_sequence(tx, self._origin)) | before.closing
+            before = self._store(tx, project_id, replace(before, closing=closing))
+        return Awaited(Clearance(before.version, tx.restored_at, sites), tuple(gone))
+
+    def _reopen(self, tx: Transaction, inquiry: Inquiry) -> None:
+        self._tokens.check(inquiry.token).require("member", inquiry.project_id)
+        plan = self._plan(tx, inquiry.project_id)
+        closing = {key: at for key, at in plan.closing.items() if key not in inquiry.item_ids}
+        if closing != plan.closing:
+            self._store(tx, inquiry.project_id, replace(plan, closing=closing))
+
+    def _state(self, tx: Transaction, statement: protocol.Statement) -> protocol.Standing:
+        said, site = statement.join, tx.peer.site
+        project_id = said.project_id
+        if said.site != site:
+            raise Forbidden("A site speaks only for itself.")
+        require_upgraded(tx)
+        plan = self._plan(tx, project_id)
+        join = before = tx.get(Join, project_id, site) or Join(project_id=project_id, site=site)
+        if said.turn >= join.turn:
+            join = replace(join, turn=said.turn, is_joined=said.is_joined, has_ports=said.has_ports)
+        given = {kind: min(n, join.granted.get(kind, 0)) for kind, n in said.returned.items()}
+        join = replace(join, returned=highest(join.returned, given))
+        others = [each for each in self._joins(tx, project_id) if each.site != site]
+
+        def free(kind: Allowed) -> int:
+            limit = plan.limit(kind) % 2**31
+            return limit - sum(allowance_of(each, kind) for each in (join, *others))
+
+        rivals: list[str] = []
+        if want := statement.want:
+            self._tokens.check(want.token).require("member", project_id)
+            held, left = allowance_of(join, want.kind), free(want.kind)
+            if want.least - held > left:
+                rivals = [each.site for each in others if allowance_of(each, want.kind)]
+            elif want.least > held:
+                spare = min(max(FIRST_GRANT, held), int(left * SPARE_SHARE))
+                more = min(left, max(want.least, want.most) - held + spare)
+                join = replace(join, granted=with_more(join.granted, want.kind, more))
+        # A project that never existed gets no rows.
+        if join != before and (plan.version or tx.row(Project, project_id)):
+            tx.put(join)
+            names = tx.get(NetworkNames, project_id)
+            if join.has_ports and not (names and names.has_ports):
+                plan = self._store(tx, project_id, plan)
+        news = None if plan.version == statement.version else plan
+        overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)
+        return protocol.Standing(join, news, overdrawn, tuple(rivals))
+
+    def _require_home(self, reader: Reader, project_id: str) -> None:
+        if project_region(self._homes.topology, project_id) != self._homes.group:
+            raise Invalid("This region is not the home of that project.")
+        require_restored(reader)
+        DEPOSITS.require(reader)
+        PLANS.require(reader)
+
+    def _plan(self, reader: Reader, project_id: str) -> Plan:
+        self._require_home(reader, project_id)
+        stored, names = reader.get(StoredPlan, project_id), reader.get(NetworkNames, project_id)
+        return replace(stored.plan if stored else Plan(), version=names.sequence if names else 0)
+
+    def _joins(self, reader: Reader, project_id: str) -> list[Join]:
+        find, joins = self._homes.topology.find, reader.query(Join).where(project_id=project_id)
+        return [join for join in joins if not ((site := find(join.site)) and site.retired)]
+
+    def _store(self, tx: Transaction, project_id: str, plan: Plan) -> Plan:
+        plan = replace(plan, version=log.next_sequence(tx, self._origin))
+        since = min(plan.closing.values(), default=None)
+        tx.put(StoredPlan(project_id=project_id, plan=plan, closes_since=since))
+        names = self._names_of(tx, project_id, plan)
+        log.append(tx, self._origin, NetworkNames, (project_id,), names)
+        return plan
+
+    def _names_of(self, reader: Reader, project_id: str, plan: Plan) -> NetworkNames:
+        return NetworkNames(
+            sequence=plan.version,
+            project_id=project_id,
+            id_prefix=ids.prefix_of(project_id),
+            groups={group.id: group.name for group in plan.all(Group)},
+            networks={network.id: network.site for network in plan.all(Network)},
+            has_routers=any(plan.all(Router)),
+            limits=plan.limits,
+            digest=digest_of(plan),
+            has_ports=any(join.has_ports for join in self._joins(reader, project_id)),
+        )
+
+    async def _tidy(self) -> None:
+        """Mend what a restore has parted, and reopen what a deletion that died has left closing."""
+        homes, due = self._homes, dict[str, int]()
+        if homes.local.restored_at:
+            while log.is_restoring(homes.local) or PLANS.is_pending(homes.local):
+                await asyncio.sleep(RETRY_S)
+            for kind in (StoredPlan, NetworkNames):
+                rows = resumable(homes.local.query(kind))
+                found = (row.project_id for row in rows)  # type: ignore[attr-defined]
+                due |= dict.fromkeys(await homes.runtime.long_work.collect("", found), 0)
+            due = {p: 0 for p in due if project_region(homes.topology, p) == homes.group}
+        while True:
+            for project_id, through in list(due.items()):
+                with suppress(SkerryError):
+                    await homes.write_now(partial(self._mend, project_id, through))
+                    del due[project_id]
+            self._has_news.clear()
+            closing = homes.local.query(StoredPlan).where(closes_since__gte=0)
+            due |= {stored.project_id: stored.plan.version for stored in closing}
+            await (asyncio.sleep(REOPEN_AFTER_S) if due else self._has_news.wait())
+
+    def _mend(self, project_id: str, reopens_through: int, tx: Transaction) -> None:
+        plan, names = self._plan(tx, project_id), tx.get(NetworkNames, project_id)
+        closing = {key: at for key, at in plan.closing.items() if at > reopens_through}
+        is_named = names and replace(names, revision=0) == self._names_of(tx, project_id, plan)
+        if closing != plan.closing or not is_named:
+            self._store(tx, project_id, replace(plan, closing=closing))

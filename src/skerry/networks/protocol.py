@@ -1,0 +1,98 @@
+"""What endpoints, sites and a project's region say to each other about its plan."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from skerry.mapper import Procedure
+from skerry.models.plans import Allowed, Join, Plan
+from skerry.net.rpc import Method
+from skerry.networks.edits import Edit
+
+
+class Clearance(Struct, frozen=True):
+    """These sites use nothing that an edit withdraws. Each had at least this version."""
+
+    version: int = 0
+    # The region's latest restore, which could have hidden that something was reopened.
+    epoch: int = 0
+    sites: frozenset[str] = frozenset()
+
+
+class Change(Struct, frozen=True):
+    token: str
+    project_id: str
+    edit: Edit
+    clearance: Clearance = Clearance()
+
+
+class Changed(Struct, frozen=True, tag=True):
+    plan: Plan
+
+
+class Awaited(Struct, frozen=True, tag=True):
+    """The edit is not made. It can be sent again with `clearance`, once that is true."""
+
+    clearance: Clearance
+    item_ids: tuple[str, ...]
+
+
+class Want(Struct, frozen=True):
+    """The allowance that a site asks for, which takes a member's token."""
+
+    token: str
+    kind: Allowed
+    least: int
+    most: int
+
+
+class Statement(Struct, frozen=True):
+    """A site's Join as it would have it, except for `granted`."""
+
+    join: Join
+    want: Want | None = None
+    # It is sent the plan unless it has this version.
+    version: int | None = None
+
+
+class Standing(Struct, frozen=True):
+    join: Join
+    plan: Plan | None
+    overdrawn: tuple[Allowed, ...]
+    # If it was granted less than it needs: the other sites that have an allowance.
+    rivals: tuple[str, ...]
+
+
+class Readiness(Struct, frozen=True, omit_defaults=True):
+    """What a site must do before it can decide a request. Its refusal carries one."""
+
+    project_id: str
+    for_ports: bool = False
+    needs_room_for: Allowed | None = None
+
+
+class Inquiry(Struct, frozen=True):
+    token: str
+    project_id: str
+    version: int
+    item_ids: Annotated[tuple[str, ...], Meta(max_length=2000)]
+
+
+# At the region.
+CHANGE = Procedure[Change, Changed | Awaited]("networks.change", Change, Changed | Awaited)
+REOPEN = Procedure[Inquiry, None]("networks.reopen", Inquiry, None)
+STATE = Procedure[Statement, Standing]("networks.state", Statement, Standing)
+# These two take a token and a project.
+PLAN = Method[tuple[str, str], Plan]("networks.plan", tuple[str, str], Plan)
+JOINS = Procedure[tuple[str, str], list[Join]]("networks.joins", tuple[str, str], list[Join])
+
+# At a site's leader. Each takes a token. The first says whom it could not reach, if anybody.
+PREPARE = Method[tuple[str, Readiness], str | None](
+    "networks.prepare", tuple[str, Readiness], str | None
+)
+# It gives the id of a server or port that uses one of the items.
+FIND_HOLDER = Method[Inquiry, str | None]("networks.find_holder", Inquiry, str | None)
+# It returns a project's idle allowance to the region, and says whether there was any.
+RECALL = Method[tuple[str, str, Allowed], bool]("networks.recall", tuple[str, str, Allowed], bool)
+# At a site's leader, from its own nodes: join this project.
+JOIN = Method[str, None]("networks.join", str, None)

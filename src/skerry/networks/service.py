@@ -1,0 +1,192 @@
+"""An endpoint's side: reading and changing a project's plan, and getting a site ready for it."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from itertools import count
+from typing import TypeVar
+
+import msgspec
+
+from skerry.directory import Caller, Tokens
+from skerry.directory.editor import Editor
+from skerry.directory.placement import UUID_ID, home_of
+from skerry.mapper import Homes
+from skerry.mapper.ages import some_of
+from skerry.models.plans import ALLOWED_KINDS, Join, Limits, NetworkNames, Plan
+from skerry.networks import ids, protocol, shares
+from skerry.networks.allowances import allowance_of
+from skerry.networks.copier import STEP_S, recall
+from skerry.networks.edits import Edit
+from skerry.networks.protocol import Awaited, Change, Clearance, Inquiry, Readiness
+from skerry.networks.recovery import digest_of
+from skerry.runtime.errands import time_left
+from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, SkerryError, Unavailable
+
+T = TypeVar("T")
+
+# With less time left, a write could only end in doubt.
+LAST_TRY_S = 1.0
+MAX_KEPT_PLANS = 64
+
+
+class Networks:
+    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+        self._homes, self._copy, self._clock = homes, tokens.copy, homes.runtime.clock
+        self._editor = Editor(homes, tokens.copy)
+        # By project, least recently read first.
+        self._kept: dict[str, Plan] = {}
+
+    def names(self, project_id: str) -> NetworkNames:
+        """Like the rest of this site's directory, they may lack the last few seconds' changes."""
+        return shares.names_in(self._homes.local, project_id)
+
+    def may_have(self, project_id: str, test: Callable[[NetworkNames], object]) -> bool:
+        """False spares reading its plan. A deletion counts only once no restore could undo it."""
+        return any(
+            test(shares.names_in(r, project_id)) for r in (self._homes.local, self._copy.local)
+        )
+
+    async def latest_names(self, project_id: str) -> NetworkNames:
+        """Before any answer that something does not exist."""
+        await self._copy.catch_up(home_of(self._homes.topology, project_id))
+        return self.names(project_id)
+
+    async def plan(self, caller: Caller, project_id: str) -> Plan:
+        """As recent as `names`."""
+        caller.require("reader", project_id)
+        homes, version = self._homes, self.names(project_id).sequence
+        if not version:
+            return Plan()
+        plan = self._kept.get(project_id)
+        if plan is None or plan.version < version:
+            plan = shares.copy_of(homes.local, project_id)
+        if plan is None or plan.version < version:
+            asked = caller.token, project_id
+            region = self._region(project_id)
+            try:
+                plan = await homes.rpc.call_group(region, protocol.PLAN, asked, 2 * STEP_S)
+            except OutcomeUnknown as error:
+                raise Unavailable(f"Cannot read the project's networks: {error}") from None
+        return self._keep(project_id, plan)
+
+    async def plan_with(self, caller: Caller, item_id: str) -> tuple[str, Plan] | None:
+        """The project that has the item, and its plan. None if the caller can see no such item."""
+        prefix = item_id[: ids.PREFIX_LENGTH]
+        may_see = caller.is_admin or prefix == ids.prefix_of(caller.project_id)
+        for is_level in (False, True) if may_see and UUID_ID.fullmatch(item_id) else ():
+            if is_level:
+                await self._copy.catch_up(home_of(self._homes.topology, item_id))
+            for names in self._homes.local.query(NetworkNames).where(id_prefix=prefix).all():
+                if caller.has("reader", owner := names.project_id):
+                    plan = await self.plan(caller, owner)
+                    if item_id in plan.items:
+                        return owner, plan
+        return None
+
+    def require_can_learn(self, project_id: str, group_ids: Iterable[str]) -> None:
+        """Before a launch at this site, which must not accept groups whose rules it cannot get."""
+        homes, region = self._homes, home_of(self._homes.topology, project_id)
+        copy = shares.copy_of(homes.local, project_id) or Plan()
+        if not copy.items.keys() >= set(group_ids):
+            down = sum(homes.rpc.is_down(member.name) for member in region.members)
+            if 2 * down > len(region.members) or homes.rpc.is_out_of_reach(region.name):
+                raise Unavailable(
+                    f"{homes.site} lacks those security groups, and cannot reach {region.name}. "
+                    "Nothing was created."
+                )
+
+    async def joins(self, caller: Caller, project_id: str) -> list[Join]:
+        asked = caller.token, project_id
+        return await self._homes.read(self._region(project_id), protocol.JOINS, asked, STEP_S)
+
+    async def change(self, caller: Caller, project_id: str, edit: Edit) -> Plan:
+        clearance, region = Clearance(), self._region(project_id)
+        confirm = self._editor.before_change(NetworkNames, (project_id,))
+        while True:
+            change = Change(caller.token, project_id, edit, clearance)
+            outcome = await self._homes.write(region, protocol.CHANGE, change)
+            if not isinstance(outcome, Awaited):
+                break
+            may_be_closing, clearance = bool(clearance.sites), outcome.clearance
+            inquiry = Inquiry(caller.token, project_id, clearance.version, outcome.item_ids)
+            try:
+                await self._require_unused(sorted(clearance.sites), inquiry)
+                self._require_time()
+            except Refused:
+                with suppress(SkerryError):
+                    if may_be_closing:
+                        await self._homes.write(region, protocol.REOPEN, inquiry, LAST_TRY_S)
+                raise
+        digest = digest_of(outcome.plan)
+        await confirm(lambda names: names is not None and names.digest == digest)
+        return self._keep(project_id, outcome.plan)
+
+    async def set_limits(self, caller: Caller, project_id: str, limits: Limits) -> Plan:
+        """It returns only once no site can pass them."""
+        plan = await self.change(caller, project_id, Edit(limits=limits))
+        for kind in (kind for kind in ALLOWED_KINDS if kind in limits):
+            try:
+                joins = await self.joins(caller, project_id)
+            except SkerryError as error:
+                raise OutcomeUnknown(f"The limit is stored, but not confirmed: {error}") from None
+            held = {join.site: n for join in joins if (n := allowance_of(join, kind))}
+            if 0 <= plan.limit(kind) < sum(held.values()):
+                _, silent = await recall(self._homes, list(held), (caller.token, project_id, kind))
+                if silent:
+                    raise OutcomeUnknown(
+                        f"The limit is stored, but {some_of(silent)} can pass it until it hears."
+                    )
+        return plan
+
+    async def when_ready(self, caller: Caller, site: str, attempt: Callable[[], Awaitable[T]]) -> T:
+        """Run a request at that site, and prepare the site if it says that it needs that."""
+        for tried in count():
+            try:
+                return await attempt()
+            except Refused as refusal:
+                if tried >= refusal.details.get("tries", 0):
+                    raise
+                site = refusal.details.get("site", site)
+                asked = caller.token, msgspec.convert(refusal.details["readiness"], Readiness)
+            left_s = self._require_time()
+            try:
+                if lack := await self._homes.rpc.call_group(site, protocol.PREPARE, asked, left_s):
+                    raise Unavailable(lack)
+            except OutcomeUnknown as error:
+                raise Unavailable(f"Cannot prepare {site}: {error} Nothing was done.") from None
+            self._require_time()
+        raise AssertionError("count() has no end")
+
+    async def _require_unused(self, sites: list[str], inquiry: Inquiry) -> None:
+        rpc, within_s = self._homes.rpc, min(STEP_S, self._require_time())
+
+        async def ask(site: str) -> str | SkerryError | None:
+            try:
+                return await rpc.call_group(site, protocol.FIND_HOLDER, inquiry, within_s)
+            except SkerryError as error:
+                return error
+
+        answers = dict(zip(sites, await asyncio.gather(*map(ask, sites)), strict=True))
+        for site, holder in answers.items():
+            if isinstance(holder, str):
+                raise Conflict(
+                    f"It is in use by the server or port {holder}, at {site}. Nothing was done."
+                )
+        if silent := [site for site, answer in answers.items() if answer]:
+            raise Unavailable(f"Cannot ask {some_of(silent)} if it is in use. Nothing was done.")
+
+    def _require_time(self) -> float:
+        if (left_s := time_left(self._clock) - LAST_TRY_S) <= 0:
+            raise Unavailable("The request ran out of time. Nothing was done. Try again.")
+        return left_s
+
+    def _keep(self, project_id: str, plan: Plan) -> Plan:
+        self._kept.pop(project_id, None)
+        self._kept[project_id] = plan
+        if len(self._kept) > MAX_KEPT_PLANS:
+            del self._kept[next(iter(self._kept))]
+        return plan
+
+    def _region(self, project_id: str) -> str:
+        return home_of(self._homes.topology, project_id).name

@@ -1,0 +1,99 @@
+"""What a site's transactions may do with a project's plan, and the rows that say what they use."""
+
+from collections.abc import Iterator, Set
+from contextlib import contextmanager
+
+import msgspec
+
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.plans import Allowed, ChangedItem, Join, NetworkNames, Plan, PlanCopy, Share, Use
+from skerry.networks.allowances import has_room, with_more
+from skerry.networks.protocol import Readiness
+from skerry.runtime.errors import Refused, Unavailable
+
+
+def share_of(reader: Reader, project_id: str) -> Share:
+    return reader.get(Share, project_id) or Share(project_id=project_id)
+
+
+def as_join(share: Share, site: str) -> Join:
+    """Without what it was granted, which only the region decides."""
+    join = Join(project_id=share.project_id, site=site, turn=share.turn, returned=share.returned)
+    return replace(join, is_joined=share.joined_at > 0, has_ports=share.ports_at > 0)
+
+
+def copy_of(reader: Reader, project_id: str) -> Plan | None:
+    """As the region last sent it, which may be a while ago."""
+    copy = reader.get(PlanCopy, project_id)
+    return copy.plan if copy and copy.revision > reader.restored_at else None
+
+
+def names_in(reader: Reader, project_id: str) -> NetworkNames:
+    return reader.get(NetworkNames, project_id) or NetworkNames(project_id=project_id, id_prefix="")
+
+
+def unready(
+    readiness: Readiness, message: str = "", kind: type[Refused] = Unavailable, tries: int = 50
+) -> Refused:
+    """Its endpoint prepares the site and asks again. After that many tries, the refusal stands."""
+    message = message or "The site has yet to hear of the project's networks. Nothing was done."
+    return kind(message, readiness=msgspec.to_builtins(readiness), tries=tries)
+
+
+@contextmanager
+def naming(site: str) -> Iterator[None]:
+    """For a launch, whose endpoint may have tried several sites."""
+    try:
+        yield
+    except Refused as refusal:
+        if "readiness" in refusal.details:
+            refusal.details["site"] = site
+        raise
+
+
+def is_confirmed(reader: Reader, share: Share, for_ports: bool = False) -> bool:
+    since = share.ports_at if for_ports else share.joined_at
+    return since > 0 and share.confirmed >= max(since, reader.restored_at)
+
+
+def confirmed_copy(reader: Reader, project_id: str, for_ports: bool = False) -> Plan:
+    """Nothing in it can be removed without this site's word."""
+    plan = copy_of(reader, project_id)
+    if plan is None or not is_confirmed(reader, share_of(reader, project_id), for_ports):
+        raise unready(Readiness(project_id, for_ports))
+    return plan
+
+
+def join(tx: Transaction, project_id: str, for_ports: bool = False) -> Share:
+    """The site's leader then tells the region, and gets a copy."""
+    share, now = share_of(tx, project_id), tx.revision
+    if share.joined_at and (share.ports_at or not for_ports):
+        return share
+    return tx.put(share, joined_at=share.joined_at or now, ports_at=now * for_ports, turn=now)
+
+
+def require_room(reader: Reader, project_id: str, kind: Allowed) -> None:
+    share = share_of(reader, project_id)
+    if not (is_confirmed(reader, share, for_ports=True) and has_room(share, kind)):
+        raise unready(
+            Readiness(project_id, for_ports=True, needs_room_for=kind),
+            "Other requests took the quota that this site was granted. Nothing was done.",
+        )
+
+
+def count(tx: Transaction, project_id: str, kind: Allowed, more: int) -> None:
+    share = share_of(tx, project_id)
+    tx.put(replace(share, used=with_more(share.used, kind, more)))
+
+
+def hold(tx: Transaction, project_id: str, holder_id: str, old: Set[str], new: Set[str]) -> None:
+    """Record which items a server or a port uses. The caller has checked that it may."""
+    for item_id in sorted(old - new):
+        tx.delete(Use(project_id=project_id, item_id=item_id, holder_id=holder_id))
+    for item_id in sorted(new - old):
+        tx.put(Use(project_id=project_id, item_id=item_id, holder_id=holder_id))
+
+
+def look_again(tx: Transaction, project_id: str, item_id: str) -> None:
+    """Have the item's holders compared with the plan, as the region has it after this."""
+    tx.put(ChangedItem(project_id=project_id, item_id=item_id))

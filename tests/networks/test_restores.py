@@ -1,0 +1,112 @@
+"""A restored site takes its servers' ports back from its hosts, and a region its plans."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from tests.compute.sites import Site
+from tests.compute.test_adoption import go_back
+from tests.compute.test_restore import back_up, restore
+from tests.networks.neutron import SSH, address_of, in_groups, on
+
+FAR = "site-004"
+IN_PLAN = ("security_group", "network", "router")
+
+
+@pytest.fixture
+def site(fleet):
+    return Site(fleet, FAR)
+
+
+def state_of(neutron, kinds=("port", "floatingip", *IN_PLAN)):
+    neutron.client.fleet.world.run_for(5)
+    return [row | {"updated_at": ""} for kind in kinds for row in neutron.listed(kind)]
+
+
+def test_a_site_that_forgot_a_whole_project_gets_it_back(site, neutron):
+    backup = back_up(site)
+    network, web = neutron.network(site=FAR), neutron.make("security_group", name="web")
+    router, flat = neutron.router(network), neutron.named("network", FAR)
+    inner, outer = neutron.port(network), neutron.port(flat)
+    site.tenant.boot(**on(inner, outer, network))
+    site.tenant.boot(site=FAR, **in_groups("web"))
+    floating = neutron.floating(port_id=inner["id"]).json["floatingip"]
+    neutron.set_limits(port=2).expect(200)
+    before = state_of(neutron)
+    go_back(site, backup)
+    assert state_of(neutron) == before
+    neutron.delete("security_group", web).expect(409)
+    neutron.interface("remove", router, network).expect(409)
+    assert b"Quota" in neutron.post("port", network_id=flat["id"]).expect(409).body
+    for at, address in (
+        (network, address_of(inner)),
+        (flat, address_of(outer)),
+        (flat, floating["floating_ip_address"]),
+    ):
+        site.tenant.launch(networks=[{"uuid": at["id"], "fixed_ip": address}]).expect(409)
+
+
+@pytest.mark.parametrize("giver", [0, 1])
+def test_ports_and_addresses_that_changed_hands_stay_with_their_new_holders(site, neutron, giver):
+    network, flat = neutron.network(site=FAR), neutron.named("network", FAR)
+    neutron.router(network)
+    servers = [site.tenant.boot(**on(network)) for _ in range(2)]
+    assert len(set(map(site.host_of, servers))) == 2
+    old, new = servers[giver], servers[1 - giver]
+    floating = neutron.floating(port_id=neutron.ports_of(old)[0]["id"]).json["floatingip"]
+    (new_first,), plain = neutron.ports_of(new), site.tenant.boot(**on(flat))
+    moved, inner, outer = neutron.port(network), neutron.port(network), neutron.port(flat)
+    for port in (moved, inner, outer):
+        neutron.attach(old, port_id=port["id"]).expect(200)
+    backup = back_up(site)
+
+    neutron.put("floatingip", floating, port_id=new_first["id"]).expect(200)
+    neutron.detach(old, moved).expect(202)
+    neutron.attach(new, port_id=moved["id"]).expect(200)
+    (of_plain,) = neutron.ports_of(plain)
+    neutron.destroy(plain)
+    for port in (inner, outer):
+        neutron.delete("port", port).expect(204)
+    for port in (inner, of_plain):
+        fixed_ips = [{"ip_address": address_of(port)}]
+        neutron.attach(new, net_id=port["network_id"], fixed_ips=fixed_ips).expect(200)
+    site.tenant.boot(networks=[{"uuid": flat["id"], "fixed_ip": address_of(outer)}])
+    before = state_of(neutron)
+    go_back(site, backup)
+    assert state_of(neutron) == before
+
+
+def test_nothing_is_deleted_or_given_out_while_a_host_may_yet_bring_a_port_back(site, neutron):
+    network = neutron.network(site=FAR)
+    backup = back_up(site)
+    server_id = site.tenant.boot(**on(network))
+    (port,), host = neutron.ports_of(server_id), site.host_of(server_id)
+    site.world.run_for(5)
+    site.switch_off(host)
+    restore(site, backup)
+    site.world.run_for(20)
+    neutron.delete("network", network).expect(503)
+    neutron.post("port", network_id=network["id"]).expect(503)
+    neutron.get("port", port).expect(503)
+    site.switch_on(host)
+    site.world.run_for(20)
+    assert neutron.show("port", port)["device_id"] == server_id
+
+
+def test_a_restored_region_keeps_every_confirmed_change_and_waits_for_no_cut_site(fleet, neutron):
+    web = neutron.make("security_group", name="web")
+    region = SimpleNamespace(fleet=fleet, name=fleet.regions[0])
+    closed = neutron.allow(web, **SSH).json["security_group_rule"]
+    backup = back_up(region)
+    neutron.delete("security_group_rule", closed).expect(204)
+    network = neutron.network(site="site-002")
+    neutron.port(network, security_groups=[web["id"]])
+    neutron.set_limits(port=1).expect(200)
+    before = state_of(neutron, IN_PLAN)
+    fleet.cut(FAR)
+    restore(region, backup)
+    fleet.world.run_for(40)
+    assert state_of(neutron.at("site-003"), IN_PLAN) == before
+    neutron.delete("security_group", web).expect(409)
+    neutron.post("port", network_id=neutron.named("network", "site-003")["id"]).expect(409)
+    neutron.allow(web, **SSH).expect(201)

@@ -1,0 +1,22 @@
+from tests.operations.rights.callers import NODES, PEER, REGIONS, SITES, USER
+
+RIGHTS = {
+    # For a user, within that user's roles.
+    "networks.change": NODES | USER,
+    "networks.reopen": NODES | USER,
+    "networks.plan": NODES | USER,
+    "networks.joins": NODES | USER,
+    "networks.prepare": NODES | USER,
+    "networks.find_holder": NODES | USER,
+    "networks.recall": NODES | USER,
+    "compute.change_port": NODES | USER,
+    "compute.ports": NODES | USER,
+    "compute.floating_addresses": NODES | USER,
+    "compute.count_ports": NODES | USER,
+    # A site speaks only for itself. It can read any plan, as it can the directory.
+    "networks.state": SITES,
+    "networks.shares": REGIONS,
+    # Inside one site.
+    "networks.join": PEER,
+    "compute.set_outlets": PEER,
+}
