@@ -17,7 +17,6 @@ from skerry.api.compute.server_rows import INDEX_STYLES, STYLES, style_name
 from skerry.lab.geography import round_trip_ms
 from skerry.listing import ListQuery, RegionListing, Showing, SiteListing
 from skerry.listing.indexing import collection
-from skerry.listing.polling.witness import Witness
 from skerry.listing.routes import index_line
 from skerry.mapper import Homes, replace
 from skerry.net.mesh import Mesh
@@ -85,7 +84,6 @@ class Trial:
                 process.runtime.spawn(duty(), "keep rows for a cut")
         else:
             kind = DemandListing if self.design == "on-demand" else RegionListing
-            Witness(rpc)
             listing = kind(Homes(rpc, None), TOKENS, styles=INDEX_STYLES)
         await rpc.listen(self.topology.member(rpc.name).lan)
         return SimpleNamespace(rpc=rpc, listing=listing)

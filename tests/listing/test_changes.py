@@ -209,22 +209,6 @@ def test_a_poller_loses_nothing_when_an_index_reboots_before_it_has_told_its_pee
     assert poller.seen.get(gone) == "DELETED" and "UNKNOWN" not in poller.seen.values()
 
 
-def test_an_index_that_cannot_tell_most_witnesses_what_it_leaves_out_answers_no_poll(fleet):
-    poller, nodes = Poller(fleet, fleet.tenant.at("site-004")), fleet.nodes("region-01")
-    fleet.world.run_for(10)
-    poller.poll().expect(200)
-    fleet.cut("site-003")
-    fleet.world.internet.partition([nodes[0].name], [nodes[1].name])
-    poller.poll(after_s=10).expect(503)
-    fleet.world.internet.heal()
-    fleet.cut("site-003")
-    poller.poll(after_s=30).expect(200)
-    for node in nodes:
-        node.drive.stalled_until = fleet.world.now + 200
-    for _ in range(2):
-        poller.poll(after_s=60).expect(200)
-
-
 @pytest.mark.parametrize("is_still_cut", [False, True])
 def test_a_restart_lists_nothing_again_that_the_peers_were_told(make_fleet, is_still_cut):
     fleet = make_fleet(sites=5)
@@ -236,19 +220,6 @@ def test_a_restart_lists_nothing_again_that_the_peers_were_told(make_fleet, is_s
         poller.poll(after_s=15).expect(200)
     for node in fleet.nodes("region-01"):
         restart(node)
-        poller.poll(after_s=15).expect(200)
-        assert poller.latest == {}
-
-
-def test_one_poll_lists_everything_if_a_witness_restarts_while_another_is_cut_off(fleet):
-    """The two may have been the only ones that were told of some poll."""
-    poller = Poller(fleet, fleet.tenant.at("site-004"))
-    happenings_in_a_cut(fleet, poller, "site-003")
-    for node in fleet.nodes("region-01")[:2]:
-        seen = poller.seen
-        restart(node)
-        poller.poll(after_s=15).expect(200)
-        assert poller.latest.keys() == seen.keys()
         poller.poll(after_s=15).expect(200)
         assert poller.latest == {}
 

@@ -7,6 +7,7 @@ from skerry.listing.indexing import tenant_file
 from tests.listing.test_absence import CUT, NODES, cut, found, open_shop
 from tests.listing.test_faults import reboot_every_index_node
 from tests.listing.test_last_known import FAR
+from tests.quota.test_reserves import reserve
 
 
 @pytest.fixture
@@ -45,16 +46,40 @@ def test_only_its_own_projects_are_refused_after_a_blackout(fleet, dead):
     fleet.admin.at(CUT).list("all_tenants=true").expect(503)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An index's file has no other copy")
 @pytest.mark.parametrize("fault", ["dead", "wiped"])
 def test_other_projects_are_not_refused_if_an_index_node_is_lost_too(fleet, fault):
     def wipe(node):
         if fault == "wiped" and node.name == "region-01/node-2":
             node.drive.wipe()
 
-    stranger, _ = stranger_and_user(fleet, FAR)
+    stranger, user = stranger_and_user(fleet, FAR)
     black_out(fleet, FAR, wipe, also_dead="site-002" if fault == "dead" else None)
     assert found(stranger.at(CUT).list("name=free")) == {}
+    user.at(CUT).list("name=free").expect(503)
+
+
+def test_a_first_server_that_only_a_lost_index_had_listed_is_not_left_out(fleet):
+    fleet.world.run_for(5)
+    fleet["region-01/node-1"].power_off()
+    _, user = stranger_and_user(fleet, FAR)
+    assert "till" in found(user.at(CUT).list())
+    black_out(fleet, FAR, also_dead="site-002")
+    user.at(CUT).list("name=till").expect(503)
+
+
+def test_an_index_that_is_alone_lists_no_first_server_that_others_could_deny(fleet):
+    stranger, user = stranger_and_user(fleet, "site-001")
+    reserve(user, FAR, 4, via=FAR).expect(200)
+    for node in fleet.nodes("region-01")[1:]:
+        node.power_off()
+    user.at(FAR).boot(site=FAR, name="scales")
+    fleet.world.run_for(15)
+    assert found(stranger.at(CUT).list()) == {"shop": "ACTIVE"}
+    user.at(CUT).list().expect(503)
+    assert "scales" in found(user.at(CUT).list("freshness=true"))
+    fleet["region-01/node-3"].start()
+    fleet.world.run_for(15)
+    assert "scales" in found(user.at(CUT).list())
 
 
 def test_a_site_that_is_cut_afterwards_tells_them_apart_too(fleet):

@@ -75,7 +75,7 @@ def test_a_name_is_free_after_all_of_a_cut_sites_nodes_lost_sight_of_each_other(
     assert searches(fleet, NODES, "free") == {()}
 
 
-def test_an_index_denies_nothing_on_the_word_of_witnesses_that_have_restarted(fleet):
+def test_an_index_denies_nothing_on_the_word_of_region_nodes_that_have_restarted(fleet):
     tenant = fleet.tenant = fleet.new_tenant("far")  # No site keeps its rows.
     first, second, third = fleet.nodes("region-01")
     first.pause()
@@ -94,7 +94,7 @@ def test_an_index_denies_nothing_on_the_word_of_witnesses_that_have_restarted(fl
 
 
 @pytest.mark.parametrize(("cut_site", "gap_s"), [(FAR, 0), (FAR, 20), ("site-002", 20)])
-def test_a_name_is_free_once_every_witness_has_restarted_during_a_cut(fleet, cut_site, gap_s):
+def test_a_name_is_free_once_every_region_node_has_restarted_during_a_cut(fleet, cut_site, gap_s):
     fleet.tenant = fleet.new_tenant("far")
     fleet.cut(cut_site)
     fleet.world.run_for(15)

@@ -46,7 +46,7 @@ def test_a_site_whose_clocks_were_ahead_in_a_cut_hides_no_change_once_they_are_m
     assert poller.seen == {gone: "DELETED"}
 
 
-def test_a_poller_can_move_to_a_cut_site_whose_clocks_are_as_slow_as_witnesses_allow(fleet):
+def test_a_poller_can_move_to_a_cut_site_whose_clocks_are_as_slow_as_indexes_allow(fleet):
     set_clocks(fleet, -11)
     fleet.world.run_for(30)
     poller = Poller(fleet, fleet.tenant.at("site-001"), ZONE)
@@ -168,7 +168,7 @@ def register(fleet, group_name, *members):
     fleet.world.run_for(8)
 
 
-def test_region_nodes_that_have_yet_to_enrol_are_no_witnesses(fleet):
+def test_region_nodes_that_have_yet_to_enrol_hold_up_no_poll(fleet):
     planned = (Member(f"region-01/node-{n}", SITE, f"new:{n}", f"new:{n}") for n in (4, 5))
     register(fleet, "region-01", *planned)
     fleet["region-01/node-3"].kill()

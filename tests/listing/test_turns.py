@@ -9,6 +9,7 @@ import pytest
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy
+from skerry.listing.polling.untold import Marks
 from skerry.listing.protocol import SUBSCRIBE, Codec, Push, Subscribed
 from skerry.listing.streams.transfers import Transfers
 from skerry.listing.streams.upstream import MAX_PULLS_PER_PUBLISHER, PARTS_A_LINK, Intake, Upstream
@@ -22,7 +23,7 @@ class Stream:
 
     def __init__(self, projects):
         self.now, self.tasks, self.apart, self.codec = 1000.0, [], projects, Codec()
-        clock = SimpleNamespace(monotonic=lambda: self.now)
+        clock = SimpleNamespace(monotonic=lambda: self.now, wall=lambda: self.now)
         runtime = SimpleNamespace(
             clock=clock,
             counts=Counter(),
@@ -34,7 +35,7 @@ class Stream:
         self.source.hold(self.copy, self.now)
         self.index.apply(self.copy.whole())
         self.transfers = Transfers(rpc, self.source, self.codec, RUN)
-        intake = Intake(rpc, self.index, self.codec, RUN)
+        intake = Intake(rpc, self.index, self.codec, SimpleNamespace(run=RUN, marks=Marks(clock)))
         intake.lateness.live_sites = {1: "site-001"}
         self.upstream = Upstream(intake, "publisher")
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from skerry.listing import rows
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import Update
+from skerry.listing.polling.consensus import Span
 from skerry.listing.query import TO_HASH, ListQuery, Rendered, SiteSummary
 from skerry.models.servers import Server
 from skerry.net.channel import MALFORMED, encode
@@ -39,6 +40,8 @@ class Subscribe(msgspec.Struct, array_like=True):
     told: tuple[int, float] | None = None
     is_current: bool = True
     has_witnesses: bool = True
+    # The publisher's run, if the subscriber has followed that with no gap in its lease.
+    follows: int = 0
 
 
 class Omissions(msgspec.Struct, array_like=True, kw_only=True):
@@ -61,11 +64,20 @@ class Subscribed(msgspec.Struct, array_like=True):
     omissions: Omissions | None = None
     # From a site's busy leader: another replica should push instead.
     is_busy: bool = False
+    # Until when nodes are marked as untold: see `polling/untold.py`. None from 0.6.0.
+    marks: dict[str, int] | None = None
+    # The wall clock of each site that the publisher is, or collects.
+    walls: dict[int, Span] = {}
+    # From an index node that is ready: the lacking sites of which no index can have later rows.
+    sure_of: list[int] | None = None
 
 
 class Push(msgspec.Struct, array_like=True):
     run: int
     updates: bytes
+    # The marks that have lately risen. They are as new as each site's watermark, or as given here.
+    marks: dict[str, int] | None = None
+    marks_as_of: dict[int, float | None] = {}
 
 
 class Pull(msgspec.Struct, array_like=True):

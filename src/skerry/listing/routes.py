@@ -1,6 +1,7 @@
 """Which index nodes a site turns to, for its changes and for its listings alike."""
 
-from skerry.net.topology import Group, Topology
+from skerry.net.rpc import Allow
+from skerry.net.topology import Group, Identity, Topology
 
 # Regions past these are turned to only when nearer index nodes are lost, and sparingly.
 NEAR_REGIONS = 2
@@ -8,6 +9,14 @@ NEAR_REGIONS = 2
 
 def index_members(region: Group) -> list[str]:
     return [member.name for member in region.members if member.keeps_index]
+
+
+def index_nodes(topology: Topology) -> Allow:
+    def allow(peer: Identity) -> bool:
+        member = topology.member(peer.name)
+        return peer.role == "region" and member is not None and member.keeps_index
+
+    return allow
 
 
 def index_line(topology: Topology, site: Group) -> list[tuple[str, list[str]]]:

@@ -75,12 +75,14 @@ def test_a_cut_site_logs_users_in(story):
     assert story.broken == {"service"}
 
 
-def test_only_the_loss_of_most_witnesses_excuses_a_poll_and_nothing_else(story):
+def test_only_the_loss_of_most_sites_and_a_region_node_excuses_a_poll_and_nothing_else(story):
     story.run.index_nodes = ["region/node-0"]
     story.out("region/node-1", "kill", 2, 50)
     story.poll(3, 1, status=503)
     assert story.broken == {"service"}
-    story.out("region/node-2", "kill", 2, 50)
+    story.out("site-0", "cut", 2, 50)
+    assert story.broken == {"service"}
+    story.out("site-2", "cut", 2, 50)
     assert not story.broken
     story.listing(4, status=503)
     assert story.broken == {"service"}

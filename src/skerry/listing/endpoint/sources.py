@@ -35,10 +35,10 @@ from skerry.listing.endpoint.own_changes import OwnChanges
 from skerry.listing.endpoint.reuse import Reuse
 from skerry.listing.endpoint.turns import TOO_MANY
 from skerry.listing.polling.arrivals import Floors
+from skerry.listing.polling.consensus import MAX_BEHIND_S
 from skerry.listing.polling.dates import Dates
 from skerry.listing.polling.fleet_time import FleetTime
 from skerry.listing.polling.polls import SITE_RETIRED
-from skerry.listing.polling.witness import MAX_BEHIND_S
 from skerry.listing.protocol import (
     LOOK_UP,
     POLL,
@@ -140,7 +140,7 @@ class Sources:
         page = merge(wanted.sought, wanted.sites, copies, notes, topology, self._now())
         for name in page.freshness.unavailable_sites if wanted.since is not None else ():
             if not any(copy.left_out >> topology.group(name).number & 1 for copy in copies):
-                # No witness knows that it would be named, so no later poll would make up for it.
+                # No notice says that it would be named, so no later poll would make up for it.
                 raise FellSilent(f"{name} fell silent just now. Ask again with the same times.")
         return structs.replace(page, wall=self._date(wanted, copies))
 
@@ -148,7 +148,7 @@ class Sources:
         """A client polls on from it, so it must not be ahead. None is this node's clock."""
         now, polled = self._now(), None if wanted.since is None else wanted.wall_at(self._now())
         if polled is not None and any(copy.sites != copy.exact for copy in copies):
-            return polled  # An index answered, so the witnesses have checked it.
+            return polled  # An index answered, and so has checked it.
         others = (copy.wall + now - copy.asked_at for copy in copies)
         fleets = self.fleet_time.now()
         wall = fleets.earliest if fleets else min(others, default=math.inf)

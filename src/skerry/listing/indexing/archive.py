@@ -5,8 +5,7 @@ its age is given as years: too great rather than too small, and any live copy ou
 peer's is of an earlier revision, the saved one replaces it and takes its age.
 
 One that was saved during a cut may be followed by a heal that this node slept through. So it counts
-as the last that is known of its site only if the witnesses know of no index that got further.
-If they have all restarted, every other index node must have saved the same.
+as the last that is known of its site only if every other index node has saved the same.
 """
 
 import asyncio
@@ -17,9 +16,8 @@ from contextlib import suppress
 from skerry.listing import files
 from skerry.listing.copies.site_copy import SiteCopy, Update
 from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, UNKNOWN_AGE_S
-from skerry.listing.polling.reach import ask_witnesses
 from skerry.listing.rounds import BOUND_S, SILENT_S
-from skerry.listing.streams.publisher import index_nodes
+from skerry.listing.routes import index_nodes
 from skerry.listing.streams.upstream import Intake
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
@@ -53,14 +51,9 @@ class Archive:
             matches = map(_NAME.fullmatch, sorted(await self._disk.names()))
             self._saved = {int(match[1]): _NEVER for match in matches if match}
         sites = [site for site in intake.lateness.lacking() if site in self._saved]
-        reached = (await ask_witnesses(intake.rpc) if sites else None) or {}
         for site in sites:
             if update := await self._read(site):
-                is_last = update.as_of == -math.inf and (
-                    update.revision == reached[site]
-                    if site in reached
-                    else await self._have_all_saved(update)
-                )
+                is_last = update.as_of == -math.inf and await self._have_all_saved(update)
                 age_s = LAST_KNOWN_AGE_S if is_last else UNKNOWN_AGE_S
                 update.as_of = self._runtime.clock.monotonic() - age_s
                 if (held := intake.index.copies.get(site)) and held.revision < update.revision:

@@ -12,9 +12,9 @@ from contextlib import suppress
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.indexing.archive import Archive
-from skerry.listing.indexing.lateness import PATIENCE_S
+from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S
 from skerry.listing.indexing.tenancies import Tenancies
-from skerry.listing.polling.reach import settle_doubts, tell_witnesses
+from skerry.listing.polling.notices import Notices, Notifier
 from skerry.listing.protocol import (
     CONFIRM,
     PUSH,
@@ -25,12 +25,21 @@ from skerry.listing.protocol import (
     Subscribe,
     Subscribed,
 )
-from skerry.listing.rounds import BOUND_S, MARGIN_S, RESEND_S, ROUND_S, SILENT_S, until_next
-from skerry.listing.routes import NEAR_REGIONS, index_line, index_members
+from skerry.listing.rounds import (
+    BOUND_S,
+    LEASE_S,
+    MARGIN_S,
+    RESEND_S,
+    ROUND_S,
+    SILENT_S,
+    until_next,
+)
+from skerry.listing.routes import NEAR_REGIONS, index_line, index_members, index_nodes
 from skerry.listing.streams.followed_site import FollowedSite
-from skerry.listing.streams.publisher import Publisher, index_nodes
+from skerry.listing.streams.publisher import Publisher
 from skerry.listing.streams.upstream import Intake, Upstream
-from skerry.net.rpc import Rpc, any_node
+from skerry.mapper import Homes
+from skerry.net.rpc import any_node
 from skerry.net.topology import Group, Identity
 from skerry.runtime.budget import Budget
 from skerry.runtime.disk import Disk
@@ -43,11 +52,15 @@ SLACK_TIMES = 4
 
 
 class Collection:
-    def __init__(self, rpc: Rpc, index: Index, codec: Codec, disk: Disk | None = None) -> None:
+    def __init__(self, homes: Homes, index: Index, codec: Codec, disk: Disk | None = None) -> None:
+        rpc = homes.rpc
         self._rpc, self._clock, self._index = rpc, rpc.runtime.clock, index
         self._publisher = Publisher(rpc, index, codec)
-        self._intake = Intake(rpc, index, codec, self._publisher.run)
+        self._intake = Intake(rpc, index, codec, self._publisher)
         self.lateness, self.polls = self._intake.lateness, self._intake.polls
+        self.time, marks = self._intake.time, self._intake.marks
+        self.notices = Notices(homes, marks, self.time)
+        self.notifier = Notifier(rpc, marks, self.notices.electorate, self.time)
         self.tenancies = Tenancies(self._intake, disk)
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
@@ -106,6 +119,8 @@ class Collection:
             upstream.notice_run(request.run)
         reply = self._publisher.subscribe(peer, request)
         reply.omissions = Omissions(retired_s=self.polls.retired_s())
+        reply.walls = self.time.own_walls()
+        reply.sure_of = self.lateness.sure_of(request.lacking) if self.is_ready else None
         return reply
 
     async def _serve_confirm(self, _peer: Identity, _request: None) -> None:
@@ -138,6 +153,7 @@ class Collection:
             self._index.trim_graves()
             self._tend_peers(now)
             self._tend_sites(now)
+            self._tend_polls(now)
             if late := await self._publish_late(late, RESEND_S):
                 self._ask_other_replicas(late)
                 await self._publish_late(late, ROUND_S - RESEND_S - MARGIN_S)
@@ -156,8 +172,7 @@ class Collection:
             await archive.recall()
         await self.tenancies.start()
         self.is_ready = True
-        self._rpc.runtime.spawn(tell_witnesses(self._intake), "tell how far the index has got")
-        self._rpc.runtime.spawn(settle_doubts(self._intake), "ask how far other indexes have got")
+        self._tend_polls(self._clock.monotonic())
         if archive:
             await archive.keep()
 
@@ -186,13 +201,37 @@ class Collection:
 
     def _tend_peers(self, now: float) -> None:
         self.lateness.forget_met_offers()
-        compare_since = min(self.lateness.must_compare_since(), now - SILENT_S)
+        compare_since = now - SILENT_S
+        if not self.lateness.doubted():
+            compare_since = min(self.lateness.must_compare_since(), compare_since)
         for upstream in self._peers.values():
             if upstream.asked_at < compare_since:
                 upstream.renew_now()
             # A node that has just woken is about to be sent what it missed, if its lease held.
             if now - self._awake_since > SILENT_S or now - upstream.asked_at > PATIENCE_S:
                 upstream.tend(now)
+
+    def _tend_polls(self, now: float) -> None:
+        lateness, electorate = self.lateness, self.notices.electorate
+        electorate.follow(lateness.served_sites)
+        hears_most = electorate.is_in_touch(now)
+        if self.time.is_due and (
+            hears_most or min(lateness.compared_at.values(), default=-math.inf) > now - BOUND_S
+        ):
+            self.time.agree(len(lateness.served_sites) - len(lateness.lacking()))
+        if any(peer.is_old and now - peer.answered_at < LEASE_S for peer in self._peers.values()):
+            self.notices.doubt()
+        self.notices.tend()
+        lagging = {}
+        if self.is_ready:
+            lateness.settle_doubts(self._site_of, hears_most)
+            lagging = self.polls.older_than(LAGGING_S, lateness.live_sites, EVERY_PROJECT)
+        silent = {lateness.live_sites[n] for n in lateness.lacking(LAGGING_S)} - {self._rpc.site}
+        self.notifier.tend(lagging, lambda name: hears_most and self._site_of(name) in silent)
+
+    def _site_of(self, name: str) -> str:
+        member = self._rpc.topology.member(name)
+        return member.site if member else ""
 
     def _tend_sites(self, now: float) -> None:
         runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S
@@ -208,6 +247,7 @@ class Collection:
                 continue
             if followed.earlier and not self._must_stand_in(followed, now, slack_s):
                 followed.give_up()
+                self._intake.marks.stored.pop(followed.site.number, None)
                 continue
             if followed.earlier and not followed.upstreams:
                 runtime.counts[

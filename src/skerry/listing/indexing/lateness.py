@@ -4,11 +4,17 @@ A site that nobody hears from is no fault of the index: its last known rows are 
 are. But if a peer has newer ones, a client may have seen servers there that are missing here, and
 clients read absence as deletion. So a node compares each old copy with its peers', and doubts it
 until most of them have answered and none has offered a newer one.
+
+While a node was frozen, cut off or stopped, a site may have gone on and then fallen silent. Its old
+copy is then not the last that was listed. So it doubts such a copy until a peer that has no such
+doubt has nothing later, or no peer has.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum, auto
+from typing import NamedTuple
 
 from skerry.listing.copies.index import Index, Key
 from skerry.listing.copies.shelf import EVERY_PROJECT
@@ -30,7 +36,7 @@ class State(IntEnum):
     """Each has the effects of those before it."""
 
     LEVEL = auto()
-    # Too few peers or witnesses have answered about an old copy. Endpoints prefer another node.
+    # Too few peers have answered about an old copy. Endpoints prefer another node.
     UNCOMPARED = auto()
     # A peer has offered newer rows of an old copy. It answers no poll.
     BEHIND = auto()
@@ -47,6 +53,14 @@ class _Offer:
     as_of: float
 
 
+class Reached(NamedTuple):
+    """How far a peer had got with the sites that this node lacked."""
+
+    asked_at: float
+    revisions: dict[int, int]
+    sure_of: set[int]
+
+
 class Lateness:
     def __init__(self, index: Index, clock: Clock) -> None:
         self._index, self._now = index, clock.monotonic
@@ -55,8 +69,9 @@ class Lateness:
         self.served_sites: set[int] = set()
         # For each peer, when the last comparison that it answered was sent.
         self.compared_at: dict[str, float] = {}
-        # For each site, when the witnesses were last asked and knew of no later copy.
+        # For each site, when the peers last showed that there is no later copy.
         self.confirmed_at: dict[int, float] = {}
+        self.reached: dict[str, Reached] = {}
         self._started_at = self._now()
         self._heard_at = -math.inf
         # When the last silence of each length ended.
@@ -95,7 +110,7 @@ class Lateness:
         return self._now() if self._now() - self._heard_at > for_s else self._back_at[for_s]
 
     def doubted(self) -> list[int]:
-        """The sites that have been silent since before this node was last away. See `reach.py`."""
+        """The sites that have been silent since before this node was last away."""
         held, back_at = self._index.watermarks, max(self._started_at, self._back_at[BOUND_S])
         # Rows from a disk that are not known to be the last say so by their age.
         oldest = self._now() - UNKNOWN_AGE_S
@@ -104,6 +119,27 @@ class Lateness:
             for site in self.lacking(DOUBTED_S)
             if oldest < held.get(site, oldest) < back_at > self.confirmed_at.get(site, -math.inf)
         ]
+
+    def sure_of(self, sites: list[int]) -> list[int]:
+        """Those of which no index can have listed later rows than this node has."""
+        if not sites or self.out_of_touch_s():
+            return []
+        held, oldest = self._index.watermarks, self._now() - UNKNOWN_AGE_S
+        return [site for site in {*sites} - {*self.doubted()} if held.get(site, oldest) > oldest]
+
+    def settle_doubts(self, site_of: Callable[[str], str], hears_most: bool) -> None:
+        """An index that stands at a cut site has shown its later rows to no other site."""
+        back_at = max(self._started_at, self._back_at[BOUND_S])
+        for site in self.doubted():
+            revision, name = self._index.copies[site].revision, self.live_sites[site]
+            level = {
+                peer: site in each.sure_of
+                for peer, each in self.reached.items()
+                if each.asked_at >= back_at and each.revisions.get(site, math.inf) <= revision
+            }
+            are_all = all(peer in level or site_of(peer) == name for peer in self.compared_at)
+            if (are_all and (level or hears_most)) or any(level.values()):
+                self.confirmed_at[site] = self._now()
 
     def unsure_for_s(self, asking_site: str) -> float:
         """For how long other index nodes may have been getting later rows than its old ones."""

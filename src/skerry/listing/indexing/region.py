@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from contextlib import suppress
 from hashlib import blake2b
 from typing import NamedTuple
 
@@ -17,11 +18,12 @@ from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, site_in
 from skerry.listing.indexing.collection import Collection
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S, State
 from skerry.listing.indexing.provisions import Provisions
-from skerry.listing.polling.fleet_time import FleetTime
-from skerry.listing.polling.hearings import GAP_S, Debt, Hearings
-from skerry.listing.polling.polls import News, Poll
-from skerry.listing.polling.reach import backdate
-from skerry.listing.polling.witness import Revisions
+from skerry.listing.polling.arrivals import Revisions
+from skerry.listing.polling.consensus import Span
+from skerry.listing.polling.dates import REACHED_BY
+from skerry.listing.polling.fleet_time import FLEET_TIME
+from skerry.listing.polling.notices import WAKE_S
+from skerry.listing.polling.polls import Debt, News, Poll
 from skerry.listing.protocol import (
     LOOK_UP,
     NO_AGES,
@@ -40,14 +42,14 @@ from skerry.listing.protocol import (
     first_that_fit,
 )
 from skerry.listing.query import BOUND_MS, ListQuery, SiteSummary
-from skerry.listing.rounds import BOUND_S, DOUBTED_S
+from skerry.listing.rounds import BOUND_S, DOUBTED_S, SILENT_S
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT, at_most_ms
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
-from skerry.runtime.errors import Invalid, Unavailable
+from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 # A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
 MAX_BYTES_TO_RENDER = 768 << 10
@@ -73,17 +75,17 @@ class RegionListing:
         self._clock = homes.runtime.clock
         self._codec = Codec()
         self.index = Index(self._clock)
-        self.collection = Collection(homes.rpc, self.index, self._codec, disk)
+        self.collection = Collection(homes, self.index, self._codec, disk)
         self._lateness, self._polls = self.collection.lateness, self.collection.polls
         self._tenancies = self.collection.tenancies
-        self._hearings = Hearings(homes.rpc)
-        self.fleet_time = FleetTime.of_index(homes.rpc)
+        self._notices, self._time = self.collection.notices, self.collection.time
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
         self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
         homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(POLL, self._serve_poll, any_node)
+        homes.rpc.serve(FLEET_TIME, self._serve_time, any_node)
         homes.rpc.serve(LOOK_UP, self._serve_look_up, any_node)
         homes.rpc.serve(USE, self._serve_use, any_node)
         homes.rpc.serve(SUMMARIES, self._serve_summaries, nodes_and_operators)
@@ -107,21 +109,56 @@ class RegionListing:
         sites, time = self._lateness.live_sites, query.updated_at__gte / 1000
         if query.site is not None:
             sites = {number: name for number, name in sites.items() if name == query.site}
-        left_out = self._polls.older_than(DOUBTED_S, sites, query.project)
+        self._time.check(request.stamp)
+        # The last poll of a client that asks for this time was stamped a bound later, or more.
+        last_stamp = time + BOUND_S
         since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
-        debt = await self._hearings.exchange(request.stamp, math.floor(time), left_out)
-        debt = debt._replace(since=min(since, debt.since))
+        since = min(since, self._time.first_stamped(last_stamp) - DOUBTED_S * (1 + MAX_DRIFT))
+        debt = Debt(since, await self._notices.left_out(last_stamp, arrived_at))
+        left_out = await self._left_out(sites, query, request.stamp, arrived_at)
         answer, poll = await self._page_of_changes(peer, request, arrived_at, debt, left_out)
         # After the search, as graves may have been dropped during it.
         if query.with_deleted and (losses := poll.losses(query.project, sites)):
-            await backdate(self._rpc, self.index, losses)
+            # One loss that stands is enough to refuse it, so the others are asked only afterwards.
+            await self._backdate(first := min(losses), losses.pop(first), time, debt)
+            if first not in poll.losses(query.project, sites):
+                await asyncio.gather(
+                    *(self._backdate(*each, time, debt) for each in losses.items())
+                )
         why = None if query.site else self._polls.why_retired(debt)
         if query.with_deleted and (why := why or poll.why_incomplete(query.project, sites)):
+            if debt.left_out is None and self._notices.is_blind:
+                raise Unavailable(f"{self._rpc.name} does not know what other polls leave out.")
             return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)
         answer.floors, answer.left_out = poll.floors(request.without_site), tuple(left_out)
         answer.retired_sites = tuple(self._polls.retired_s())
         answer.held_s, answer.span_s = self._clock.monotonic() - arrived_at, arrived_at - debt.since
         return answer
+
+    async def _left_out(
+        self, sites: dict[int, str], query: ListQuery, stamp: float, arrived_at: float
+    ) -> Revisions:
+        """The sites that the poll may name. It waits if notice of one has yet to be given."""
+        while True:
+            left_out = self._polls.older_than(DOUBTED_S, sites, query.project)
+            if self.collection.notifier.permits(left_out, stamp):
+                return left_out
+            if self._clock.monotonic() > arrived_at + DOUBTED_S:
+                raise Unavailable(f"{self._rpc.name} cannot say what its polls would leave out.")
+            await asyncio.sleep(WAKE_S)
+
+    async def _backdate(self, site: int, loss: int, time: float, debt: Debt) -> None:
+        """This node may have heard late of a loss, so the site says whether it is old."""
+        if debt.left_out is not None and (name := self._lateness.live_sites.get(site)):
+            with suppress(SkerryError):
+                reached = await self._rpc.call_group(name, REACHED_BY, time, 2 * SILENT_S)
+                if reached >= loss and (copy := self.index.copies.get(site)):
+                    copy.arrivals.backdate(loss, math.nextafter(debt.since, -math.inf))
+
+    async def _serve_time(self, _peer: Identity, _request: None) -> Span:
+        if span := self._time.now():
+            return span
+        raise Elsewhere(f"{self._rpc.name} does not know the fleet's time.")
 
     async def _page_of_changes(
         self, peer: Identity, request: PageRequest, arrived_at: float, debt: Debt, out: Revisions
@@ -147,7 +184,7 @@ class RegionListing:
         while lateness.state(project, peer.site) >= State.BEHIND or lateness.is_cut_off():
             if not lateness.owed(project) or self._clock.monotonic() > arrived_at + DOUBTED_S:
                 raise self._behind()
-            await asyncio.sleep(GAP_S)
+            await asyncio.sleep(WAKE_S)
 
     async def _admit(self, request: PageRequest) -> None:
         self._require_ready()
@@ -172,7 +209,10 @@ class RegionListing:
             self._runtime.counts["listing_pages_withheld"] += 1
             nothing = self._codec.pack_servers([])
             return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True), standing
-        await self._tenancies.file.save(query.project)
+        is_secure = await self._tenancies.secure(query.project)
+        # Nobody else hears of what is listed on the far side of a cut, either.
+        if not (is_secure or request.wants_row_ages or news or peer.site == self._rpc.site):
+            raise Unavailable(f"{self._rpc.name} reaches no other node of its region.")
         standing.watermarks.pop(request.without_site, None)
         self._runtime.counts["listing_pages_served"] += 1
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()

@@ -5,26 +5,29 @@ one dead site would stop every project's listings once all indexes had restarted
 each new pair of a project and a site before it lists that project. A project that is in no node's
 file had nothing at that site, as far as any listing has shown.
 
-An index node's disk is out of reach whenever its own site is. So the other nodes of its region
-save that site's projects too.
+Each pair is first saved by another node of the region too. So a region can do without any one of
+its nodes' files.
 """
 
 import asyncio
 import math
 from contextlib import suppress
+from itertools import islice
 
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.endpoint.merge import UNKNOWN_AGE_S
-from skerry.listing.indexing.tenant_file import ADD_TENANTS, TENANTS, TenantFile
+from skerry.listing.indexing.tenant_file import ADD_TENANTS, TENANTS, TenantFile, packed
 from skerry.listing.neighbours import ask_each
 from skerry.listing.rounds import BOUND_S, ROUND_S, SILENT_S
 from skerry.listing.rows import project_of
 from skerry.listing.streams.upstream import Intake
+from skerry.net.topology import Group
 from skerry.runtime.disk import Disk
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import Elsewhere, SkerryError
 
-# Each node of the region is asked this often whether it has lost its file.
+# Each node of the region is asked this often whether it has restarted, and may have lost its file.
 REPEAT_S = 60.0
+PROJECTS_PER_CALL = 500
 
 
 class Tenancies:
@@ -33,10 +36,36 @@ class Tenancies:
         self._now, self.file = intake.rpc.runtime.clock.monotonic, TenantFile(intake.rpc, disk)
         # The sites whose last rows are not known, with when their projects were gathered.
         self._gathered_at: dict[int, float] = {}
-        # For each other node of the region, when it last took this site's projects, and which.
-        self._told: dict[str, tuple[float, set[bytes]]] = {}
-        intake.index.on_new_row = self.file.add
+        # By another node of the region, the projects with pairs that it has yet to be sent.
+        self._unsent: dict[str, dict[bytes, None]] = {}
+        # The projects with a pair that no other node has saved.
+        self._unshared: set[bytes] = set()
+        self._is_wanted, self._shared = asyncio.Event(), asyncio.Condition()
+        intake.index.on_new_row = self._add
         self.file.gathered, self.file.prune = self._gathered, self._prune
+
+    async def secure(self, project: bytes) -> bool:
+        """Before the project is listed. False if no other node has saved its pairs."""
+
+        def is_shared() -> bool:
+            return not (self._unsent and (project in self._unshared or awaited & self._unshared))
+
+        awaited = set() if project else set(self._unshared)
+        if not is_shared():
+            self._is_wanted.set()
+            self._is_wanted.clear()
+        await self.file.save(project)
+        if not is_shared() and not all(map(self._rpc.is_down, self._unsent)):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(2 * ROUND_S), self._shared:
+                    await self._shared.wait_for(is_shared)
+        return is_shared()
+
+    def _add(self, project: bytes, site: int) -> None:
+        if self.file.add(project, 1 << site):
+            self._unshared.add(project)
+            for unsent in self._unsent.values():
+                unsent[project] = None
 
     def never_used(self, project: bytes) -> list[int]:
         """Of the sites whose last rows are not known. EVERY_PROJECT gives all that can be."""
@@ -56,53 +85,81 @@ class Tenancies:
         await self.file.is_loaded.wait()
         await self._gather()
         self._rpc.runtime.spawn(self._keep_saving(), "note which projects use each site")
-        self._rpc.runtime.spawn(self._keep_sharing(), "share which projects use each site")
+        self._rpc.runtime.spawn(self._keep_gathering(), "ask which projects used a silent site")
 
     async def _keep_saving(self) -> None:
         while True:
             if self._index.held & ~self.file.pairs[EVERY_PROJECT]:
                 for site in filter(self._has_last_rows, self._index.copies):
-                    self.file.add(EVERY_PROJECT, site)
+                    self.file.add(EVERY_PROJECT, 1 << site)
+            for name in self._rpc.topology.names_in(self._rpc.group):
+                if name != self._rpc.name and name not in self._unsent:
+                    self._unsent[name] = {}
+                    self._rpc.runtime.spawn(self._share(name), "share which projects use each site")
             await self.file.save(EVERY_PROJECT)
             await asyncio.sleep(ROUND_S)
 
-    async def _keep_sharing(self) -> None:
-        rpc, seen, gathered_at = self._rpc, None, self._now()
-        site = rpc.topology.group(rpc.site).number
-        while True:
-            await asyncio.sleep(SILENT_S)
-            copy = self._index.copies.get(site)
-            if seen != (seen := (copy and copy.digest, self.file.has(EVERY_PROJECT, site))):
-                projects = set(self.file.projects_at(site))
-            others = (name for name in rpc.topology.names_in(rpc.group) if name != rpc.name)
-            await asyncio.gather(*(self._tell(name, projects) for name in others))
-            if self._now() > gathered_at + BOUND_S:
-                await self._gather()
-                gathered_at = self._now()
+    async def _share(self, name: str) -> None:
+        unsent, run, told_at, told_whole = self._unsent[name], b"", -math.inf, 0
+        while self._rpc.topology.member(name):
+            # Only of sites in touch, or a node that had lost its file would vouch for a dead one.
+            whole = self._index.held & ~sum(1 << site for site in self._lateness.lacking())
+            if not (unsent or whole & ~told_whole or self._now() > told_at + REPEAT_S):
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._is_wanted.wait(), ROUND_S)
+                continue
+            pairs = {p: self.file.pairs.get(p, 0) for p in islice(unsent, PROJECTS_PER_CALL)}
+            whole *= bool(run) and len(pairs) == len(unsent)
+            try:
+                request = packed({**pairs, EVERY_PROJECT: whole}), run
+                reply = await self._rpc.call(name, ADD_TENANTS, request, BOUND_S)
+            except Elsewhere:
+                reply = b"0.6.0"  # It keeps no such file, and is never taken to have one.
+            except SkerryError:
+                await asyncio.sleep(ROUND_S)
+                continue
+            for project, sites in pairs.items():
+                if sites == self.file.pairs.get(project, 0):
+                    del unsent[project]
+                    self._unshared.discard(project)
+            told_at, told_whole = self._now(), told_whole | whole
+            if reply != run:
+                unsent.update(dict.fromkeys(filter(None, self.file.pairs)))
+                run, told_whole = reply, 0
+            async with self._shared:
+                self._shared.notify_all()
+        del self._unsent[name]
 
-    async def _tell(self, name: str, projects: set[bytes]) -> None:
-        told_at, told = self._told.get(name, (-math.inf, set()))
-        if (new := projects - told) or self._now() > told_at + REPEAT_S:
-            with suppress(SkerryError):
-                has_all = await self._rpc.call(name, ADD_TENANTS, sorted(new), SILENT_S)
-                is_taken = has_all or EVERY_PROJECT not in projects
-                self._told[name] = self._now(), projects if is_taken else set()
+    async def _keep_gathering(self) -> None:
+        while True:
+            await asyncio.sleep(BOUND_S)
+            await self._gather()
 
     async def _gather(self) -> None:
         await asyncio.gather(*map(self._gather_site, self.blind_spots()))
 
     async def _gather_site(self, site: int) -> None:
-        """From every node that saves its projects, or from one index that has done so."""
-        asked_at, silent, names = self._now(), self._lateness.live_sites.get(site), []
-        for region in self._rpc.topology.regions():
-            stands_in = any(m.keeps_index and m.site == silent for m in region.members)
-            members = (m for m in region.members if m.token_keys and m.site != silent)
-            names += [member.name for member in members if member.keeps_index or stands_in]
-        found = list(filter(None, await ask_each(self._rpc, names, TENANTS, site, SILENT_S)))
-        if 0 < len(found) == len(names) or any(is_whole for _, is_whole in found):
+        """From every region with an index, or from one index that has done so."""
+        asked_at, found = self._now(), list[tuple[list[bytes], bool]]()
+
+        async def has_enough(region: Group) -> bool:
+            members = [member for member in region.members if member.token_keys]
+            if not any(member.keeps_index for member in members):
+                return True
+            asked = (ask_each(self._rpc, [m.name], TENANTS, site, SILENT_S) for m in members)
+            files = [list(filter(None, replies)) for replies in await asyncio.gather(*asked)]
+            found.extend(each for file in files for each in file)
+            lacked = [member for member, file in zip(members, files, strict=True) if not file]
+            # An index that stands at a cut site has shown its later rows to no other site.
+            silent = self._lateness.live_sites.get(site)
+            is_spare = len(lacked) == 1 and (len(members) > 1 or lacked[0].site == silent)
+            return is_spare or not any(member.keeps_index for member in lacked)
+
+        are_enough = await asyncio.gather(*map(has_enough, self._rpc.topology.regions()))
+        if (found and all(are_enough)) or any(is_whole for _, is_whole in found):
             for projects, _ in found:
                 for project in projects:
-                    self.file.add(project, site)
+                    self.file.add(project, 1 << site)
             self._gathered_at[site] = asked_at
 
     def _gathered(self) -> list[int]:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from skerry.listing import files
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.rounds import ROUND_S
-from skerry.listing.streams.publisher import index_nodes
+from skerry.listing.routes import index_nodes
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
@@ -21,13 +21,16 @@ Pairs = dict[bytes, int]
 # A site's projects, and whether those are every node's. None if some may be left out.
 Tenants = tuple[list[bytes], bool] | None
 TENANTS = Method[int, Tenants]("listing.tenants", int, Tenants)
-# From an index node, of the site where it stands. The reply says whether none is left out.
-ADD_TENANTS = Method[list[bytes], bool]("listing.add_tenants", list[bytes], bool)
+# From an index node of the region, with the process that has had its earlier pairs. The reply
+# names this process.
+Addition = tuple[dict[bytes, bytes], bytes]
+ADD_TENANTS = Method[Addition, bytes]("listing.add_tenants", Addition, bytes)
 
 
 class TenantFile:
     def __init__(self, rpc: Rpc, disk: Disk | None) -> None:
         self._rpc, self._log = rpc, files.Log(disk, FILE)
+        self._run = rpc.runtime.secret_bytes(8)
         self.pairs: defaultdict[bytes, int] = defaultdict(int)
         # Those that are yet to be written, and those that are being written.
         self._new: Pairs = {}
@@ -47,12 +50,14 @@ class TenantFile:
     def projects_at(self, site: int) -> list[bytes]:
         return [project for project, sites in self.pairs.items() if sites >> site & 1]
 
-    def add(self, project: bytes, site: int) -> None:
-        if not self.has(project, site):
-            self._new[project] = self.pairs[project] = self.pairs[project] | 1 << site
+    def add(self, project: bytes, sites: int) -> bool:
+        """Whether any of them is new."""
+        if is_new := bool(sites & ~self.pairs[project]):
+            self._new[project] = self.pairs[project] = self.pairs[project] | sites
+        return is_new
 
-    async def save(self, project: bytes) -> bool:
-        """False if that takes too long, as a slow disk must not stop listings."""
+    async def save(self, project: bytes) -> None:
+        """It gives up if that takes too long, as a slow disk must not stop listings."""
 
         def is_saved() -> bool:
             return not any(project in p if project else p for p in (self._new, self._writing))
@@ -62,18 +67,18 @@ class TenantFile:
             with suppress(TimeoutError):
                 async with asyncio.timeout(ROUND_S), self._written:
                     await self._written.wait_for(is_saved)
-        return is_saved()
 
     async def _serve_tenants(self, _index: Identity, site: int) -> Tenants:
         await self.is_loaded.wait()
         is_whole = self.has(EVERY_PROJECT, site)
         return (self.projects_at(site), site in self.gathered()) if is_whole else None
 
-    async def _serve_add(self, index: Identity, projects: list[bytes]) -> bool:
-        site = self._rpc.topology.group(index.site).number
-        for project in projects:
-            self.add(project, site)
-        return await self.save(EVERY_PROJECT) and self.has(EVERY_PROJECT, site)
+    async def _serve_add(self, _index: Identity, addition: Addition) -> bytes:
+        pairs, run = addition
+        for project, sites in pairs.items() if run == self._run else ():
+            self.add(project, int.from_bytes(sites))
+        await self.save(EVERY_PROJECT)
+        return self._run
 
     async def _keep(self) -> None:
         for saved in await self._log.load(dict[bytes, bytes]):
@@ -86,11 +91,11 @@ class TenantFile:
                 await self.prune()
             self._is_wanted.clear()
             self._writing, self._new = self._new, {}
-            await self._log.add(_packed(self._writing), lambda: _packed(self.pairs))
+            await self._log.add(packed(self._writing), lambda: packed(self.pairs))
             self._writing = {}
             async with self._written:
                 self._written.notify_all()
 
 
-def _packed(pairs: Pairs) -> dict[bytes, bytes]:
+def packed(pairs: Pairs) -> dict[bytes, bytes]:
     return {p: sites.to_bytes(sites.bit_length() // 8 + 1) for p, sites in pairs.items() if sites}

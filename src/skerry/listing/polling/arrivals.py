@@ -19,6 +19,9 @@ BLUR = 1 / 32
 # Every revision is after this one.
 FROM_THE_START = -1
 
+# By site, the last revision that a poll was sure to be given.
+Revisions = dict[int, int]
+
 
 class Floors(NamedTuple):
     """A poll lists the site's rows that have later revisions."""

@@ -17,9 +17,10 @@ from typing import NamedTuple
 
 from skerry.listing import deletions, files
 from skerry.listing.polling.arrivals import FROM_THE_START, Arrivals, Floors
+from skerry.listing.polling.consensus import MAX_AHEAD_S, MAX_BEHIND_S
 from skerry.listing.polling.fleet_time import FleetTime
-from skerry.listing.polling.witness import MAX_AHEAD_S, MAX_BEHIND_S
 from skerry.listing.rounds import BOUND_S
+from skerry.listing.routes import index_nodes
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import HEDGE_AFTER_S, Method
@@ -71,6 +72,8 @@ class _Asked(NamedTuple):
 
 
 FLOOR = Method[_Asked, _Dated]("listing.floor", _Asked, _Dated)
+# From an index node, with a time: a revision that the site had reached well before it.
+REACHED_BY = Method[float, int]("listing.reached_by", float, int)
 WALL = Method[None, float]("listing.wall", None, float)
 
 
@@ -87,10 +90,11 @@ class Dates:
         if not homes.is_worker:
             homes.rpc.serve(WALL, self._serve_wall, homes.rpc.own_group)
             homes.rpc.serve(FLOOR, self._serve_floor, homes.rpc.own_group)
+            homes.rpc.serve(REACHED_BY, self._serve_reached_by, index_nodes(homes.topology))
             homes.runtime.spawn(self._keep(disk), "date this site's changes")
 
     async def floors(self, time: float, since: float) -> Floors:
-        # The time may be from another site's clock, and witnesses let this one be that far behind.
+        # The time may be from another site's clock, and indexes let this one be that far behind.
         time, since = time - MAX_BEHIND_S, since - MAX_BEHIND_S
         # In a cut it may be further behind still.
         fleets = self._fleet_time.now()
@@ -143,6 +147,10 @@ class Dates:
             # From its answer, which errs towards an earlier date.
             self._compared = wall, self._clock.monotonic()
         return self._compared
+
+    async def _serve_reached_by(self, _index: Identity, time: float) -> int:
+        since = self._clock.monotonic() - self._clock.wall() + time
+        return (await self.floors(time, since)).deleted
 
     async def _serve_wall(self, _peer: Identity, _request: None) -> float:
         return self._clock.wall()

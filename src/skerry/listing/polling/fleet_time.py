@@ -1,9 +1,11 @@
-"""The time of day on which most witnesses agree, which is the time that polls go by.
+"""The time of day on which most sites agree, which is the time that polls go by.
 
-An index node learns it from them, a site's node from an index, and a worker from its node. Each
-counts on by its monotonic clock, so a cut site knows the time whatever its wall clocks show. A
-node that restarts has it from its neighbours. If all have restarted in a cut, their disks say how
-late it is at least, and the latest time that any poller can have been given before.
+An index node learns it from them (`consensus.py`), a site's node from an index, and a worker from
+its node. Each counts on by its monotonic clock, so a cut site knows the time whatever its wall
+clocks show.
+
+A node that restarts has it from its neighbours. If all have restarted in a cut, their disks say
+how late it is at least, and the latest time that any poller can have been given before.
 """
 
 import asyncio
@@ -11,15 +13,13 @@ import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
 
 from skerry.listing import files
 from skerry.listing.endpoint.asking import Indexes
-from skerry.listing.neighbours import ask_each, ask_site
-from skerry.listing.polling.witness import MAX_AHEAD_S, WAIT_S, WITNESS, Bench, Statement
+from skerry.listing.neighbours import ask_site
+from skerry.listing.polling.consensus import Reading, Span
 from skerry.listing.rounds import BOUND_S
 from skerry.mapper import Homes
-from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
@@ -31,17 +31,6 @@ SAVE_S = 5.0
 FILE = "listing-time"
 
 
-class Span(NamedTuple):
-    """In an answer: the earliest as it was made, and the latest as it was asked for."""
-
-    earliest: float
-    latest: float
-
-    @property
-    def is_bounded(self) -> bool:
-        return self.latest < math.inf
-
-
 FLEET_TIME: Method[None, Span] = Method("listing.fleet_time", None, Span)
 Ask = Callable[[], Awaitable[Span | None]]
 
@@ -49,16 +38,11 @@ Ask = Callable[[], Awaitable[Span | None]]
 class FleetTime:
     def __init__(self, rpc: Rpc, ask: Ask, disk: Disk | None = None) -> None:
         self._rpc, self._now = rpc, rpc.runtime.clock.monotonic
-        self._span: Span | None = None
-        self._asked_at = self._heard_at = 0.0
+        self._reading: Reading | None = None
         # No poll or listing of an earlier process was dated later.
         self.given_before = math.inf if disk else -math.inf
         rpc.serve(FLEET_TIME, self._serve, any_node)
         rpc.runtime.spawn(self._keep(ask, disk), "learn the fleet's time")
-
-    @classmethod
-    def of_index(cls, rpc: Rpc) -> "FleetTime":
-        return cls(rpc, partial(_ask_witnesses, rpc))
 
     @classmethod
     def of_site(cls, homes: Homes, indexes: Indexes, disk: Disk | None) -> "FleetTime":
@@ -72,13 +56,7 @@ class FleetTime:
         return fleet_time
 
     def now(self) -> Span | None:
-        if self._span is None:
-            return None
-        now, (earliest, latest) = self._now(), self._span
-        return Span(
-            earliest + (now - self._heard_at) * (1 - MAX_DRIFT),
-            latest + (now - self._asked_at) * (1 + MAX_DRIFT),
-        )
+        return self._reading.at(self._now()) if self._reading else None
 
     async def recall(self) -> Span | None:
         """At a site: from its other nodes, if this process has yet to learn it."""
@@ -88,7 +66,7 @@ class FleetTime:
 
     @property
     def _is_known(self) -> bool:
-        return self._span is not None and self._span.is_bounded
+        return self._reading is not None and self._reading.span.is_bounded
 
     async def _learn(self, ask: Ask) -> None:
         asked_at = self._now()
@@ -97,7 +75,7 @@ class FleetTime:
 
     def _take(self, span: Span | None, asked_at: float) -> None:
         if span and (span.is_bounded or not self._is_known):
-            self._span, self._asked_at, self._heard_at = span, asked_at, self._now()
+            self._reading = Reading(span, asked_at, self._now())
 
     async def _keep(self, ask: Ask, disk: Disk | None) -> None:
         if disk:
@@ -124,15 +102,3 @@ class FleetTime:
 async def _ask_site(rpc: Rpc) -> Span | None:
     spans = await ask_site(rpc, FLEET_TIME, None)
     return min(spans, key=lambda span: (span.latest - span.earliest, -span.earliest), default=None)
-
-
-async def _ask_witnesses(rpc: Rpc) -> Span | None:
-    """Most of them are no earlier than the span, and most are no later."""
-    bench = Bench.of(rpc.topology)
-    heard = await ask_each(
-        rpc, bench.names, WITNESS, Statement(bench.digest, [], 0, {}, []), WAIT_S
-    )
-    if len(walls := sorted(testimony.wall for testimony in heard)) < bench.majority:
-        return None
-    span = Span(walls[-bench.majority], walls[bench.majority - 1])
-    return span if span.latest - span.earliest <= MAX_AHEAD_S else None

@@ -4,22 +4,21 @@ A poll asks for the time at which the last one was sent, less the bound. If that
 site, it had all that the site had committed by that time, so whatever it lacked reached every index
 later. A row is therefore listed if it *arrived* since then, as well as if it was stamped since.
 
-If that one named the site, other nodes may have had the missing changes for long. The witnesses
-say which sites any poll has left out since then, and from which revision (see `witness.py`).
+If that one named the site, other nodes may have had the missing changes for long. Notices say
+which sites any poll may have left out since then, and from which revision (see `notices.py`).
 """
 
 import math
 from collections.abc import Callable, Iterable
 from functools import cached_property
 from itertools import compress
+from typing import NamedTuple
 
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import EVERY_PROJECT, Block
 from skerry.listing.copies.site_copy import SiteCopy
-from skerry.listing.polling.arrivals import FROM_THE_START, Floors
-from skerry.listing.polling.hearings import Debt
-from skerry.listing.polling.witness import Revisions
+from skerry.listing.polling.arrivals import FROM_THE_START, Floors, Revisions
 from skerry.listing.protocol import Omissions
 from skerry.runtime import Clock
 
@@ -31,6 +30,15 @@ NOTHING_NEW = Floors(2**63, 2**63)
 _START_OVER = "Not every change can be listed, so list all the servers, and poll on from there."
 SITE_RETIRED = f"Since that time a site was retired, with any servers there. {_START_OVER}"
 FORGOTTEN = f"What polls have left out since that time is no longer known. {_START_OVER}"
+
+
+class Debt(NamedTuple):
+    """What earlier polls may have lacked."""
+
+    # Whatever has arrived since this time, by this node's clock,
+    since: float
+    # and these sites' changes after these revisions. None if that may be anything.
+    left_out: Revisions | None
 
 
 class News(dict[bytes, bytes]):

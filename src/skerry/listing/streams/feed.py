@@ -11,8 +11,11 @@ from contextlib import suppress
 
 from skerry.listing import rounds
 from skerry.listing.endpoint.mirror import Mirror
+from skerry.listing.polling.consensus import Span
+from skerry.listing.polling.untold import SiteMarks
 from skerry.listing.protocol import SUBSCRIBE, UNSUBSCRIBE, Subscribe, Subscribed
-from skerry.listing.streams.publisher import Publisher, index_nodes
+from skerry.listing.routes import index_nodes
+from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import Homes
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Overloaded
@@ -31,6 +34,7 @@ class Feed:
         self._homes, self._changes, rpc = homes, 0, homes.rpc
         self._clock, self._mirror, self._publisher = rpc.runtime.clock, mirror, publisher
         self._beat_at = self._clock.monotonic()
+        self._marks = SiteMarks(homes, publisher.marks)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
         rpc.receive(UNSUBSCRIBE, publisher.unsubscribe, index_nodes(rpc.topology))
         rpc.runtime.spawn(self._run(), "feed the listing index")
@@ -40,6 +44,7 @@ class Feed:
             self._beat_at = self._clock.monotonic() + request.push_in_s
         reply = self._publisher.subscribe(peer, request)
         reply.is_busy = self._homes.is_leader and self._changes > BUSY_CHANGES
+        reply.walls = {self._mirror.copy.number: Span(wall := self._clock.wall(), wall)}
         return reply
 
     async def _run(self) -> None:
@@ -56,5 +61,6 @@ class Feed:
                     now,
                     copy.revision,
                 )
+            self._marks.read(copy)
             self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [])
             await asyncio.sleep(rounds.until_next(self._beat_at, self._clock.monotonic()))

@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy, Update
+from skerry.listing.polling.untold import Marks
 from skerry.listing.protocol import (
     CONFIRM,
     PULL,
@@ -26,22 +27,15 @@ from skerry.listing.protocol import (
     Subscribed,
 )
 from skerry.listing.rounds import LEASE_S, SILENT_S
+from skerry.listing.routes import index_nodes
 from skerry.listing.streams.transfers import MAX_PLAIN_BYTES, Transfers, without_bulk
-from skerry.net.rpc import Allow, Rpc
-from skerry.net.topology import Identity, Topology
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Identity
 from skerry.runtime.errors import SkerryError
 
 # After compression, this takes half a second on the worst link.
 MAX_PUSH_BYTES = 32 << 10
 CONFIRM_EVERY_BYTES = 64 << 10
-
-
-def index_nodes(topology: Topology) -> Allow:
-    def allow(peer: Identity) -> bool:
-        member = topology.member(peer.name)
-        return peer.role == "region" and member is not None and member.keeps_index
-
-    return allow
 
 
 @dataclass(slots=True)
@@ -65,6 +59,7 @@ class Publisher:
         self._rpc, self._clock, self._index, self._codec = rpc, rpc.runtime.clock, index, codec
         self._counts = rpc.runtime.counts
         self.run = int.from_bytes(rpc.runtime.secret_bytes(6))
+        self.marks = Marks(self._clock)
         self._leases: dict[str, _Lease] = {}
         self._published: dict[int, int] = {}
         self._transfers = Transfers(rpc, index, codec, self.run)
@@ -76,7 +71,8 @@ class Publisher:
         lease.ends_at = now + LEASE_S
         self.has_subscribers.set()
         copies = (self._index.copies.get(site) for site in request.lacking)
-        return Subscribed(self.run, now, [c.watermark() for c in copies if c])
+        marks = self.marks.recent() if request.follows == self.run else dict(self.marks.until)
+        return Subscribed(self.run, now, [c.watermark() for c in copies if c], marks=marks)
 
     def unsubscribe(self, peer: Identity, _message: None) -> None:
         self._leases.pop(peer.name, None)
@@ -115,7 +111,7 @@ class Publisher:
             while not (packed := self._pack_within(updates, MAX_PUSH_BYTES if kept else math.inf)):
                 kept //= 2
                 updates[kept:] = map(Update.as_watermark, updates[kept:])
-        return Push(self.run, packed)
+        return Push(self.run, packed, self.marks.recent(), self.marks.heard_earlier(revisions))
 
     def _pack_within(self, updates: list[Update], most_bytes: float) -> bytes | None:
         if sum(map(Update.size_bytes, updates)) > MAX_PLAIN_BYTES:

@@ -17,10 +17,13 @@ from skerry.listing.copies.index import Fit, Index, Key
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import MAX_LATE_PROJECTS, Mark, Update
 from skerry.listing.deletions import Grave
-from skerry.listing.indexing.lateness import LAGGING_S, Lateness
+from skerry.listing.indexing.lateness import LAGGING_S, Lateness, Reached
+from skerry.listing.polling.consensus import Consensus
 from skerry.listing.polling.polls import Polls
-from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Part, Pull, Push, Subscribe
+from skerry.listing.polling.untold import EVERYBODY, Until
+from skerry.listing.protocol import PULL, SUBSCRIBE, Codec, Part, Pull, Push, Subscribe, Subscribed
 from skerry.listing.rounds import BOUND_S, LEASE_S, MARGIN_S, ROUND_S, SILENT_S
+from skerry.listing.streams.publisher import Publisher
 from skerry.net.rpc import Rpc
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
@@ -43,8 +46,9 @@ log = logging.getLogger(__name__)
 class Intake:
     """What all of an index node's subscriptions share."""
 
-    def __init__(self, rpc: Rpc, index: Index, codec: Codec, run: int) -> None:
-        self.rpc, self.index, self.codec, self.run = rpc, index, codec, run
+    def __init__(self, rpc: Rpc, index: Index, codec: Codec, publisher: Publisher) -> None:
+        self.rpc, self.index, self.codec, self.run = rpc, index, codec, publisher.run
+        self.marks, self.time = publisher.marks, Consensus(rpc.runtime.clock)
         # This node publishes a whole number of rounds from this time.
         self.beat_at = rpc.runtime.clock.monotonic()
         self.lateness = Lateness(index, rpc.runtime.clock)
@@ -77,6 +81,8 @@ class Upstream:
         # One that overtook the first answer, without which its times mean nothing.
         self._early_push: Push | None = None
         self._renew_at = -math.inf
+        # When the last subscription that was answered was asked for, and whether 0.6.0 answered.
+        self.answered_at, self.is_old = -math.inf, False
         self._requests, self._is_subscribing = 0, False
         self._gaps: dict[Key, Mark] = {}
         self._turns = [asyncio.Semaphore(MAX_PULLS_PER_PUBLISHER) for _ in range(2)]
@@ -120,6 +126,35 @@ class Upstream:
             if now - update.as_of < BOUND_S:
                 self.pushed_at[update.site] = now
             self._take(update)
+        if push.marks is not None and self._follows:
+            self._take_marks(push, updates)
+
+    @property
+    def _follows(self) -> int:
+        return self._clock.run if self._clock and self._now() < self.answered_at + LEASE_S else 0
+
+    def _take_marks(self, push: Push, updates: list[Update]) -> None:
+        assert self._clock is not None
+        marks, heard = self._intake.marks, self._intake.marks.heard_at
+        self._add_marks(push.marks or {})
+        for update in updates:
+            site, as_of = update.site, update.as_of
+            if site in push.marks_as_of:
+                if (earlier := push.marks_as_of[site]) is None:
+                    if site == self._only_site:
+                        marks.stored[site] = None
+                    continue
+                as_of = min(as_of, self._clock.no_later_than(earlier))
+            if as_of > heard.get(site, -math.inf):
+                heard[site] = as_of
+
+    def _add_marks(self, until: Until) -> None:
+        marks = self._intake.marks
+        if (site := self._only_site) is not None:
+            member = self._intake.rpc.topology.member
+            until = {name: at for name, at in until.items() if name == EVERYBODY or member(name)}
+            marks.stored[site] = (marks.stored.get(site) or {}) | until
+        marks.add(until)
 
     async def _subscribe(self) -> None:
         intake, asked_at = self._intake, self._now()
@@ -129,6 +164,7 @@ class Upstream:
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
             request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S)
+        request.follows = self._follows
         try:
             reply = await intake.rpc.call(self.publisher, SUBSCRIBE, request, BOUND_S)
             self._shortest_trip_s = min(self._shortest_trip_s, self._now() - asked_at)
@@ -139,14 +175,14 @@ class Upstream:
             else:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
                 self.introduced_at = self._now()
-            self.is_busy = reply.is_busy
+            self.is_busy, self.is_old = reply.is_busy, reply.marks is None
+            self.answered_at = asked_at
+            self._take_reply(request, reply, asked_at)
             for offer in self._admit(reply.run, reply.offers):
                 self._take(offer)
             if early := self._early_push:
                 self._early_push = None
                 self.receive(early)
-            if reply.omissions and self._only_site is None:
-                intake.polls.take_omissions(reply.omissions)
             if self.publisher in intake.lateness.compared_at:
                 intake.lateness.compared_at[self.publisher] = asked_at
             self._renew_at = asked_at + BOUND_S * self._runtime.random.uniform(0.8, 1)
@@ -154,6 +190,19 @@ class Upstream:
             self.renew_now()
         finally:
             self._is_subscribing = False
+
+    def _take_reply(self, request: Subscribe, reply: Subscribed, asked_at: float) -> None:
+        intake, site = self._intake, self._only_site
+        if site is not None and request.follows != reply.run:
+            intake.marks.stored.pop(site, None)
+        self._add_marks(reply.marks or {})
+        walls = {n: span for n, span in reply.walls.items() if site in (None, n)}
+        intake.time.take(walls, asked_at, is_own=site is not None)
+        if site is None and reply.omissions:
+            intake.polls.take_omissions(reply.omissions)
+        if site is None and reply.sure_of is not None:
+            reached = dict.fromkeys(request.lacking, 0) | {o.site: o.revision for o in reply.offers}
+            intake.lateness.reached[self.publisher] = Reached(asked_at, reached, set(reply.sure_of))
 
     def _admit(self, run: int, updates: list[Update]) -> list[Update]:
         """The updates for live sites, with their watermarks moved to this node's clock."""

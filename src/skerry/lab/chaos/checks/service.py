@@ -21,7 +21,6 @@ from skerry.lab.chaos.history import (
     Run,
     workers_name,
 )
-from skerry.listing.polling.witness import Bench
 
 ANSWER_WITHIN_S = 10.0
 RESUME_WITHIN_S = 1.0
@@ -96,8 +95,10 @@ class Service:
             return _until_healed(Spans((span for spans in each for span in spans.spans), count))
 
         self._no_index = out_of_reach(run.index_nodes, len(run.index_nodes))
-        bench = Bench.among(list(run.regions.values()))
-        self._no_witnesses = out_of_reach(bench.names, bench.majority)
+        # A poll can name a site if most sites are in reach, or else if every region node is.
+        fewest = max((len(run.sites) + 1 - bool(run.cut_throughout)) // 2, 1)
+        self._few_sites = Spans((span for apart in self._apart for span in apart.spans), fewest)
+        self._a_region_node_out = out_of_reach([n for ns in run.regions.values() for n in ns], 1)
         self._silent = {site.name: out for site, out in zip(run.sites, self._apart, strict=True)}
         for region, nodes in run.regions.items():
             self._silent[region] = out_of_reach(nodes, len(nodes) // 2 + 1)
@@ -161,8 +162,8 @@ class Service:
                 lacks_a_site = any(apart.touch(call) for apart in self._apart)
                 return lacks_a_site or bool(self._run.cut_throughout) or self._no_index.touch(call)
             reaches_no_index = self._apart[call.site].touch(call) or self._no_index.touch(call)
-            lacks_witnesses = bool(call.poller) and self._no_witnesses.touch(call)
-            return may_find_nothing and (reaches_no_index or lacks_witnesses)
+            can_name_none = self._few_sites.touch(call) and self._a_region_node_out.touch(call)
+            return may_find_nothing and (reaches_no_index or (bool(call.poller) and can_name_none))
         if isinstance(call, Launch) and call.status == 503 and self._run.found_no_room(call):
             return True
         needs_rights = isinstance(call, Launch) or (isinstance(call, Change) and call.cores > 0)

@@ -1,4 +1,4 @@
-"""A node that is added to a region is a witness from its promotion."""
+"""Polls go on while a region is being enlarged."""
 
 import pytest
 
@@ -34,7 +34,7 @@ def enrol_two_more(fleet):
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-def test_region_nodes_that_have_enrolled_and_not_started_are_no_witnesses(fleet, is_replaced):
+def test_region_nodes_that_have_enrolled_and_not_started_hold_up_no_poll(fleet, is_replaced):
     enrol_two_more(fleet)
     for name in ADDED * is_replaced:
         fleet.operator.run(replicas.replace_machine(fleet.crew, machine(name)))

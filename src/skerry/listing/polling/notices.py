@@ -1,0 +1,330 @@
+"""How every index node knows what any poll has left out, with no call for each poll.
+
+A node leaves a site out only after it has given *notice* of that, and of its revision, to every
+other. It does so as soon as the site lags, and renews it while that lasts. A node that does not
+answer is marked as untold at most sites instead (`untold.py`).
+
+So a node that hears most sites, and no mark against itself, has every notice. One that was marked,
+or has restarted, asks the others. It has them all once one has answered that does, or once every
+index node has. Otherwise its polls list everything. `verification/polls` checks these rules.
+
+Times are the fleet's (`fleet_time.py`). A poll is known by its *stamp*, which is its endpoint's
+wall clock, as its client takes the next time from that.
+"""
+
+import asyncio
+import math
+from collections import defaultdict, deque
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from skerry.listing.polling.arrivals import Arrivals, Revisions
+from skerry.listing.polling.consensus import MAX_AHEAD_S, Consensus
+from skerry.listing.polling.last_release import serve_as_witness, tell_witnesses
+from skerry.listing.polling.untold import (
+    EVERYBODY,
+    HEARD_S,
+    MAX_SET_BACK_S,
+    Electorate,
+    Keepers,
+    Marks,
+)
+from skerry.listing.rounds import BOUND_S, ROUND_S, SILENT_S
+from skerry.listing.routes import index_nodes
+from skerry.mapper import Homes
+from skerry.mapper.ages import MAX_DRIFT
+from skerry.net.rpc import Method, Rpc
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Elsewhere, SkerryError
+
+# A notice outlasts the next renewal by as long as it takes to mark a node that misses that one.
+RENEW_S = 2.0
+NOTICE_S = 7
+# How long a mark is counted on before the sites are asked again.
+EXCUSE_S = 13
+# A mark lasts longer by this share of the node's silence, which spares the sites most writes.
+SILENCE_SHARE = 0.25
+MAX_MARK_S = 600
+# After a restart or a mark a node asks several times, as the others may be catching up too.
+MAX_RECALLS = 5
+WAKE_S = 0.05
+
+
+class Notice(NamedTuple):
+    keepers: int
+    until: int
+    left_out: Revisions
+
+
+class Recalled(NamedTuple):
+    # By site: until when, and from which revision.
+    notices: dict[int, list[tuple[float, int]]]
+    listened_s: float
+    # From an index node: it has the notices of every poll with a later stamp, and of its own.
+    since: float | None = None
+    own_since: float = math.inf
+
+
+NOTICE = Method[Notice, None]("listing.notice", Notice, None)
+# It takes the earliest stamp that is of interest.
+RECALL = Method[float, Recalled]("listing.recall_notices", float, Recalled)
+
+
+class NoticeBoard:
+    """Any region node's memory of the notices that it was given."""
+
+    def __init__(self, rpc: Rpc) -> None:
+        self._rpc, self._now = rpc, rpc.runtime.clock.monotonic
+        self._notices: defaultdict[int, Arrivals] = defaultdict(Arrivals)
+        self._keepers, self._began_at = Keepers.of(rpc.topology), self._now()
+        rpc.topology.watch(lambda _: self._read_fleet_map())
+        rpc.serve(NOTICE, self._serve_notice, index_nodes(rpc.topology))
+        rpc.serve(RECALL, self._serve_recall, index_nodes(rpc.topology))
+        serve_as_witness(rpc, self.doubt)
+
+    def doubt(self) -> None:
+        """Polls may have left out sites of which it had no notice."""
+        self._began_at = self._now()
+
+    def _read_fleet_map(self) -> None:
+        if (keepers := Keepers.of(self._rpc.topology)) != self._keepers:
+            self._keepers, self._began_at = keepers, self._now()
+
+    async def _serve_notice(self, _peer: Identity, notice: Notice) -> None:
+        self._keepers.require(notice.keepers)
+        for site, revision in notice.left_out.items():
+            if self._notices[site].latest > notice.until + MAX_SET_BACK_S:
+                revision = self._notices.pop(site).floor(-math.inf, revision)
+            self._notices[site].note(notice.until, revision)
+
+    async def _serve_recall(self, _peer: Identity, after: float) -> Recalled:
+        notices = {
+            site: [mark for mark in each.marks() if mark[0] >= after]
+            for site, each in self._notices.items()
+            if each.latest >= after
+        }
+        is_keeper = self._rpc.name in self._keepers.others
+        return Recalled(notices, self._now() - self._began_at if is_keeper else -math.inf)
+
+
+class Notices(NoticeBoard):
+    """An index node's board, which also knows since when it has lacked none."""
+
+    def __init__(self, homes: Homes, marks: Marks, time: Consensus) -> None:
+        super().__init__(homes.rpc)
+        self._marks, self._time, self._started_at = marks, time, self._now()
+        self.electorate = Electorate(homes, marks)
+        self._since = self._own_since = math.inf
+        self._mark_seen, self._latest = 0, -math.inf
+        self._recalls, self._recall_at, self._wanted = 0, -math.inf, math.inf
+        # When the others were last asked with any success, and what that showed.
+        self._recalled = -math.inf, math.inf
+        # When the last recall began, and the last of those that have ended.
+        self._recall_began_at = self._asked_at = -math.inf
+
+    def doubt(self) -> None:
+        if span := self._time.now():
+            self._marks.add({EVERYBODY: math.ceil(span.latest) + EXCUSE_S})
+
+    @property
+    def is_blind(self) -> bool:
+        """Whether even a poll that began now would be unable to go on."""
+        return self._known_since(self._now()) > self._latest
+
+    async def left_out(self, stamp: float, arrived_at: float) -> Revisions | None:
+        """By any poll with that stamp or a later one. None if that may be anything."""
+        while self._known_since(arrived_at) >= stamp:
+            if self._recalled[0] >= arrived_at and self._recalled[1] < stamp:
+                break
+            is_in_touch = self.electorate.is_in_touch(arrived_at)
+            is_settled = self._recalls == MAX_RECALLS and not self._is_marked
+            is_final = is_settled or self._asked_at >= arrived_at
+            if (is_in_touch and is_final) or self._now() > arrived_at + HEARD_S + SILENT_S:
+                return None
+            # Polls that come together share their calls.
+            self._wanted = min(self._wanted, stamp - 1)
+            if self._now() > self._recall_began_at + ROUND_S / 2:
+                self._begin_recall(self._wanted)
+            await asyncio.sleep(WAKE_S)
+        notices = self._notices.items()
+        return {site: each.floor(stamp, 2**63) for site, each in notices if each.latest >= stamp}
+
+    def tend(self) -> None:
+        """Once a round."""
+        now = self._now()
+        self._known_since(now)
+        is_due = self._recalls < MAX_RECALLS and now >= self._recall_at
+        if is_due and self.electorate.is_in_touch(now) and self._begin_recall(-math.inf):
+            self._recall_at = now + SILENT_S * 2**self._recalls
+            self._recalls += 1
+
+    @property
+    def _is_marked(self) -> bool:
+        return self._mark_seen + MAX_AHEAD_S >= self._latest
+
+    def _known_since(self, at: float) -> float:
+        if (span := self._time.now()) is None:
+            return math.inf
+        if self._own_since == math.inf:
+            ran_s = (self._now() - self._started_at) * (1 - MAX_DRIFT)
+            self._own_since = span.latest - ran_s + MAX_AHEAD_S
+            self._since = self._own_since + NOTICE_S + 1
+        was_marked = self._is_marked
+        was_set_back, self._latest = span.latest < self._latest - MAX_AHEAD_S, span.latest
+        mark = self._marks.against(self._rpc.name)
+        if mark != self._mark_seen or was_marked or was_set_back:
+            self._mark_seen, self._since = mark, max(self._since, mark)
+            if not self._is_marked:
+                self._recalls, self._recall_at = 0, -math.inf
+        return self._since if self.electorate.is_in_touch(at) else math.inf
+
+    def _read_fleet_map(self) -> None:
+        super()._read_fleet_map()
+        self.electorate.keepers = self._keepers
+
+    async def _serve_recall(self, peer: Identity, after: float) -> Recalled:
+        recalled, since = await super()._serve_recall(peer, after), self._known_since(self._now())
+        return recalled._replace(since=since, own_since=self._own_since)
+
+    def _begin_recall(self, after: float) -> bool:
+        """Not until every round of notices that its last process answered has ended."""
+        if self._now() < self._started_at + SILENT_S * (1 + MAX_DRIFT) or not self._time.now():
+            return False
+        self._recall_began_at = self._now()
+        after, self._wanted = min(after, self._wanted), math.inf
+        self._rpc.runtime.spawn(self._recall(after), "learn what polls left out")
+        return True
+
+    async def _recall(self, after: float) -> None:
+        asked_at, keepers, own_name = self._now(), self._keepers, self._rpc.name
+        mark, was_marked = self._mark_seen, self._is_marked
+        own_since = {name: math.inf for name in keepers.indexes} | {own_name: self._own_since}
+        known = math.inf
+
+        def learn(since: float) -> None:
+            nonlocal known
+            if since < known:
+                known, since = since, max(since, after)
+                if asked_at >= self._recalled[0]:
+                    self._recalled = asked_at, since
+                self._own_since = min(self._own_since, since)
+                if not was_marked and mark == self._mark_seen:
+                    self._since = min(self._since, since)
+
+        async def ask(name: str) -> None:
+            with suppress(SkerryError):
+                reply = await self._rpc.call(name, RECALL, after, SILENT_S)
+                for site, marks in reply.notices.items():
+                    self._notices[site].add(marks)
+                if name in own_since:
+                    own_since[name] = reply.own_since
+                learn(min(self._since_at(name, reply, asked_at), max(own_since.values())))
+
+        learn(max(own_since.values()))
+        await asyncio.gather(*(ask(n) for n in keepers.indexes + keepers.others if n != own_name))
+        self._asked_at = max(self._asked_at, asked_at)
+
+    def _since_at(self, name: str, reply: Recalled, asked_at: float) -> float:
+        """A node with no index hears no sites, so this one judges for it."""
+        if reply.since is not None:
+            return reply.since
+        if self._known_since(asked_at) == math.inf:
+            return math.inf
+        began = self._latest - reply.listened_s * (1 - MAX_DRIFT) + MAX_AHEAD_S + NOTICE_S + 1
+        return max(began, self._marks.against(name))
+
+
+@dataclass(slots=True)
+class _Permit:
+    left_out: Revisions
+    until: float = -math.inf
+
+
+class Notifier:
+    """The giving of one index node's notices."""
+
+    def __init__(self, rpc: Rpc, marks: Marks, electorate: Electorate, time: Consensus) -> None:
+        self._rpc, self._marks, self._electorate, self._time = rpc, marks, electorate, time
+        self._now = rpc.runtime.clock.monotonic
+        self._permits: deque[_Permit] = deque(maxlen=math.ceil(NOTICE_S / ROUND_S))
+        # For the nodes that did not answer the last notice: since when, and until when excused.
+        self._silent_since: dict[str, float] = {}
+        self._excused: dict[str, float] = {}
+        self._being_marked: set[str] = set()
+        self._renew_at = -math.inf
+
+    def permits(self, left_out: Revisions, stamp: float) -> bool:
+        return not left_out or any(
+            stamp <= permit.until
+            and all(permit.left_out.get(site, math.inf) <= left_out[site] for site in left_out)
+            for permit in reversed(self._permits)
+        )
+
+    def tend(self, lagging: Revisions, stands_at_one: Callable[[str], bool]) -> None:
+        """Once a round, with the sites that a poll may soon have to leave out."""
+        if (span := self._time.now()) is None:
+            return
+        spawn, now = self._rpc.runtime.spawn, math.ceil(span.latest)
+        if None in self._marks.stored.values():
+            spawn(self._electorate.readmit_restored(now + EXCUSE_S), "readmit a restored site")
+        if not lagging:
+            self._silent_since.clear()
+            return
+        keepers = self._electorate.keepers
+        names = keepers.indexes + keepers.others
+        # An excuse that has ended must not count again if the clocks are set back.
+        self._excused = {name: at for name, at in self._excused.items() if at > span.latest}
+        doubted = (n for n in names if n in self._silent_since or stands_at_one(n))
+        due = now + NOTICE_S + HEARD_S + SILENT_S
+        if unexcused := [
+            n for n in doubted if self._excused.get(n, 0) < due and n not in self._being_marked
+        ]:
+            self._being_marked.update(unexcused)
+            spawn(self._excuse(unexcused, now), "mark nodes as untold")
+        if self._now() >= self._renew_at or not self.permits(lagging, now + MAX_AHEAD_S):
+            self._renew_at = self._now() + RENEW_S
+            notice = Notice(keepers.digest, now + NOTICE_S, lagging)
+            spawn(self._give(notice, names), "say what polls may leave out")
+
+    async def _give(self, notice: Notice, names: list[str]) -> None:
+        # Only earlier marks count. A node that restarts may rely on one that is unmarked now.
+        covered = {name: min(self._excused.get(name, 0), notice.until) for name in names}
+        ends_at, permit, old = self._now() + SILENT_S, _Permit(notice.left_out), list[str]()
+        self._permits.append(permit)
+
+        def cover(name: str) -> None:
+            if self._now() <= ends_at:
+                self._silent_since.pop(name, None)
+                covered[name] = notice.until
+                permit.until = min(covered.values())
+
+        async def tell(name: str) -> None:
+            try:
+                await self._rpc.call(name, NOTICE, notice, SILENT_S)
+                cover(name)
+            except Elsewhere:
+                old.append(name)
+                if len(old) == 1 and await tell_witnesses(self._rpc, notice.left_out, self._time):
+                    old.append(EVERYBODY)
+                for each in covered.keys() & old if EVERYBODY in old else ():
+                    cover(each)
+            except SkerryError:
+                self._silent_since.setdefault(name, self._now())
+
+        await asyncio.gather(*map(tell, names))
+
+    async def _excuse(self, names: list[str], now: int) -> None:
+        until = {}
+        for name in names:
+            silent_s = self._now() - self._silent_since.get(name, self._now())
+            wanted = now + EXCUSE_S + min(silent_s * SILENCE_SHARE, MAX_MARK_S)
+            # Rounded, so that all index nodes ask for the same.
+            until[name] = int(math.ceil(wanted / BOUND_S) * BOUND_S)
+            if now + EXCUSE_S <= self._marks.until.get(name, 0) <= until[name]:
+                until[name] = self._marks.until[name]
+        if await self._electorate.mark(until):
+            await asyncio.sleep(HEARD_S * (1 + MAX_DRIFT))
+            self._excused.update(dict.fromkeys(names, now + EXCUSE_S))
+        self._being_marked.difference_update(names)

@@ -1,0 +1,130 @@
+"""No region is needed for polls, and an index that may lack a notice lists everything."""
+
+import pytest
+
+from tests.listing.test_changes import (
+    Poller,
+    at,
+    happenings_in_a_cut,
+    restart,
+)
+
+
+def kill(fleet, *regions):
+    for region in regions:
+        for node in fleet.nodes(region):
+            node.kill()
+
+
+@pytest.mark.parametrize(("regions", "lost"), [(2, 1), (5, 2), (5, 4)])
+def test_polls_stay_short_and_whole_without_the_first_regions(make_fleet, regions, lost):
+    fleet = make_fleet(sites=4 * regions, regions=regions, replicas=1)
+    here, far = f"site-{4 * regions:03}", "site-004"
+    tenant = fleet.tenant.at(here)
+    doomed, idle, _ = (tenant.boot(site=site) for site in (far, far, "site-001"))
+    fleet.world.run_for(20)
+    poller = Poller(fleet, tenant)
+    kill(fleet, *list(fleet.regions)[:lost])
+    for _ in range(3):
+        poller.poll(after_s=15).expect(200)
+    assert poller.latest == {}
+    fleet.cut(far)
+    tenant.at(far).destroy(doomed).expect(204)
+    for _ in range(3):
+        assert poller.poll(after_s=10).expect(200).headers["skerry-unavailable-sites"] == "1"
+        assert poller.latest == {}
+    fleet.heal()
+    poller.poll(after_s=20).expect(200)
+    assert poller.latest == {doomed: "DELETED", idle: "ACTIVE"}
+
+
+def test_only_the_side_of_a_split_with_most_sites_answers(make_fleet):
+    fleet = make_fleet(sites=9, regions=3, replicas=1)
+    few, most = ["site-001", "site-002", "site-003"], [f"site-00{n}" for n in range(4, 10)]
+    doomed = fleet.tenant.at(few[0]).boot(site=few[0])
+    fleet.world.run_for(20)
+    pollers = [Poller(fleet, fleet.tenant.at(side[0])) for side in (few, most)]
+    fleet.world.internet.partition(
+        *([n for s in side for n in at(fleet, s)] for side in (few, most))
+    )
+    fleet.tenant.at(few[0]).destroy(doomed).expect(204)
+    for _ in range(2):
+        assert [poller.poll(after_s=10).status for poller in pollers] == [503, 200]
+    kill(fleet, "region-02", "region-03")
+    fleet.world.internet.heal()
+    pollers[1].client = pollers[0].client
+    pollers[1].poll(after_s=30).expect(200)
+    assert pollers[1].seen == {doomed: "DELETED"}
+
+
+def test_an_index_that_reaches_neither_its_peer_nor_most_sites_names_no_site(make_fleet):
+    fleet = make_fleet(sites=5)
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    poller.poll(after_s=10).expect(200)
+    fleet.cut("site-002", "site-003", "site-005")
+    poller.poll(after_s=10).expect(503)
+    fleet.heal()
+    fleet.cut("site-003")
+    poller.poll(after_s=30).expect(200)
+    for node in fleet.nodes("region-01"):
+        node.drive.stalled_until = fleet.world.now + 200
+    for _ in range(2):
+        poller.poll(after_s=60).expect(200)
+
+
+def test_one_poll_lists_everything_if_an_index_restarts_while_its_peers_are_lost(make_fleet):
+    fleet = make_fleet(sites=5)
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    happenings_in_a_cut(fleet, poller, "site-003")
+    first, second, _ = fleet.nodes("region-01")
+    second.kill()
+    restart(first)
+    seen = poller.seen
+    poller.poll(after_s=20).expect(200)
+    assert poller.latest.keys() == seen.keys()
+    poller.poll(after_s=15).expect(200)
+    assert poller.latest == {}
+
+
+def test_an_index_learns_that_it_was_untold_after_a_power_cut_at_every_site(make_fleet):
+    fleet = make_fleet(sites=5)
+    first, second, third = fleet.nodes("region-01")
+    idle = fleet.tenant.at("site-005").boot(site="site-005")
+    fleet.world.run_for(40)
+    second.pause()
+    fleet.cut("site-005")
+    poller = Poller(fleet, fleet.tenant.at("site-001"))
+    poller._since -= 100
+    poller.poll(after_s=20).expect(200)
+    assert poller.seen == {idle: "UNKNOWN"}
+    nodes = [node for site in fleet.sites for node in fleet.nodes(site)]
+    for node in (first, third, *nodes):
+        node.power_off()
+    fleet.heal()
+    for node in nodes:
+        node.start()
+    fleet.world.run_for(60)
+    second.resume()
+    poller.poll(after_s=20).expect(200)
+    assert poller.seen == {idle: "ACTIVE"}
+
+
+@pytest.mark.parametrize("cut", [None, "site-005", "site-002"])
+def test_a_poll_takes_as_long_as_a_page(make_fleet, cut):
+    fleet = make_fleet(sites=5)
+    tenant = fleet.tenant.at("site-004/node-1")
+    fleet.world.run_for(60)
+    poller = Poller(fleet, tenant)
+    fleet.cut(*filter(None, [cut]))
+    poller.poll(after_s=15).expect(200)
+
+    def median_s(send):
+        took = []
+        for _ in range(41):
+            fleet.world.run_for(0.9)
+            began_at = fleet.world.now
+            send().expect(200)
+            took.append(fleet.world.now - began_at)
+        return sorted(took)[20]
+
+    assert median_s(lambda: poller.poll(after_s=0)) < 1.2 * median_s(tenant.list)
