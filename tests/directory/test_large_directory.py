@@ -5,10 +5,14 @@ import random
 import pytest
 
 from benchmarks import large_directory as large
+from skerry.compute.admin_calls import Signed
+from skerry.compute.images import STAGE
 from skerry.directory import log, sweeping, trimming, unconfirmed
 from skerry.mapper import homes
 from skerry.models.directory import KeyPair, Project
+from skerry.monitoring.headroom import headroom_at
 from skerry.recovery.deposits import trustee
+from skerry.runtime.errors import NotFound
 
 BOUND = 200
 
@@ -48,6 +52,17 @@ def test_a_copy_drops_many_records_in_small_steps(filled, regions, fault):
     for store in (large.store_of(fleet, group) for group in fleet.groups):
         assert [each.user_id for each in store.query(KeyPair)] == [kept.user_id]
         assert store.query(Project).count() == len(key_pairs) + 2
+
+
+def test_an_operators_calls_read_no_other_tenants_images(filled):
+    fleet, _ = filled(1)
+    operator, site = fleet.operator, "site-001"
+    operator.run(headroom_at(operator.program, None, site))
+    assert operator.run(operator.program.write(site, STAGE, Signed(None, "i7"))) is None
+    with pytest.raises(NotFound):
+        operator.run(operator.program.write(site, STAGE, Signed(None, "new")))
+    fleet.tenant.at(site).post("/image/v2/images", {"name": "new"}).expect(201)
+    assert operator.run(operator.program.write(site, STAGE, Signed(None, "new"))) is None
 
 
 def test_a_transaction_that_passes_the_bound_is_reported_and_stands(filled, monkeypatch):

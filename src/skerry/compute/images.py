@@ -17,6 +17,7 @@ from skerry.compute.sessions import is_agent_of, require_hosts, require_leader
 from skerry.compute.steps import engine
 from skerry.compute.steps.books import Books
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import Image
 from skerry.models.hosts import Host, HostImages, StagedImage
 from skerry.models.servers import Server
@@ -56,9 +57,14 @@ def serve_images(homes: Homes, gate: AdminGate, books: Books) -> None:
         return _orders(homes.local, {report.host for report in stock.hosts})
 
     homes.rpc.serve(STOCK, take_stock, is_agent_of(homes.site))
-    gate.write(STAGE, _stage)
-    gate.write(UNSTAGE, _unstage)
-    gate.read(AT_SITE, lambda reader, _: at_site(reader))
+    by_name, by_data = LocalIndex(homes, Image, lambda image: image.name), index_by_data(homes)
+    gate.write(STAGE, partial(_stage, by_name))
+    gate.write(UNSTAGE, partial(_unstage, by_name))
+    gate.read(AT_SITE, lambda reader, _: at_site(reader, by_data))
+
+
+def index_by_data(homes: Homes) -> LocalIndex[Image]:
+    return LocalIndex(homes, Image, lambda image: (source := source_of(image)) and source.sha256)
 
 
 def source_of(image: Image | None) -> ImageSource | None:
@@ -79,14 +85,15 @@ def holders(reader: Reader, sha256: str) -> tuple[Neighbour, ...]:
     return tuple(filter(None, map(as_neighbour, held)))
 
 
-def at_site(reader: Reader) -> list[SiteImage]:
+def at_site(reader: Reader, by_data: LocalIndex[Image]) -> list[SiteImage]:
     suppliers, counts = _suppliers(reader), defaultdict[str | None, int](int)
     for _, images in suppliers:
         for sha256 in images.held:
             counts[sha256] += 1
     staged = {record.image_id: record for record in reader.query(StagedImage)}
     found = []
-    for image in reader.query(Image) if staged or counts else ():
+    held = (image.id for sha256 in counts for image in by_data.find_at_once(sha256))
+    for image in filter(None, (reader.get(Image, each) for each in {*staged, *held})):
         sha256 = source.sha256 if (source := source_of(image)) else ""
         if sha256 and (image.id in staged or counts[sha256]):
             row = SiteImage(image.id, image.name, image.id in staged, counts[sha256])
@@ -169,9 +176,9 @@ def _record(books: Books, stock: Stock, tx: Transaction) -> None:
             tx.put(record)
 
 
-def _stage(tx: Transaction, wanted: str) -> str | None:
+def _stage(by_name: LocalIndex[Image], tx: Transaction, wanted: str) -> str | None:
     """Staging it again makes the hosts that failed try again at once."""
-    image, hosts = _named(tx, wanted), tx.query(Host).all()
+    image, hosts = _named(by_name, tx, wanted), tx.query(Host).all()
     if source_of(image) is None and not any(host.real_guests for host in hosts):
         return None
     if source_of(image) is None:
@@ -184,19 +191,19 @@ def _stage(tx: Transaction, wanted: str) -> str | None:
     return image.id
 
 
-def _unstage(tx: Transaction, wanted: str) -> str:
-    staged = tx.get(StagedImage, wanted) or tx.get(StagedImage, _named(tx, wanted).id)
+def _unstage(by_name: LocalIndex[Image], tx: Transaction, wanted: str) -> str:
+    staged = tx.get(StagedImage, wanted) or tx.get(StagedImage, _named(by_name, tx, wanted).id)
     if staged is None:
         raise NotFound(f"Image {wanted} is not staged there.")
     tx.delete(staged)
     return staged.image_id
 
 
-def _named(reader: Reader, wanted: str) -> Image:
+def _named(by_name: LocalIndex[Image], reader: Reader, wanted: str) -> Image:
     """Any tenant may take a name, so one with data of its own is found only by id."""
     if image := reader.get(Image, wanted):
         return image
-    named = reader.query(Image).keep(lambda image: image.name == wanted).all()
+    named = sorted(by_name.find_at_once(wanted), key=lambda image: image.id)
     named = [image for image in named if not image.file or image.visibility == "public"]
     real = [image for image in named if source_of(image)]
     if len(real) > 1:

@@ -7,10 +7,12 @@ from typing import Any, Generic, TypeVar
 from skerry.mapper.homes import Homes, RecordChange
 from skerry.mapper.query import Query
 from skerry.mapper.schema import Record
+from skerry.store.interface import Lagging
 
 R = TypeVar("R", bound=Record)
 
 ROWS_A_STEP = 50
+MOST_CHANGES_AT_ONCE = 500
 
 
 def resumable(query: Query[R]) -> Iterator[R]:
@@ -37,13 +39,30 @@ class LocalIndex(Generic[R]):
 
     async def find(self, value: Hashable) -> Iterator[R]:
         """The records that have had this value from before the call on, and maybe newer ones."""
+        await self._catch_up()
+        return self._having(value)
+
+    def find_at_once(self, value: Hashable) -> Iterator[R]:
+        """In a transaction or a read, which is run again if the index must first catch up."""
+        changes = self._homes.changes(self._kind, self._revision)
+        if changes is None or len(changes) > MOST_CHANGES_AT_ONCE or self._updating.locked():
+            raise Lagging(f"{self._homes.group} is building an index. Try again.", self._catch_up)
+        for change in changes:
+            self._move(change)
+        self._revision = self._homes.local.revision
+        return self._having(value)
+
+    async def _catch_up(self) -> None:
         homes, kind = self._homes, self._kind
         async with self._updating:
             while (changes := homes.changes(kind, self._revision)) is None:
                 self._keys, self._revision = {}, -1
                 await self._update(map(self._add, resumable(homes.local.query(kind))))
             await self._update(map(self._move, changes))
-        found = (homes.local.get(kind, *key) for key in list(self._keys.get(value, ())))
+
+    def _having(self, value: Hashable) -> Iterator[R]:
+        local = self._homes.local
+        found = (local.get(self._kind, *key) for key in list(self._keys.get(value, ())))
         return (record for record in found if record and self._value_of(record) == value)
 
     async def _update(self, steps: Iterator[None]) -> None:

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import partial
 from itertools import islice
 from typing import Literal
 
@@ -16,6 +15,7 @@ from skerry.compute.placement import room_for
 from skerry.compute.settings import settings_of, unheard_host
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, replace
+from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import Flavor, Image, Project
 from skerry.models.hosts import Host
 from skerry.models.quota import Rights
@@ -69,9 +69,20 @@ HEADROOM = Procedure[PageAsk, list[Headroom]]("monitoring.headroom", PageAsk, li
 
 
 def serve_headroom(homes: Homes, tokens: Tokens) -> None:
-    homes.serve_read(
-        HEADROOM, partial(_page, tokens, homes.topology.group(homes.site)), nodes_and_operators
-    )
+    shared = LocalIndex(homes, Image, lambda image: _is_shared(image) or None)
+    site, by_data = homes.topology.group(homes.site), images.index_by_data(homes)
+
+    def page(reader: Reader, ask: PageAsk) -> list[Headroom]:
+        require(tokens, reader, ask.token, "admin")
+        forecaster = _Forecaster(reader, site, shared, by_data)
+        return [
+            replace(
+                row, could_launch=forecaster.of(row), images=forecaster.images_of(row.project_id)
+            )
+            for row in islice(headrooms(reader, ask.after_project), ROWS_A_PAGE)
+        ]
+
+    homes.serve_read(HEADROOM, page, nodes_and_operators)
 
 
 async def headroom_at(homes: Homes, token: str | None, site: str) -> list[Headroom]:
@@ -95,7 +106,9 @@ def headrooms(reader: Reader, after: str = "") -> Iterator[Headroom]:
 
 
 class _Forecaster:
-    def __init__(self, reader: Reader, site: Group) -> None:
+    def __init__(
+        self, reader: Reader, site: Group, shared: LocalIndex[Image], by_data: LocalIndex[Image]
+    ) -> None:
         self._reader, self._hosts = reader, reader.query(Host).all()
         self._flavors = list(_smallest_first(reader))
         self._room: dict[str, int] = {}
@@ -105,9 +118,11 @@ class _Forecaster:
         self._addresses = count_free(reader, network.cidr)
         self._images: list[Image] | None = None
         if any(map(images.as_neighbour, self._hosts)):
-            held = (reader.get(Image, row.id) for row in images.at_site(reader) if row.hosts)
+            held = (
+                reader.get(Image, row.id) for row in images.at_site(reader, by_data) if row.hosts
+            )
             self._images = [image for image in held if image and image.status == "active"]
-        bootable = reader.query(Image) if self._images is None else self._images
+        bootable = shared.find_at_once(True) if self._images is None else self._images
         self._shared_minimums = self._minimums(filter(_is_shared, bootable))
 
     def images_of(self, project_id: str) -> tuple[str, ...] | None:
@@ -183,12 +198,3 @@ def _smallest_first(reader: Reader) -> Iterator[tuple[Flavor, ServerFlavor]]:
     for flavor in sorted(live, key=lambda f: (f.vcpus, f.ram_mb, f.disk_gb, f.name)):
         with suppress(Invalid):
             yield flavor, promised(flavor)
-
-
-def _page(tokens: Tokens, site: Group, reader: Reader, ask: PageAsk) -> list[Headroom]:
-    require(tokens, reader, ask.token, "admin")
-    forecaster, rows = _Forecaster(reader, site), headrooms(reader, ask.after_project)
-    return [
-        replace(row, could_launch=forecaster.of(row), images=forecaster.images_of(row.project_id))
-        for row in islice(rows, ROWS_A_PAGE)
-    ]
