@@ -35,6 +35,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A host keeps each server's record, and a restore adopts it](design/keepsakes.md)
 - [A site takes writes only while a host or a region accepts it](design/accepted-sites.md)
 - [Every vouch for a region is an accepted loss](design/doubt-counts-as-loss.md)
+- [A region deposits what it gives out with five sites](design/deposits.md)
 - [A directory change is confirmed only once a restore is sure to find it](design/confirm-once-copied.md)
 - [A site acts on a directory change at once, and shows it once it is confirmed](design/shown-once-confirmed.md)
 - [The operator's machine carries the directory to a site that it restores in a cut](design/carried-directory.md)

@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from simulation.knobs import deposits_lost
 from skerry.models.quota import Account, Ledger, Rights
 from skerry.models.recovery import Deposit, DepositedRow, Trustees
 from skerry.models.servers import AffinityPin, KeyClaim
@@ -203,6 +204,20 @@ def test_a_silent_trustee_is_replaced_and_a_backup_need_not_know(make_fleet):
     fleet.world.run_for(REVIEW_EVERY_S + 10)
     assert fleet.tenant.at("site-002").launch(key="k").expect(202).id == server
     assert trustees(fleet) == first == tuple(s for s in fleet.sites if rows_at(fleet, s))
+
+
+def test_the_copies_are_not_given_up_while_the_region_may_lack_sites(make_fleet):
+    """Its trustees may all be sites that only the other region can tell it of."""
+    fleet = make_fleet(sites=6, regions=2)
+    fleet.world.run_for(3)
+    each_node(fleet, ["region-02"], "kill")
+    with deposits_lost():
+        reboot(fleet, REGION)
+        fleet.world.run_for(15)
+        assert DEPOSITS.is_pending(store_of(fleet, REGION))
+        each_node(fleet, ["region-02"], "start")
+        fleet.world.run_for(10)
+        assert not DEPOSITS.is_pending(store_of(fleet, REGION))
 
 
 def test_a_trustee_that_rebooted_gets_an_exact_copy_again(fleet):

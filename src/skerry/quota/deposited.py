@@ -12,7 +12,7 @@ from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.models.quota import Account, Ledger
 from skerry.quota.ledger import read_ledger
 from skerry.quota.rights import last_restore
-from skerry.recovery import DEPOSITS, Deposits, Found
+from skerry.recovery import DEPOSITS, Deposits, Found, Taking
 
 MOST_PROJECTS_WATCHED = 10_000
 
@@ -63,10 +63,11 @@ class DepositedLedgers:
                 if isinstance(row, Ledger) and row.awaits_record and self._homes.is_leader:
                     self._wake(row.project_id)
 
-    def _merge(self, _: Reader, found: Found) -> Iterator[Callable[[Transaction], None]]:
+    def _merge(self, _: Reader, found: Found) -> Iterator[Taking]:
         accounts = defaultdict(list)
         for account in found.records(Account):
             accounts[account.project_id].append(account)
+            yield None
         for ledger in found.records(Ledger):
             own = accounts[ledger.project_id]
             yield partial(take_back, ledger=ledger, accounts=own, epoch=found.head.epoch)

@@ -5,12 +5,12 @@ import heapq
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from itertools import count
+from itertools import compress, count
 from typing import TypeVar
 
 from skerry.mapper import Homes, Procedure, Reader, Record, RecordChange, Transaction
 from skerry.mapper.ages import some_of
-from skerry.models.recovery import Deposit, Trustees
+from skerry.models.recovery import Trustees
 from skerry.net.rpc import Allow, Method, regions
 from skerry.recovery.deposits.quorums import MOST_TRUSTEES, Sites, candidates, is_retired, to_store
 from skerry.recovery.deposits.sender import Sender, clear_copy
@@ -18,7 +18,7 @@ from skerry.recovery.deposits.taking_back import DEPOSITS, Merge, TakingBack, ne
 from skerry.recovery.deposits.trustee import LOOK, TIMEOUT_S
 from skerry.recovery.resources import Resource
 from skerry.runtime import errands
-from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
+from skerry.runtime.errors import OutcomeUnknown, Overloaded, SkerryError, Unavailable
 
 A = TypeVar("A")
 R = TypeVar("R")
@@ -208,16 +208,22 @@ class Deposits:
         return wanted if can_end and len(heard) >= to_store(wanted) else present
 
     async def _answering(self, sites: set[str]) -> set[str]:
-        async def look(site: str) -> Deposit | None:
-            with suppress(SkerryError):
-                found = await self._homes.read(site, LOOK, None, TIMEOUT_S)
+        """Replacing a trustee costs a whole copy, so one that is only busy or slow stays."""
+
+        async def answers(site: str) -> bool:
+            for _ in range(2 if site in self._senders else 1):
+                try:
+                    found = await self._homes.read(site, LOOK, None, TIMEOUT_S)
+                except Overloaded:
+                    return True
+                except SkerryError:
+                    continue
                 if sender := self._senders.get(site):
                     sender.compare(found)
-                return found
-            return None
+                return True
+            return False
 
-        found = await asyncio.gather(*map(look, sorted(sites)))
-        return {site for site, held in zip(sorted(sites), found, strict=True) if held}
+        return {*compress(sorted(sites), await asyncio.gather(*map(answers, sorted(sites))))}
 
 
 async def _know_the_question(*_: object) -> None:

@@ -5,6 +5,7 @@ enough of one set will do. If every site has answered without that, the copies a
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -12,10 +13,11 @@ from functools import partial
 from typing import TypeVar
 
 from skerry.mapper import Homes, Reader, Record, Transaction, decode_record, replace
+from skerry.models.directory import Republication
 from skerry.models.recovery import Deposit, Trustees
 from skerry.recovery.asking import HOLDERS_AT_ONCE, ITEMS_AT_ONCE
 from skerry.recovery.deposits.quorums import fullest_copy, is_retired, to_show
-from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place, Row
+from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place
 from skerry.recovery.resources import Resource
 from skerry.runtime.errors import OTHER_VERSION, SkerryError
 
@@ -34,15 +36,17 @@ class Found:
     """The region's tables as they were at `head.through`. Nothing later has counted."""
 
     head: Deposit
-    rows: list[Row]
+    tables: dict[bytes, list[bytes]]
 
     def records(self, kind: type[R]) -> Iterator[R]:
-        prefix = kind.schema.primary.prefix
-        return (decode_record(kind, body) for key, body in self.rows if key.startswith(prefix))
+        rows = self.tables.get(kind.schema.primary.prefix, ())
+        return (decode_record(kind, row) for row in rows)
 
 
+# A transaction, or None where the leader may pause for other work.
+Taking = Callable[[Transaction], None] | None
 # Gives the transactions that take a copy's rows. A later leader may do so again, from another copy.
-Merge = Callable[[Reader, Found], Iterable[Callable[[Transaction], None]]]
+Merge = Callable[[Reader, Found], Iterable[Taking]]
 
 
 def is_first_try(reader: Reader) -> bool:
@@ -50,9 +54,13 @@ def is_first_try(reader: Reader) -> bool:
     return DEPOSITS.is_pending(reader) and DEPOSITS.state(reader) is None
 
 
-def newer_wins(
-    kind: type[Record], reader: Reader, found: Found
-) -> Iterator[Callable[[Transaction], None]]:
+def _knows_every_site(reader: Reader) -> bool:
+    """Its fleet map may have gone back too, and returns with the directory's changes."""
+    has_searched = reader.row(Republication, reader.restored_at) is not None
+    return has_searched or not Resource("directory's changes").is_pending(reader)
+
+
+def newer_wins(kind: type[Record], reader: Reader, found: Found) -> Iterator[Taking]:
     """A later row stays, as its request may be repeated and get the answer that the log holds."""
 
     def take(row: Record, is_copied: bool, tx: Transaction) -> None:
@@ -61,11 +69,14 @@ def newer_wins(
             tx.put(row) if is_copied else tx.delete(row)
 
     key_of = kind.schema.primary.values
-    others = {key_of(row): row for row in reader.query(kind)}
+    others = {}
+    for row in reader.query(kind):
+        others[key_of(row)] = row
+        yield None
     for row in found.records(kind):
         own = others.pop(key_of(row), None)
-        if own is None or replace(own, revision=row.revision) != row:
-            yield partial(take, row, True)
+        is_same = own is not None and replace(own, revision=row.revision) == row
+        yield None if is_same else partial(take, row, True)
     yield from (partial(take, row, False) for row in others.values())
 
 
@@ -111,17 +122,18 @@ class TakingBack:
         silent = everybody.keys() - self._shown.keys()
         if not any(held.trustees for held in self._shown.values()):
             silent -= self._outdated
+        has_heard_all = not silent and _knows_every_site(homes.local)
         # One stolen site could name itself as the only trustee.
         credible = {
             site: held
             for site, held in self._shown.items()
-            if not silent or held.trustees == self._known or to_show(held.trustees) > 1
+            if has_heard_all or held.trustees == self._known or to_show(held.trustees) > 1
         }
         if source := fullest_copy(credible):
             await self._take(source, credible[source])
-        elif not silent:
+        elif has_heard_all:
             await homes.write_now(partial(self._finish, None))
-        elif waited_s >= FIRST_TRY_S:
+        elif silent and waited_s >= FIRST_TRY_S:
             state = DEPOSITS.state(homes.local)
             if state is None or set(state.awaited) != silent:
                 await homes.write_now(partial(DEPOSITS.note, holders=silent))
@@ -140,13 +152,17 @@ class TakingBack:
         self._news.set()
 
     async def _take(self, site: str, head: Deposit) -> None:
-        homes, rows = self._homes, list[Row]()
+        homes, tables = self._homes, defaultdict[bytes, list[bytes]](list)
         place = Place(head.generation, head.through, b"")
         while page := await homes.read(site, READ, place, TIMEOUT_S):
-            rows += page
+            for key, row in page:
+                tables[key[: key.find(b"\0") + 1]].append(row)
             place = replace(place, after=page[-1][0])
         for merge in self._merges:
-            steps = list(merge(homes.local, Found(head, rows)))
+            reader = Reader(homes.replica.view.frozen(), homes.rpc.identity)
+            steps = await homes.runtime.long_work.collect(
+                DEPOSITS.name, merge(reader, Found(head, tables))
+            )
             for first in range(0, len(steps), ITEMS_AT_ONCE):
                 await asyncio.gather(*map(homes.write_now, steps[first : first + ITEMS_AT_ONCE]))
         await homes.write_now(partial(self._finish, head))
