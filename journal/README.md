@@ -37,6 +37,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Every vouch for a region is an accepted loss](design/doubt-counts-as-loss.md)
 - [A region deposits what it gives out with five sites](design/deposits.md)
 - [A directory change is confirmed only once a restore is sure to find it](design/confirm-once-copied.md)
+- [A copy sweeps out missed deletions a range of keys at a time](design/swept-in-pages.md)
 - [A site acts on a directory change at once, and shows it once it is confirmed](design/shown-once-confirmed.md)
 - [The operator's machine carries the directory to a site that it restores in a cut](design/carried-directory.md)
 - [A failed sync, and the process that comes after it](design/failed-syncs.md)

@@ -1,5 +1,7 @@
 # Forgetting the directory's deletions
 
+*The list of survivors, and purges, are superseded by [a sweep in pages](swept-in-pages.md).*
+
 **Decision.** A region drops a deletion from its logs after 15 to 30 minutes, and waits for nobody. A group that may have missed one is
 sent the sequences of the older entries that survive, and drops every other record of that age.
 

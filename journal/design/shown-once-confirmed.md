@@ -5,8 +5,8 @@ applies a later entry keeps what the entry replaced. Reads are answered from the
 and a 401 that only an unconfirmed change would cause becomes a 503.
 
 **Result.** With two of a region's three sites down, five kinds of change got 504, and eleven reads at two sites gave the same bytes as before
-(`tests/operations/test_unconfirmed_changes.py`). No request waits for another round trip. A site of the home's own region needs one more small
-transaction for each batch, and can show a change one pause of the feed (0.4 s) later. Other sites pay nothing, as what their region holds is
+(`tests/operations/test_unconfirmed_changes.py`). A change needs no further round trip. A site of the home's own region needs one more small
+transaction for each batch, and can show a change a pause or two of the feed (0.4 s each) later. Other sites pay nothing, as what their region holds is
 confirmed by that fact.
 
 ## The problem
@@ -28,12 +28,17 @@ None but the last was built.
 What is kept is the store's own keys, index entries included, so one view of 40 lines serves every query. A deletion is a few bytes, but what it
 replaces can be 64 kB. So a site takes only as much of a batch as fits a transaction, which [the horizon](../bugs/settled-past-a-skipped-change.md) makes safe.
 
+Limits and reserves are read from their ledger, so the region holds such a read until the project's record is confirmed. If it cannot be, a read of
+limits falls back on the site's confirmed copy, and a read of reserves gets 503 or the word of the reserve's own site.
+
 A request with an ended token waits for the feed, and asks nobody. We had earlier rejected waiting there, because we assumed a call across the WAN.
 
 ## What we got wrong
 
-- At first a change of the fleet map was unconfirmed too, so the home hurried it to its sites, and every tick cost each site a second write. No client
+- At first a change of the fleet map was unconfirmed too, and every tick cost each site a second write. No client
   reads either.
+- The home first told its sites to catch up, as an entry site does. The entry site's own call then arrived in the middle of that round and waited
+  for the next, which broke the table of waits. The home now only asks how far they have got.
 - A restored home's sequence is past everything, including what it lost. So a source confirms nothing to a site until that site is past the restore's
   end. Otherwise an undone deletion would show between two batches.
 
