@@ -120,6 +120,12 @@ class Things:
         return reply.json["application_credential"]["id"]
 
     @cached_property
+    def trust(self) -> str:
+        trust = {"trustor_user_id": self.user, "trustee_user_id": self.spare_user}
+        trust |= {"project_id": self.project, "roles": [{"name": "reader"}], "impersonation": True}
+        return self._owner.post(f"{IDENTITY}/OS-TRUST/trusts", {"trust": trust}).json["trust"]["id"]
+
+    @cached_property
     def staged_image(self) -> str:
         image_id = begin_new_image(self._owner).result().expect(201).json["id"]
         begin_upload(self._owner, image_id, b"data").result().expect(204)

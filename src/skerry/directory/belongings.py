@@ -86,7 +86,7 @@ class Credentials:
         caller.require_user(user_id)
         is_id = HEX_ID.fullmatch(credential_id)
         found = await self._copy.find(ApplicationCredential, credential_id) if is_id else None
-        if found is None or found.user_id != user_id:
+        if found is None or found.user_id != user_id or found.trustee_id:
             raise not_found(ApplicationCredential, credential_id)
         return found
 
@@ -132,7 +132,7 @@ class Credentials:
 
     async def delete(self, caller: Caller, user_id: str, credential_id: str) -> None:
         def check(credential: ApplicationCredential) -> None:
-            if credential.user_id != user_id:
+            if credential.user_id != user_id or credential.trustee_id:
                 raise not_found(ApplicationCredential, credential_id)
 
         caller.require_user(user_id)
@@ -141,7 +141,8 @@ class Credentials:
         await self._editor.delete(caller.token, ApplicationCredential, (credential_id,), check)
 
     def _of(self, user_id: str) -> list[ApplicationCredential]:
-        return self._copy.local.query(ApplicationCredential).where(user_id=user_id).all()
+        held = self._copy.local.query(ApplicationCredential).where(user_id=user_id)
+        return [each for each in held if not each.trustee_id]
 
 
 def _place(group: ServerGroup) -> tuple[int, str]:

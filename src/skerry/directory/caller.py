@@ -29,7 +29,8 @@ class Caller:
     @classmethod
     def of(cls, token: str, claims: Claims) -> "Caller":
         roles = implied_roles(claims.role)
-        return cls(token, claims.user_id, claims.project_id or "", roles, "admin" in roles, claims)
+        user_id = claims.of_caller.user_id
+        return cls(token, user_id, claims.project_id or "", roles, "admin" in roles, claims)
 
     def has(self, role: Role, project_id: str) -> bool:
         """Whether it may act in that project with that role. An admin may, in any project."""

@@ -39,6 +39,15 @@ class Proof(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """Stands in for the signature while the directory lacks the secret's login key."""
 
 
+class Trustee(msgspec.Struct, frozen=True, array_like=True):
+    """The user who logged in with a trust."""
+
+    id: Id
+    sequence: Sequence
+    is_the_caller: bool
+    """Otherwise it impersonates the trustor."""
+
+
 class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     signer: Annotated[str, msgspec.Meta(max_length=255)]
     user_id: Id
@@ -69,6 +78,22 @@ class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """Version 0.6.0 reads a number of seconds here."""
     proof: Proof | None = None
     """None if version 0.6.0 signed it, or the token that it was exchanged from."""
+    trustee: Trustee | None = None
+    """Its credential is then a trust, its user is the trustor, and its proof is the trustee's."""
+
+    @property
+    def login(self) -> "Claims":
+        """As they were before any trust was applied."""
+        if (trustee := self.trustee) is None:
+            return self
+        unscoped = msgspec.structs.replace(self, project_id=None, role=None, credential_id=None)
+        return msgspec.structs.replace(
+            unscoped, user_id=trustee.id, user_sequence=trustee.sequence, trustee=None
+        )
+
+    @property
+    def of_caller(self) -> "Claims":
+        return self.login if self.trustee and self.trustee.is_the_caller else self
 
     @property
     def is_elevated(self) -> bool:

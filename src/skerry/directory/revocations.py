@@ -25,6 +25,8 @@ GRACE_MS = 86_400_000
 
 def is_revoked(reader: Reader, claims: Claims) -> bool:
     logged_in_at = claims.proof.home_sequence if claims.proof else 0
+    if claims.trustee:
+        logged_in_at = claims.user_sequence  # Its proof tells of another user's home.
     for audit_id in (*claims.audit_ids, *claims.between):
         if reader.get(Revocation, claims.user_id, audit_id):
             return True

@@ -33,6 +33,8 @@ from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQu
 
 MAX_KEY_PAIRS_PER_USER = 100
 MAX_CREDENTIALS_PER_USER = 100
+# Heat makes one for each stack.
+MAX_TRUSTS_PER_USER = 1000
 MAX_SERVER_GROUPS_PER_PROJECT = 100
 MAX_IMAGES_PER_PROJECT = 200
 MAX_CASUALTIES = 5000
@@ -246,8 +248,12 @@ def _credential(context: Context, credential: ApplicationCredential, is_new: boo
     caller, tx = context.caller, context.tx
     if caller and caller.claims.credential_id:
         used = tx.get(ApplicationCredential, caller.claims.credential_id)
-        if not (used and used.unrestricted):
-            raise Forbidden("A restricted application credential cannot manage credentials.")
+        # Heat ends a stack's trust with that trust's own token.
+        is_own_trust = used and used.trustee_id and used.id == credential.id
+        if not (is_own_trust or (used and used.unrestricted)):
+            raise Forbidden(
+                "A trust or a restricted application credential cannot manage credentials."
+            )
     stored = tx.get(ApplicationCredential, credential.id)
     if not is_new:
         # Otherwise a forged member's token could put its own secret on an admin's credential.
@@ -261,7 +267,11 @@ def _credential(context: Context, credential: ApplicationCredential, is_new: boo
     _check_beside(context, credential.id, credential.user_id)
     _check_name(tx, credential)
     held = tx.query(ApplicationCredential).where(user_id=credential.user_id)
-    _check_room(held, MAX_CREDENTIALS_PER_USER, "application credentials for one user")
+    held = held.keep(lambda each: bool(each.trustee_id) == bool(credential.trustee_id))
+    if credential.trustee_id:
+        _check_room(held, MAX_TRUSTS_PER_USER, "trusts from one user")
+    else:
+        _check_room(held, MAX_CREDENTIALS_PER_USER, "application credentials for one user")
 
 
 def _gains_its_key(before: ApplicationCredential | None, after: ApplicationCredential) -> bool:

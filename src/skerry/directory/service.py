@@ -18,6 +18,7 @@ from skerry.directory.sign_in import SignIn
 from skerry.directory.ticks import Ticker
 from skerry.directory.tokens import Tokens
 from skerry.directory.trimming import Trimmer
+from skerry.directory.trusts import Trusts
 from skerry.directory.upgrade import answer_about_upgrade
 from skerry.mapper import Homes
 
@@ -31,6 +32,7 @@ class Directory:
         self.sign_in = SignIn(homes, tokens, editor, self.passwords)
         self.accounts = Accounts(homes, copy, editor)
         self.credentials = Credentials(homes, copy, editor, self.passwords)
+        self.trusts = Trusts(homes, copy, editor)
         self.flavors = Flavors(homes, copy, editor)
         self.images = Images(homes, copy, editor)
         self.key_pairs = KeyPairs(homes, copy, editor)

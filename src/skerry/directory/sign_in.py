@@ -17,12 +17,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.directory import log, proofs, ticks
 from skerry.directory.caller import Caller, implied_roles, strongest
-from skerry.directory.claims import MAX_BETWEEN, Claims, Method, Proof, parse
+from skerry.directory.claims import MAX_BETWEEN, Claims, Method, Proof, Trustee, parse
 from skerry.directory.editor import Editor
 from skerry.directory.passwords import Passwords
 from skerry.directory.placement import home_of
 from skerry.directory.ticks import TOKEN_LIFE_S
 from skerry.directory.tokens import REGIONS_TO_TRY, NotYetCopied, Tokens
+from skerry.directory.trusts import find_trust
 from skerry.directory.unconfirmed import confirmed_state
 from skerry.mapper import Homes, replace
 from skerry.models.directory import (
@@ -40,6 +41,7 @@ from skerry.net.topology import Identity, group_of
 from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import (
     Conflict,
+    Forbidden,
     OutcomeUnknown,
     SkerryError,
     Unauthenticated,
@@ -58,6 +60,7 @@ class Login(msgspec.Struct, frozen=True, array_like=True):
     """The user's or the application credential's id; empty when the secret is a token."""
     secret: str
     project_id: str | None
+    trust_id: str | None = None
 
     def __repr__(self) -> str:
         return f"Login({self.method}, {self.subject_id}, project {self.project_id})"
@@ -142,11 +145,12 @@ class SignIn:
     async def revoke(self, caller: Caller, subject: Caller) -> None:
         """Void the subject's token, and the tokens made from it."""
         caller.require_user(subject.user_id)
+        claims = subject.claims.of_caller
         revocation = Revocation(
             user_id=subject.user_id,
-            audit_id=subject.claims.audit_ids[0],
-            expires_at=subject.claims.expires_at_s * 1000,
-            credential_id=subject.claims.credential_id or "",
+            audit_id=claims.audit_ids[0],
+            expires_at=claims.expires_at_s * 1000,
+            credential_id=claims.credential_id or "",
         )
         with suppress(Conflict):
             await self._editor.create(caller.token, revocation)
@@ -205,6 +209,8 @@ class SignIn:
             claims, secret = await self._prove_token(claims, login)
         else:
             claims, secret = await self._prove_credential(claims, login)
+        if login.trust_id is not None:
+            claims = await self._entrust(claims, login.trust_id)
         claims = replace(await self._scope(claims), restored_at=self._homes.local.restored_at)
         if claims.elevated:
             claims = _capped(claims, now_s + ELEVATED_TOKEN_LIFE_S)
@@ -212,8 +218,11 @@ class SignIn:
             return claims
         stored, key = secret
         if self._is_region and not stored.login_key:
-            self._homes.runtime.spawn(self._store_key(claims, stored, key), "store a login key")
-        return proofs.signed(claims, await self._bounds(claims), stored, key)
+            self._homes.runtime.spawn(
+                self._store_key(claims.login, stored, key), "store a login key"
+            )
+        proven = proofs.signed(claims.login, await self._bounds(claims.login), stored, key)
+        return replace(claims, proof=proven.proof)
 
     async def _bounds(self, claims: Claims) -> Proof:
         topology, local = self._homes.topology, self._homes.local
@@ -269,7 +278,9 @@ class SignIn:
     async def _prove_token(self, claims: Claims, login: Login) -> _Proven:
         parent = (await self._tokens.confirm(login.secret)).claims
         if parent.credential_id is not None:
-            raise Unauthenticated("An application credential's token cannot be exchanged.")
+            raise Unauthenticated(
+                "The token of an application credential or a trust cannot be exchanged."
+            )
         between = (*parent.between, *parent.audit_ids[:-1])
         if len(between) > MAX_BETWEEN:
             raise Unauthenticated("The token comes from too many exchanges in a row. Log in again.")
@@ -290,13 +301,31 @@ class SignIn:
         key = credential and await self._passwords.login_key(login.secret, credential.secret)
         if not (credential and key):
             raise wrong_credentials()
+        return _Proven(await self._delegate(claims, credential), (credential.secret, key))
+
+    async def _entrust(self, claims: Claims, trust_id: str) -> Claims:
+        trust = await find_trust(self._copy, trust_id)
+        if claims.credential_id is not None or claims.user_id != trust.trustee_id:
+            raise Forbidden("Only its trustee may log in with a trust.")
+        trustee = Trustee(claims.user_id, claims.user_sequence, trust.acts_as_trustee)
+        entrusted, homes = await self._delegate(claims, trust), self._homes
+        seen = log.position(homes.local, home_of(homes.topology, trust.user_id).number).settled
+        return replace(
+            entrusted,
+            trustee=trustee,
+            user_sequence=max(entrusted.user_sequence, seen),
+            elevated=claims.elevated and entrusted.elevated,
+        )
+
+    async def _delegate(self, claims: Claims, credential: ApplicationCredential) -> Claims:
         user = await self._enabled_user(credential.user_id)
         if credential.expires_at_us is not None:
             lapses_s = credential.expires_at_us // 1_000_000
             if lapses_s <= claims.issued_at_s:
-                raise Unauthenticated("The application credential has expired.")
+                kind = "trust" if credential.trustee_id else "application credential"
+                raise Unauthenticated(f"The {kind} has expired.")
             claims = _capped(claims, lapses_s)
-        claims = replace(
+        return replace(
             claims,
             user_id=user.id,
             user_sequence=max(user.sequence, credential.sequence),
@@ -306,7 +335,6 @@ class SignIn:
             elevated=credential.role == "admin",
             credential_id=credential.id,
         )
-        return _Proven(claims, (credential.secret, key))
 
     async def _scope(self, claims: Claims) -> Claims:
         """Its `project_sequence` is a credential's, if any: no role may have been lost since."""
@@ -385,12 +413,14 @@ class SignIn:
         if not await self._passwords.matches(request.original, user.password, urgent_for=user.id):
             raise wrong_credentials()
 
-        def change(current: User) -> User:
-            if not any(s and s.is_same(current.password) for s in (user.password, request.new)):
+        def change(current: User | None) -> User:
+            if not current or not any(
+                s and s.is_same(current.password) for s in (user.password, request.new)
+            ):
                 raise wrong_credentials()
             return replace(current, password=request.new)
 
-        await self._editor.update(None, User, (user.id,), change)
+        await self._editor.edit(None, User, (user.id,), change)
 
 
 def _capped(claims: Claims, ends_s: int) -> Claims:

@@ -26,7 +26,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.directory import claims as token_format
 from skerry.directory import log, proofs, revocations, sealing, ticks
 from skerry.directory.caller import Caller, implied_roles, strongest
-from skerry.directory.claims import Claims, Unverified
+from skerry.directory.claims import Claims, Trustee, Unverified
 from skerry.directory.copy import Copy
 from skerry.directory.nearby import first_region, other_regions
 from skerry.directory.placement import home_of
@@ -215,7 +215,7 @@ class Tokens:
     async def _check_for(self, peer: Identity, token: str) -> None:
         try:
             claims = (await self.authenticate(token, group_of(peer.name))).claims
-            ids = filter(None, (claims.user_id, claims.project_id))
+            ids = filter(None, (claims.user_id, claims.login.user_id, claims.project_id))
             await self.copy.prepare_to_witness(peer, *ids)
             self.check(token, group_of(peer.name))
         except Unauthenticated as refusal:
@@ -237,7 +237,7 @@ class Tokens:
         self._require_remembered(claims)
         needs_region, generation = claims.is_elevated, self._generation
         try:
-            if ticks.has_begun(local):
+            if claims.trustee or ticks.has_begun(local):
                 needs_region |= not self._proving_secret(entry, shown_at).login_key
                 self._require_role(entry.caller, shown_at)
         except NotYetCopied:
@@ -253,17 +253,21 @@ class Tokens:
         if claims.proof is None:
             raise Unauthenticated(BEFORE_THE_UPGRADE)
         user = local.get(User, claims.user_id)
-        secret = user.password if user else None
+        secret, login = user.password if user and not claims.trustee else None, claims.login
         if claims.credential_id is not None:
             made = local.get(ApplicationCredential, claims.credential_id)
             scope = claims.user_id, claims.project_id, claims.role
             is_its_scope = made and scope == (made.user_id, made.project_id, made.role)
-            secret = made.secret if made and is_its_scope else None
+            secret = _secret_of(local, made, claims.trustee) if made and is_its_scope else None
         is_proven = secret and (
-            secret == entry.proven_by or proofs.is_proven(claims, claims.proof, secret)
+            secret == entry.proven_by or proofs.is_proven(login, claims.proof, secret)
         )
         if not (secret and is_proven and user and user.enabled):
-            raise self._unfounded(entry.caller, shown_at, claims.user_id, claims.user_sequence)
+            for each in (login, claims):
+                refusal = self._unfounded(entry.caller, shown_at, each.user_id, each.user_sequence)
+                if isinstance(refusal, NotYetCopied):
+                    break
+            raise refusal
         entry.proven_by = secret
         return secret
 
@@ -384,6 +388,8 @@ class Tokens:
                 return log.was_deleted_early(local, kind, key, version)
             return not isinstance(record, ApplicationCredential) and record.tokens_from > version
 
+        if claims.trustee:
+            self._require_not_void(local, claims.login, whole_to)
         seen = claims.user_sequence
         if is_void(User, (user_id,), seen, seen):
             raise _void("its user was deleted or disabled, or has a new password", user_id)
@@ -413,6 +419,17 @@ def _make_room(cache: dict[str, _Verified] | dict[str, _Doubted], limit: int) ->
 def _void(reason: str, homed_with: str) -> Unauthenticated:
     message = f"The token is no longer valid: {reason}. Log in again."
     return Unauthenticated(message, homed_with=homed_with)
+
+
+def _secret_of(
+    reader: Reader, made: ApplicationCredential, trustee: Trustee | None
+) -> SecretHash | None:
+    """The one that a login with that credential or trust needs."""
+    if trustee is None:
+        return None if made.trustee_id else made.secret
+    user = reader.get(User, trustee.id)
+    is_named = (trustee.id, trustee.is_the_caller) == (made.trustee_id, made.acts_as_trustee)
+    return user.password if user and user.enabled and is_named else None
 
 
 def _expired() -> Unauthenticated:

@@ -153,6 +153,8 @@ class ApplicationCredential(DirectoryRecord, kw_only=True, frozen=True):
     stamps: Stamps = ()
     trustee_id: Text = ""
     """It is a Keystone trust: nobody has its secret, and that user logs in with it instead."""
+    acts_as_trustee: bool = False
+    """The trust has no impersonation."""
 
 
 @model("revocation", home="any", key=("user_id", "audit_id"))

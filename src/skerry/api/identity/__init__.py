@@ -5,6 +5,7 @@ from skerry.api.identity.auth import AuthRoutes
 from skerry.api.identity.credentials import CredentialRoutes
 from skerry.api.identity.fixed import add_fixed_routes
 from skerry.api.identity.grants import GrantRoutes
+from skerry.api.identity.trusts import TrustRoutes
 from skerry.api.routing import Routes
 from skerry.api.services import Services
 
@@ -15,3 +16,4 @@ def add_routes(routes: Routes, services: Services) -> None:
     AccountRoutes(services.directory, services.homes.runtime).add_to(routes)
     GrantRoutes(services.directory.accounts, services.homes.runtime).add_to(routes)
     CredentialRoutes(services).add_to(routes)
+    TrustRoutes(services).add_to(routes)

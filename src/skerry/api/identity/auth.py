@@ -5,7 +5,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from skerry.api.identity import long_lists, views
+from skerry.api.identity import long_lists, trusts, views
 from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import DOMAIN, V3, Json
 from skerry.api.messages import Request, Response, json_response
@@ -59,10 +59,15 @@ class _Identity(msgspec.Struct):
     application_credential: _Credential | None = None
 
 
+class _Trust(msgspec.Struct):
+    id: Name
+
+
 class _Scope(msgspec.Struct, forbid_unknown_fields=True):
     project: _Reference | None = None
     domain: Any = None
     system: Any = None
+    trust: _Trust | None = msgspec.field(default=None, name="OS-TRUST:trust")
 
 
 class _Auth(msgspec.Struct):
@@ -95,7 +100,7 @@ class AuthRoutes:
         caller = await self._directory.sign_in.issue(await self._login(request.json(_Body).auth))
         if digest := self._digest(request):
             self._known.pop(digest, None)
-            self._known[digest] = caller.user_id
+            self._known[digest] = caller.claims.login.user_id
             if len(self._known) > MAX_KNOWN_LOGINS:
                 del self._known[next(iter(self._known))]
         return await self._token_response(request, caller, 201)
@@ -133,6 +138,11 @@ class AuthRoutes:
         return views.collection(request, "domains", [])
 
     async def _login(self, auth: _Auth) -> Login:
+        if isinstance(scope := auth.scope, _Scope) and scope.trust:
+            if scope != _Scope(trust=scope.trust):
+                raise Invalid("A trust has its own project, so give no other scope with it.")
+            unscoped = await self._login(_Auth(auth.identity, "unscoped"))
+            return msgspec.structs.replace(unscoped, trust_id=scope.trust.id)
         identity, wanted = auth.identity, _wanted_project(auth.scope)
         if identity.methods == ["password"] and identity.password:
             user = await self._resolve(User, identity.password.user)
@@ -223,7 +233,10 @@ class AuthRoutes:
             token["roles"] = [{"id": role, "name": role} for role in caller.roles]
             if "nocatalog" not in request.args:
                 token["catalog"] = views.catalog(request)
-        if claims.credential_id is not None:
+        if claims.trustee and claims.credential_id:
+            trust = await self._directory.trusts.get(caller, claims.credential_id)
+            token["OS-TRUST:trust"] = trusts.mention(trust)
+        elif claims.credential_id is not None:
             used = await self._directory.credentials.get(caller, user.id, claims.credential_id)
             token["application_credential"] = {
                 "id": used.id,

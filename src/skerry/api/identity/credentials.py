@@ -13,12 +13,13 @@ from skerry.api.services import Services
 from skerry.directory import Caller
 from skerry.directory.caller import implied_roles, strongest
 from skerry.models.directory import ApplicationCredential, LongText, Name, Role
+from skerry.runtime import Clock
 from skerry.runtime.errors import Forbidden, Invalid
 
 LAST_YEAR = 9000
 
 
-class _Role(msgspec.Struct):
+class RoleReference(msgspec.Struct):
     id: str | None = None
     name: str | None = None
 
@@ -28,7 +29,7 @@ class _Fields(msgspec.Struct, forbid_unknown_fields=True):
     secret: str | None = None
     description: LongText | None = None
     expires_at: str | None = None
-    roles: list[_Role] | None = None
+    roles: list[RoleReference] | None = None
     unrestricted: bool | None = None
     access_rules: list[Any] | None = None
 
@@ -69,7 +70,7 @@ class CredentialRoutes:
             named_roles=named_roles,
             secret=fields.secret,
             description=fields.description,
-            expires_at_us=self._expiry_us(fields.expires_at),
+            expires_at_us=expiry_us(self._clock, fields.expires_at),
             unrestricted=bool(fields.unrestricted),
         )
         view = _view(request, credential) | {"secret": secret}
@@ -85,20 +86,21 @@ class CredentialRoutes:
         await self._credentials.delete(request.caller, request.params["user"], request.params["id"])
         return Response(204)
 
-    def _expiry_us(self, text: str | None) -> int | None:
-        if text is None:
-            return None
-        try:
-            moment = datetime.fromisoformat(text)
-        except ValueError:
-            raise Invalid("expires_at must be an ISO 8601 time.") from None
-        seconds = (moment if moment.tzinfo else moment.replace(tzinfo=UTC)).timestamp()
-        if seconds <= self._clock.wall() or moment.year > LAST_YEAR:
-            raise Invalid(f"expires_at must be in the future, and by the year {LAST_YEAR}.")
-        return round(seconds * 1_000_000)
+
+def expiry_us(clock: Clock, text: str | None) -> int | None:
+    if text is None:
+        return None
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError:
+        raise Invalid("expires_at must be an ISO 8601 time.") from None
+    seconds = (moment if moment.tzinfo else moment.replace(tzinfo=UTC)).timestamp()
+    if seconds <= clock.wall() or moment.year > LAST_YEAR:
+        raise Invalid(f"expires_at must be in the future, and by the year {LAST_YEAR}.")
+    return round(seconds * 1_000_000)
 
 
-def _named_roles(caller: Caller, roles: list[_Role]) -> tuple[Role, ...]:
+def _named_roles(caller: Caller, roles: list[RoleReference]) -> tuple[Role, ...]:
     wanted = {role.id or role.name for role in roles}
     if not wanted <= set(caller.roles):
         raise Invalid(f"Choose among the roles of your token: {', '.join(caller.roles)}.")

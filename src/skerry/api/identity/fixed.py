@@ -21,7 +21,6 @@ UNSUPPORTED = {
     "registered_limits": "unified limits; use the compute API's quotas",
     "role_inferences": "custom role inferences",
     "roles/{id}/implies": "custom role inferences",
-    "OS-TRUST/trusts": "trusts",
     "users/{id}/groups": "user groups",
     "users/{id}/access_rules": "access rules",
     "users/{id}/credentials/OS-EC2": "stored credentials",
