@@ -104,6 +104,14 @@ _NEW_SERVER = {
     "security_groups": [{"name": "default"}],
     "config_drive": True,
 }
+_TRUSTS = "/identity/v3/OS-TRUST/trusts"
+_NEW_TRUST = {
+    "trustor_user_id": "{user}",
+    "trustee_user_id": "{spare_user}",
+    "project_id": "{project}",
+    "roles": [{"name": "reader"}],
+    "impersonation": True,
+}
 _REBUILD = {"imageRef": "{image}", "name": "new", "metadata": {"a": "b"}, "user_data": "aGk="}
 _NEW_FLAVOR = {"name": "n-{label}", "vcpus": 1, "ram": 1, "disk": 1, "swap": 0, "rxtx_factor": 1}
 _NEW_GROUP = {"name": "g", "policy": "anti-affinity", "rules": {"max_server_per_host": 2}}
@@ -208,6 +216,9 @@ CASES = [
         )
     ),
     _compute("member", 204, "DELETE", "/images/{own_image}", microversion="2.35", stranger=404),
+    _compute("admin", 200, "GET", "/os-simple-tenant-usage?start=2020-01-01"),
+    _compute("reader", 200, "GET", "/os-simple-tenant-usage/{project}?start=2020-01-01",
+             stranger=403),
     _compute("reader", 200, "GET", "/flavors"),
     _compute("reader", 200, "GET", "/flavors/detail"),
     _compute("admin", 200, "POST", "/flavors", {"flavor": _NEW_FLAVOR}),
@@ -369,7 +380,7 @@ CASES = [
         _identity("reader", 400, method, f"/{absent}")
         for absent in (
             "credentials", "policies", "limits", "registered_limits", "role_inferences",
-            "OS-TRUST/trusts", "roles/member/implies",
+            "roles/member/implies",
             "users/{user}/access_rules", "users/{user}/credentials/OS-EC2",
             "projects/{project}/groups/any/roles", "domains/default/users/{user}/roles",
             "system/users/{user}/roles",
@@ -380,6 +391,15 @@ CASES = [
     _identity("reader", 400, "POST", "/groups"),
     _identity("member", 200, "GET", "/users/{user}/groups", stranger=403),
     _identity("reader", 400, "POST", "/users/{user}/groups"),
+    Case("member", 200, "GET", _TRUSTS + "?trustor_user_id={user}", stranger=403),
+    Case("member", 201, "POST", _TRUSTS, {"trust": _NEW_TRUST}, stranger=403, admin=403),
+    *(
+        Case("member", status, method, _TRUSTS + "/{trust}" + part, stranger=403)
+        for status, method, part in (
+            (200, "GET", ""), (200, "GET", "/roles"), (200, "GET", "/roles/reader"),
+            (204, "DELETE", ""),
+        )
+    ),
     Case("anyone", 300, "GET", "/image"),
     Case("anyone", 200, "GET", "/image/versions"),
     *(

@@ -15,6 +15,7 @@ from skerry.compute.settings import SERVERS, require_all_known
 from skerry.compute.steps import delete, engine
 from skerry.compute.steps.books import Books
 from skerry.compute.strays import unknown_copies
+from skerry.compute.usage import meter
 from skerry.listing import deletions
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.deletions import Deletion, RecalledDelete
@@ -77,6 +78,7 @@ class Adoption:
         tx, kept = self._tx, self._kept.get(guest.server_id)
         if kept is None or kept.server.generation < guest.generation:
             return server
+        server = meter.as_kept(tx, server, kept.server)
         built = replace(server, evacuated_from=kept.server.evacuated_from)
         if flavor := _flavor_of(kept.server, self._host, guest):
             move = server.move and replace(server.move, old_flavor=flavor, new_flavor=flavor)

@@ -31,6 +31,8 @@ from skerry.compute.siting import MIN_ATTEMPT_S, Siting
 from skerry.compute.standing import Standing
 from skerry.compute.steps.books import Books
 from skerry.compute.upkeep import Upkeep
+from skerry.compute.usage.at_site import serve_usage
+from skerry.compute.usage.upkeep import UsageUpkeep
 from skerry.directory import Caller, Directory, Tokens
 from skerry.directory.placement import home_of
 from skerry.images.service import current_image
@@ -93,6 +95,8 @@ class Compute:
         FilterFeed(homes)
         serve_images(homes, gate, books)
         Consoles(homes, tokens)
+        serve_usage(homes, tokens)
+        homes.while_leading(lambda: UsageUpkeep(homes).run())
         Upkeep(homes, books)
         serve_fencing(homes, tokens, books, sessions)
         DeadBoots(homes, books, sessions)

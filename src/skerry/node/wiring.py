@@ -21,6 +21,7 @@ from skerry.compute.key_life import KeyLife
 from skerry.compute.outlines import serve_outlines
 from skerry.compute.service import Compute
 from skerry.compute.settings import SERVERS, awaited_host, unheard_host
+from skerry.compute.usage.users import serve_site_users
 from skerry.directory import Directory, Tokens, ticks
 from skerry.directory.taking_back import serve_taking_back
 from skerry.images.service import ImageData
@@ -118,6 +119,7 @@ async def start_node(
         KeyLife(homes)
         serve_outlines(homes, tokens)
         serve_settling(homes)
+        serve_site_users(homes)
         node = RegionNode(*shared, RegionQuota(homes, tokens, deposits), index)
     else:
         serve_as_trustee(homes)

@@ -20,6 +20,7 @@ from skerry.api.compute import (
     server_groups,
     server_lists,
     servers,
+    usage,
     versions,
     zones,
 )
@@ -34,7 +35,17 @@ def add_routes(routes: Routes, services: Services) -> None:
     compute_routes = ComputeRoutes(routes, services)
     for resource in (
         *(launches, servers, server_lists, actions, labels, history, interfaces),
-        *(flavors, images, key_pairs, server_groups, quotas, zones, security_groups, floating_ips),
+        *(
+            flavors,
+            images,
+            key_pairs,
+            server_groups,
+            quotas,
+            usage,
+            zones,
+            security_groups,
+            floating_ips,
+        ),
         *(hypervisors, host_services, aggregates, absent),
     ):
         resource.add_routes(compute_routes)

@@ -18,6 +18,7 @@ from skerry.compute.steps import (
 )
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, Event, Follow, Stage, in_error, is_awaited
+from skerry.compute.usage.meter import metered
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models import operations
 from skerry.models.hosts import Claim, Host
@@ -41,6 +42,7 @@ def save(tx: Transaction, books: Books, server: Server) -> Server:
     """Write the server, once every instruction to a fenced host has been answered for it."""
     while server.task is not None and (claim := _stuck_on_fence(tx, server)):
         server = _answer_for_fenced(tx, books, server, claim)
+    server = metered(tx, server)
     if server.status == "DELETED":
         return delete.erase_records(tx, books, server)
     if server.silent_host not in (None, server.host):

@@ -1,0 +1,121 @@
+"""One site's part of a usage report, from one state of its store."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from sortedcontainers import SortedDict
+
+from skerry.compute.settings import require_all_known
+from skerry.compute.usage.meter import span_of
+from skerry.compute.usage.sums import HOUR_MS, NOTHING, Amounts, Tally, plus, size_of, times
+from skerry.directory import Tokens
+from skerry.mapper import Homes, Reader
+from skerry.mapper.large_tables import resumable
+from skerry.models.quota import Rights
+from skerry.models.servers import Server
+from skerry.models.usage import UsageSum, UsedSpan
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Identity
+
+MAX_SERVERS = 1000
+
+
+class Question(Struct, frozen=True, array_like=True):
+    token: str
+    # None for every project.
+    project_id: str | None
+    start_ms: int
+    end_ms: int
+    # The lines of so many servers are wanted, from the first whose id follows the marker.
+    servers: Annotated[int, Meta(ge=0, le=MAX_SERVERS)] = 0
+    marker: str = ""
+
+
+class Line(Struct, frozen=True, array_like=True, gc=False):
+    span: UsedSpan
+    # The part of it that lies in the report's period.
+    used_ms: int
+    # The server's state, if it still has this flavor. The span then ends at the present.
+    state: str | None
+
+
+class Share(Struct, frozen=True, array_like=True):
+    # By project: the hours of servers, vCPUs, MB of memory and GB of disk.
+    hours: dict[str, tuple[float, ...]]
+    # By server, and then by time.
+    lines: list[Line]
+    has_more: bool
+    # The period of a sum that the report's start or end would cut in two.
+    split: tuple[int, int] | None
+
+
+SHARE = Method[Question, Share]("usage.share", Question, Share, may_shed=True)
+
+
+def serve_usage(homes: Homes, tokens: Tokens) -> None:
+    async def share(peer: Identity, question: Question) -> Share:
+        await tokens.confirm(question.token)
+        caller, project_id = tokens.check(question.token), question.project_id
+        caller.require("admin" if project_id is None else "reader", project_id)
+        require_all_known(await homes.sync(), homes.site)
+        count = _Count(Reader(homes.replica.view.frozen(), peer), question)
+        now_ms = int(homes.runtime.clock.wall() * 1000)
+        await homes.runtime.long_work.collect(caller.project_id, count.steps(now_ms))
+        return count.result()
+
+    homes.rpc.serve(SHARE, share, any_node)
+
+
+class _Count:
+    def __init__(self, reader: Reader, question: Question) -> None:
+        self._reader, self._question = reader, question
+        self._totals: defaultdict[str, Amounts] = defaultdict(lambda: NOTHING)
+        self._lines: SortedDict[str, list[Line]] = SortedDict()
+        # The least id that was left out for lack of room.
+        self._left_out: str | None = None
+        self._split: tuple[int, int] | None = None
+
+    def steps(self, now_ms: int) -> Iterator[None]:
+        reader, project_id = self._reader, self._question.project_id
+        whose = {} if project_id is None else {"project_id": project_id}
+        for row in resumable(reader.query(UsageSum).where(**whose)):
+            self._add_sum(row)
+            yield
+        for span in resumable(reader.query(UsedSpan).where(**whose)):
+            self._add_span(span, None)
+            yield
+        if project_id is None or ((rights := reader.get(Rights, project_id)) and rights.used):
+            for server in resumable(reader.query(Server)):
+                if project_id in (None, server.project_id) and (so_far := span_of(server, now_ms)):
+                    self._add_span(so_far, server.vm_state)
+                yield
+
+    def result(self) -> Share:
+        hours = {
+            project_id: tuple(amount / HOUR_MS for amount in total)
+            for project_id, total in self._totals.items()
+        }
+        lines = [line for of_server in self._lines.values() for line in of_server]
+        return Share(hours, lines, self._left_out is not None, self._split)
+
+    def _add_sum(self, row: UsageSum) -> None:
+        start_ms, end_ms, tally = self._question.start_ms, self._question.end_ms, Tally.of(row)
+        if row.first_at < start_ms < row.last_at or row.first_at < end_ms < row.last_at:
+            self._split = row.starts_at, row.ends_at
+        used = plus(tally.used_before(end_ms), times(tally.used_before(start_ms), -1))
+        self._totals[row.project_id] = plus(self._totals[row.project_id], used)
+
+    def _add_span(self, span: UsedSpan, state: str | None) -> None:
+        question, server_id = self._question, span.server_id
+        if span.ended_at <= question.start_ms or span.started_at >= question.end_ms:
+            return
+        used_ms = min(span.ended_at, question.end_ms) - max(span.started_at, question.start_ms)
+        totals = self._totals
+        totals[span.project_id] = plus(totals[span.project_id], times(size_of(span), used_ms))
+        is_too_late = self._left_out is not None and server_id >= self._left_out
+        if question.servers and server_id > question.marker and not is_too_late:
+            self._lines.setdefault(server_id, []).append(Line(span, used_ms, state))
+            if len(self._lines) > question.servers:
+                self._left_out = self._lines.popitem()[0]
