@@ -11,6 +11,7 @@ from typing import Literal
 import msgspec
 
 from skerry.models.hosts import Guest, GuestOptions
+from skerry.models.layouts import Pins
 from skerry.models.servers import Power, Shape
 
 FILE_NAME = "guests.jsonl"
@@ -32,6 +33,7 @@ class Event(msgspec.Struct, frozen=True, gc=False):
     task: str
     has_setup: bool = False
     options: GuestOptions | None = None
+    pins: Pins | None = None
 
     @classmethod
     def of(

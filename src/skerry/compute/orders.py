@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from skerry.models.hosts import Host, Hypervisor
+from skerry.models.layouts import Layout
 from skerry.models.ports import KnownNames, NicOrder
 from skerry.models.servers import Server, Shape
 
@@ -163,6 +164,8 @@ class HostSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     hypervisor: Hypervisor | None = None
     # Of its machine. By default, the one from which its agent reaches the site.
     ip: str | None = None
+    # Set by the driver. None from an agent of 0.6.0.
+    layout: Layout | None = None
 
     @property
     def shape(self) -> Shape:

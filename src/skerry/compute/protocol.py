@@ -159,7 +159,10 @@ class Blueprint(msgspec.Struct, frozen=True, kw_only=True):
     key_name: str | None = None
     launch_index: int = 0
     first_name: str | None = None
+    # An agent of 0.6.0 reads this, and refuses the guest.
     has_more_disks: bool = False
+    ephemeral_gb: int = 0
+    swap_mb: int = 0
     # The two ends of its move, while its disk is to cross. The first is None if it cannot send.
     comes_from: Neighbour | None = None
     goes_to: str | None = None
