@@ -25,10 +25,14 @@ def test_a_token_from_a_cut_gets_401_for_the_fleets_lists_once_it_has_healed(mak
     server_id = fleet.tenant.boot(site=site)
     fleet.cut(site)
     admin = fleet.anonymous.at(site).login("admin", PASSWORD, "admin")
-    lists = [f"{COMPUTE}/servers?all_tenants=1&freshness=true", f"{COMPUTE}/os-hypervisors"]
+    lists = [
+        f"{COMPUTE}/servers?all_tenants=1&freshness=true",
+        f"{COMPUTE}/os-hypervisors?partial=true",
+    ]
     assert [admin.get(path).status for path in lists] == [200, 200]
 
     fleet.heal()
     fleet.world.run_for(10)
     assert [admin.get(path).status for path in lists] == [401, 401]
+    admin.get(f"{COMPUTE}/os-hypervisors").expect(401)
     admin.show(server_id).expect(200)

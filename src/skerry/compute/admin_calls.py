@@ -1,6 +1,7 @@
 """Procedures that only an admin's token or an operator's certificate may run at a site."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
@@ -11,13 +12,13 @@ from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.net.rpc import nodes_and_operators, operators
 from skerry.runtime.errands import deadline_within
-from skerry.runtime.errors import Forbidden, Invalid, SkerryError, Unavailable
+from skerry.runtime.errors import Forbidden, Invalid, SkerryError, Unauthenticated, Unavailable
 
 Body = TypeVar("Body")
 Result = TypeVar("Result")
 
 MAX_SITES_AT_ONCE = 128
-SITE_TIMEOUT_S = 3.0
+SITE_TIMEOUT_S, REGION_TIMEOUT_S = 3.0, 2.0
 
 
 class Signed(msgspec.Struct, Generic[Body], frozen=True, array_like=True):
@@ -114,6 +115,30 @@ class AdminCalls:
         rows = [row for answer in answers if isinstance(answer, list) for row in answer]
         silent = zip(sites, answers, strict=True)
         return rows, [site for site, answer in silent if not isinstance(answer, list)]
+
+
+async def read_at_regions(
+    homes: Homes,
+    caller: Caller | None,
+    procedure: Procedure[Signed[list[str]], list[Result]],
+    sites: list[str],
+) -> tuple[list[Result], list[str]]:
+    """What their regions last heard of those sites, and the sites whose region is silent."""
+    by_region, silent = defaultdict(list), list[str]()
+    for name in sites:
+        by_region[homes.topology.group(name).region].append(name)
+
+    async def ask(region: str, names: list[str]) -> list[Result]:
+        try:
+            return await homes.read(region, procedure, signed(caller, names), REGION_TIMEOUT_S)
+        except Unauthenticated:
+            raise  # Its client can log in again.
+        except SkerryError:
+            silent.extend(names)
+            return []
+
+    answers = await asyncio.gather(*(ask(*each) for each in by_region.items()))
+    return [row for answer in answers for row in answer], sorted(silent)
 
 
 def known_site(homes: Homes, name: str) -> str:

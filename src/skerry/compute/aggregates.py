@@ -3,7 +3,13 @@
 from contextlib import suppress
 
 from skerry.compute import hosts, outlines
-from skerry.compute.admin_calls import AdminCalls, AdminGate, Signed, admin_procedure
+from skerry.compute.admin_calls import (
+    AdminCalls,
+    AdminGate,
+    Signed,
+    admin_procedure,
+    read_at_regions,
+)
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.compute.orders import AggregateChange
@@ -45,11 +51,13 @@ class Aggregates:
     async def create(self, caller: Caller | None, name: str, site: str) -> Aggregate:
         return await self._calls.write(caller, site, CREATE, name)
 
-    async def everywhere(self, caller: Caller | None) -> tuple[list[Aggregate], list[str]]:
-        """And the sites that are silent. Theirs are as their regions last heard of them."""
+    async def everywhere(
+        self, caller: Caller | None
+    ) -> tuple[list[Aggregate], list[str], list[str]]:
+        """Then the sites that are silent, and those of them whose region cannot stand in."""
         found, silent = await self._calls.read_everywhere(caller, LIST)
-        found += await outlines.known_aggregates(self._homes, caller, silent)
-        return sorted(found, key=lambda aggregate: aggregate.id), silent
+        known, lacking = await read_at_regions(self._homes, caller, outlines.AGGREGATES, silent)
+        return sorted(found + known, key=lambda aggregate: aggregate.id), silent, lacking
 
     async def get(self, caller: Caller | None, number: int) -> Aggregate:
         return await self._calls.read(caller, await self._home(number), GET, number)

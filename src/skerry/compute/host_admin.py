@@ -137,6 +137,11 @@ def several_hosts(wanted: str, matches: list[Host]) -> Conflict:
     return Conflict(f"Several hosts are called {wanted}. Nothing was done. Give one of {choices}.")
 
 
+def require_found(found: list[Host], silent: list[str], is_wanted: Callable[[Host], bool]) -> None:
+    if silent and not any(map(is_wanted, found)):
+        raise Unavailable(f"The host may be at {silent[0]}, which is unreachable.")
+
+
 class HostAdmin:
     """A caller of None stands for this process's operator certificate."""
 
@@ -149,23 +154,18 @@ class HostAdmin:
     async def at_site(self, caller: Caller | None, site: str) -> list[Host]:
         return await self._calls.read(caller, site, LIST, None)
 
-    async def everywhere(self, caller: Caller | None) -> tuple[list[Host], list[str]]:
-        """The hosts, and the sites that could not be asked."""
-        return await self._calls.read_everywhere(caller, LIST)
-
-    async def search(
-        self, caller: Caller | None, is_wanted: Callable[[Host], bool]
+    async def everywhere(
+        self, caller: Caller | None, is_wanted: Callable[[Host], bool] | None = None
     ) -> tuple[list[Host], list[str]]:
-        """As `everywhere`, but a result with no wanted host proves that the fleet has none."""
+        """The hosts, and the sites that could not be asked. With neither a wanted host nor such a
+        site, the fleet has no such host."""
         topology = self._homes.topology
         asked = {site.name for site in topology.served_sites()}
-        found, silent = await self.everywhere(caller)
-        if not silent and not any(map(is_wanted, found)):
+        found, silent = await self._calls.read_everywhere(caller, LIST)
+        if is_wanted and not silent and not any(map(is_wanted, found)):
             await self._calls.learn_of_new_sites()
             if any(site.name not in asked for site in topology.served_sites()):
-                found, silent = await self.everywhere(caller)
-        if silent and not any(map(is_wanted, found)):
-            raise Unavailable(f"The host may be at {silent[0]}, which is unreachable.")
+                return await self.everywhere(caller)
         return found, silent
 
     async def find(self, caller: Caller | None, wanted: str) -> HostDetail:
@@ -248,7 +248,8 @@ class HostAdmin:
         if site := self._site_named_by(wanted):
             with suppress(NotFound):
                 return await self._calls.read(caller, site, FIND, wanted)
-        found, _ = await self.search(caller, is_wanted)
+        found, silent = await self.everywhere(caller, is_wanted)
+        require_found(found, silent, is_wanted)
         matches = list(filter(is_wanted, found))
         if len(matches) > 1:
             raise several_hosts(wanted, matches)

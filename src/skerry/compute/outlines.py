@@ -12,11 +12,12 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.compute.admin_calls import AdminGate, Signed, admin_procedure, signed
+from skerry.compute.admin_calls import AdminGate, Signed, admin_procedure
 from skerry.compute.attachments.addresses.network import Network, network_of
 from skerry.compute.region_witness import serve_site_revisions
+from skerry.compute.rosters import keep_roster_told, serve_rosters
 from skerry.compute.settings import settings_of
-from skerry.directory import Caller, Tokens
+from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
 from skerry.models.hosts import Aggregate, KnownAggregate, KnownNetwork, SiteSettings
 from skerry.models.networks import WantedNetwork
@@ -29,7 +30,6 @@ from skerry.runtime.batches import until_full
 from skerry.runtime.errors import (
     OutcomeUnknown,
     SkerryError,
-    Unauthenticated,
     Unavailable,
 )
 
@@ -80,7 +80,9 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     homes.serve_read(NETWORKS, _networks, nodes_and_operators)
     homes.serve_read(HELD, _held, nodes_and_operators)
     homes.serve_read(HAS_AGGREGATE, _has_aggregate, lambda peer: peer.role == "site")
-    AdminGate(homes, tokens).read(AGGREGATES, _aggregates)
+    gate = AdminGate(homes, tokens)
+    gate.read(AGGREGATES, _aggregates)
+    serve_rosters(homes, gate)
     recover(homes, _OUTLINES, partial(_own_sites, homes), partial(_ask_again, homes))
     serve_site_revisions(homes)
 
@@ -144,6 +146,7 @@ class Outliner:
         self._is_in_doubt = False
         self._heard: set[tuple[int, str]] = set()
         homes.while_leading(self._run)
+        keep_roster_told(homes)
         homes.serve_write(
             IS_HEARD, lambda _, named: named in self._heard, lambda peer: peer.role == "site"
         )
@@ -273,23 +276,3 @@ async def named(homes: Homes, site: str, change: Callable[[], Awaitable[Aggregat
             f"{site} has the aggregate, but other sites may not list it until {region} hears of it."
         ) from None
     return aggregate
-
-
-async def known_aggregates(
-    homes: Homes, caller: Caller | None, sites: list[str]
-) -> list[Aggregate]:
-    """Of those sites whose region answers."""
-
-    async def ask(region: str, names: list[str]) -> list[Aggregate]:
-        try:
-            return await homes.read(region, AGGREGATES, signed(caller, names), TIMEOUT_S)
-        except Unauthenticated:
-            raise  # Its client can log in again, and would otherwise read them as absent.
-        except SkerryError:
-            return []
-
-    by_region = defaultdict(list)
-    for name in sites:
-        by_region[homes.topology.group(name).region].append(name)
-    answers = await asyncio.gather(*(ask(*each) for each in by_region.items()))
-    return [aggregate for answer in answers for aggregate in answer]

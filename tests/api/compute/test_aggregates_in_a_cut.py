@@ -22,8 +22,8 @@ def rename(admin, made, name):
     return admin.put(f"{URL}/{made.json['aggregate']['id']}", {"aggregate": {"name": name}})
 
 
-def names(admin):
-    return [each["name"] for each in admin.get(URL).expect(200).json["aggregates"]]
+def names(admin, query=""):
+    return [each["name"] for each in admin.get(URL + query).expect(200).json["aggregates"]]
 
 
 def test_a_cut_site_changes_its_aggregates_but_gives_none_a_name(fleet):
@@ -32,7 +32,8 @@ def test_a_cut_site_changes_its_aggregates_but_gives_none_a_name(fleet):
     fleet.cut(SITE)
     create(inside, "gpu").expect(503)
     rename(inside, made, "gpu").expect(503)
-    assert names(inside) == names(fleet.admin) == ["ssd"]
+    inside.get(URL).expect(503)
+    assert names(inside, "?partial=true") == names(fleet.admin) == ["ssd"]
     rename(inside, made, "ssd").expect(200)
     path, host = f"{URL}/{made.json['aggregate']['id']}/action", {"host": f"{SITE}-host-01"}
     inside.post(path, {"add_host": host}).expect(200)

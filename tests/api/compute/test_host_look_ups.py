@@ -119,8 +119,9 @@ def test_hosts_are_listed_by_their_sites_names_whichever_site_is_numbered_first(
 def test_a_host_at_a_cut_site_is_unavailable_and_not_missing(fleet, name):
     host = register(fleet, "site-003", name)
     assert statuses(fleet.admin, host) == dict.fromkeys(LOOK_UPS, 200)
+    fleet.world.run_for(2)
     fleet.cut("site-003")
-    assert statuses(fleet.admin, host) == dict.fromkeys(LOOK_UPS, 503)
+    assert statuses(fleet.admin, host) == dict.fromkeys(LOOK_UPS, 503) | {"marker": 200}
     fleet.admin.delete(f"{SERVICES}/{name}").expect(503)
     fleet.admin.launch(availability_zone=f":{name}").expect(503)
 
@@ -129,7 +130,7 @@ def test_a_cut_site_finds_its_own_hosts(fleet):
     host = register(fleet, "site-001", "rack7")
     aggregate = new_aggregate(fleet.admin, availability_zone="site-001")
     fleet.cut("site-001")
-    assert statuses(fleet.admin, host) == dict.fromkeys(LOOK_UPS, 200)
+    assert statuses(fleet.admin, host) == dict.fromkeys(LOOK_UPS, 200) | {"marker": 503}
     add_host(fleet.admin, aggregate, "rack7").expect(200)
 
 
@@ -178,12 +179,3 @@ def test_a_launch_finds_a_site_that_has_just_joined(fleet, unheard_of_site):
     fleet.tenant.at("site-001").launch(site="nowhere").expect(400)
     fleet.cut("site-001")
     fleet.tenant.at("site-001").launch(site="nowhere").expect(503)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a site knows its hosts")
-@pytest.mark.parametrize("path", [HYPERVISORS, SERVICES, "/placement/resource_providers"])
-def test_a_list_of_hosts_has_those_of_a_silent_site(fleet, path):
-    host = register(fleet, "site-003", "far-away")
-    fleet.world.run_for(5)
-    fleet.cut("site-003")
-    assert host.name.encode() in fleet.admin.at("site-001").get(path).body

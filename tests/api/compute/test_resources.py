@@ -76,10 +76,10 @@ def test_a_disabled_service_takes_no_servers(fleet):
     assert (hypervisor["status"], hypervisor["vcpus_used"]) == ("disabled", 0)
 
 
-def test_a_list_of_hosts_counts_the_sites_that_are_missing_from_it(fleet):
+def test_a_list_of_hosts_counts_the_sites_that_did_not_answer(fleet):
     fleet.cut("site-003")
     reply = fleet.admin.get(f"{COMPUTE}/os-hypervisors").expect(200)
-    assert (len(reply.json["hypervisors"]), reply.headers["skerry-unavailable-sites"]) == (4, "1")
+    assert (len(reply.json["hypervisors"]), reply.headers["skerry-unavailable-sites"]) == (6, "1")
 
 
 def test_an_aggregates_zone_can_only_be_its_site(fleet):

@@ -5,6 +5,7 @@ from typing import Any
 
 from skerry.api.compute.calls import Call, ComputeRoutes, after
 from skerry.api.compute.fields import MAX_INTEGER, Fields, Key, Name, Text, show_exact_time
+from skerry.api.compute.silent_sites import note_silent_sites
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.orders import AggregateChange
@@ -50,7 +51,7 @@ class _Action(Fields):
 
 def add_routes(routes: ComputeRoutes) -> None:
     path = "/os-aggregates"
-    routes.add("GET", path, list_aggregates, Access.ADMIN)
+    routes.add("GET", path, list_aggregates, Access.ADMIN, takes=("partial",))
     routes.add("POST", path, create, Access.ADMIN)
     routes.add("GET", path + "/{aggregate}", show, Access.ADMIN)
     routes.add("PUT", path + "/{aggregate}", update, Access.ADMIN)
@@ -59,9 +60,9 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 
 async def list_aggregates(call: Call) -> Response:
-    found, unreachable = await call.services.compute.aggregates.everywhere(call.request.caller)
-    headers = {"Skerry-Unavailable-Sites": str(len(unreachable))}
-    return json_response({"aggregates": [_render(call, each) for each in found]}, 200, headers)
+    found, silent, lacking = await call.services.compute.aggregates.everywhere(call.request.caller)
+    note_silent_sites(call.request, silent, lacking)
+    return json_response({"aggregates": [_render(call, each) for each in found]})
 
 
 async def create(call: Call) -> Response:

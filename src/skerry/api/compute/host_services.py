@@ -25,6 +25,7 @@ BINARY = "nova-compute"
 class _Filters(Fields):
     host: Text | None = None
     binary: Text | None = None
+    partial: Text | None = None
 
 
 class _Change(Fields):
@@ -60,9 +61,13 @@ async def list_services(call: Call) -> Response:
             return host.name == filters.host
         return str(public_id(call, host)) == marker
 
+    def is_enough(some: list[Host]) -> bool:
+        return any(host.name == filters.host for host in some)
+
+    is_search = marker or filters.host is not None
     hosts = [
         host
-        for host in await all_hosts(call, is_sought if marker or filters.host is not None else None)
+        for host in await all_hosts(call, is_sought if is_search else None, is_enough)
         if filters.host in (None, host.name) and filters.binary in (None, BINARY)
     ]
     if marker:

@@ -10,11 +10,14 @@ from msgspec import UNSET, UnsetType
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Text, query, switch, unsupported
 from skerry.api.compute.paging import Paged, page_of
+from skerry.api.compute.silent_sites import note_silent_sites
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
+from skerry.compute.host_admin import require_found
 from skerry.compute.orders import HostDetail
+from skerry.compute.rosters import is_last_known, last_known_hosts
 from skerry.models.hosts import Host
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
 T = TypeVar("T")
 
@@ -26,6 +29,7 @@ CALLS_A_SITE_AT_ONCE = 8
 class _Filters(Paged):
     hypervisor_hostname_pattern: Text | UnsetType = UNSET
     with_servers: Text | UnsetType = UNSET
+    partial: Text | None = None
 
 
 class _ShowOptions(Fields):
@@ -43,16 +47,23 @@ def add_routes(routes: ComputeRoutes) -> None:
     routes.add("GET", path + "/{host}/servers", search_with_servers, Access.ADMIN, until=52)
 
 
-async def all_hosts(call: Call, is_wanted: Callable[[Host], bool] | None = None) -> list[Host]:
-    """The hosts of every site that answers. The reply counts the sites that do not.
+async def all_hosts(
+    call: Call,
+    is_wanted: Callable[[Host], bool] | None = None,
+    is_enough: Callable[[list[Host]], bool] = lambda _: False,
+) -> list[Host]:
+    """Those of a silent site are as its region last heard of them.
 
-    Raises Unavailable if none is wanted, but one of those sites may have one that is.
+    Raises Unavailable if that region cannot say either, unless the rest are enough. It also does if
+    only a silent site can have a wanted host, unless that is just the marker of a page.
     """
     admin, caller = call.services.compute.hosts, call.request.caller
-    hosts, unreachable = await (
-        admin.everywhere(caller) if is_wanted is None else admin.search(caller, is_wanted)
-    )
-    call.request.reply_headers["Skerry-Unavailable-Sites"] = str(len(unreachable))
+    hosts, silent = await admin.everywhere(caller, is_wanted)
+    known, lacking = await last_known_hosts(call.services.homes, caller, silent)
+    if is_wanted:
+        require_found(hosts + known if "marker" in call.request.args else hosts, silent, is_wanted)
+    hosts += known
+    note_silent_sites(call.request, silent, [] if is_enough(hosts) else lacking)
     # Not by number alone: a site's number depends on where its region keeps quota rights.
     return sorted(hosts, key=lambda host: (host.site, host.number))
 
@@ -76,6 +87,9 @@ def public_id(call: Call, host: Host) -> int | str:
 
 
 def health(host: Host) -> dict[str, str]:
+    if is_last_known(host):
+        # As Nova has it for a cell that is down. A client that read "down" might evacuate it.
+        return {"state": "UNKNOWN", "status": "UNKNOWN"}
     return {
         "state": "up" if host.up and not host.fenced else "down",
         "status": "disabled" if host.disabled else "enabled",
@@ -117,7 +131,7 @@ async def search(call: Call) -> Response:
 
 
 async def search_with_servers(call: Call) -> Response:
-    hosts = await _matching(call, call.request.params["host"])
+    hosts = await _matching(call, call.request.params["host"], with_servers=True)
     return json_response({"hypervisors": await _rows(call, hosts, with_servers=True)})
 
 
@@ -128,7 +142,9 @@ async def _list(call: Call, is_detailed: bool) -> Response:
         filters.with_servers, "with_servers"
     )
     if filters.hypervisor_hostname_pattern is not UNSET:
-        hosts = await _matching(call, filters.hypervisor_hostname_pattern, filters.marker)
+        hosts = await _matching(
+            call, filters.hypervisor_hostname_pattern, filters.marker, with_servers
+        )
     elif marker := filters.marker:
         hosts = await all_hosts(call, lambda host: host.answers_to(marker))
     else:
@@ -141,18 +157,24 @@ async def _list(call: Call, is_detailed: bool) -> Response:
             call.request, filters, hosts, lambda h: str(public_id(call, h)), "hypervisors_links"
         )
         hosts = list(page)
-    elif call.request.query:
+    elif call.request.args.keys() - {"partial"}:
         call.needs(33, "Paging hypervisors")
     return json_response(
         {"hypervisors": await _rows(call, hosts, is_detailed, with_servers)} | links
     )
 
 
-async def _matching(call: Call, part: str, marker: str | None = None) -> list[Host]:
+async def _matching(
+    call: Call, part: str, marker: str | None = None, with_servers: bool = False
+) -> list[Host]:
     def is_wanted(host: Host) -> bool:
         return part in host.name and (marker is None or host.answers_to(marker))
 
-    if found := [host for host in await all_hosts(call, is_wanted) if part in host.name]:
+    hosts = await all_hosts(call, is_wanted, lambda some: any(host.name == part for host in some))
+    if found := [host for host in hosts if part in host.name]:
+        # Clients empty a host by this search, and take a row with no servers for an empty host.
+        if with_servers and (cut := next(filter(is_last_known, found), None)):
+            raise Unavailable(f"{cut.name} is at {cut.site}, which is unreachable.")
         return found
     raise NotFound(f"No hypervisor's name contains {part[:255]!r}.")
 
@@ -177,8 +199,9 @@ async def _rows(
             async with turns[host.site]:
                 return await admin.detail(caller, host)
 
-        details = await asyncio.gather(*map(detail_of, hosts))
-        for row, detail in zip(rows, details, strict=True):
+        heard = [pair for pair in zip(rows, hosts, strict=True) if not is_last_known(pair[1])]
+        details = await asyncio.gather(*(detail_of(host) for _, host in heard))
+        for (row, _), detail in zip(heard, details, strict=True):
             if detail.servers or call.version >= 75:
                 row["servers"] = [{"uuid": uuid, "name": name} for uuid, name in detail.servers]
     return rows

@@ -33,6 +33,7 @@ _Json = dict[str, Any]
 class _Filters(Fields):
     name: Text | None = None
     uuid: Text | None = None
+    partial: Text | None = None
 
 
 def add_routes(routes: Routes, services: Services) -> None:
@@ -72,7 +73,10 @@ async def _list(call: Call) -> _Json:
     def is_wanted(host: Host) -> bool:
         return sent.name in (None, host.name) and (sent.uuid is None or sent.uuid == host.id)
 
-    hosts = await all_hosts(call, is_wanted if call.request.query else None)
+    if sent.name is None and sent.uuid is None:
+        hosts = await all_hosts(call)
+    else:
+        hosts = await all_hosts(call, is_wanted, lambda some: any(map(is_wanted, some)))
     rows = (_provider(call, host) if is_wanted(host) else None for host in hosts)
     return {"resource_providers": await in_slices(call, rows)}
 

@@ -20,7 +20,8 @@ async def list_zones(call: Call) -> Response:
 
 async def list_zones_with_hosts(call: Call) -> Response:
     zones: dict[str, Any] = {zone["zoneName"]: zone | {"hosts": {}} for zone in await _zones(call)}
-    for host in await all_hosts(call):
+    # A zone that lacks its hosts says that it is unavailable.
+    for host in await all_hosts(call, is_enough=lambda _: True):
         agent = {"available": host.up, "active": not host.disabled, "updated_at": None}
         if host.site in zones:
             zones[host.site]["hosts"][host.name] = {BINARY: agent}
