@@ -3,6 +3,7 @@
 from skerry.directory import Tokens
 from skerry.mapper import Homes
 from skerry.monitoring.access import Onlookers
+from skerry.monitoring.audit.receipts import Receipts
 from skerry.monitoring.audit.search import Searches
 from skerry.monitoring.audit.trail import Trail
 from skerry.monitoring.audit.witness import Witness
@@ -22,7 +23,7 @@ class Monitoring:
         self.trail = Trail(homes)
         self.request_log = RequestLog(homes.runtime)
         Witness(homes, self.trail, self.request_log)
-        Searches(homes, onlookers, self.trail)
+        Searches(homes, onlookers, self.trail, Receipts(homes, self.trail))
         Reporter(homes, onlookers)
         serve_books(homes)
         serve_amounts(homes)

@@ -142,6 +142,7 @@ class Compaction:
         # Each chunk is freed once it is written, and not all in one go.
         drained = (chunks.pop() for _ in range(len(chunks)))
         chunks.reverse()
+        await self._secure_receipts()
         await self._files.prepare(pieces_of(head, drained, self._files.new_salt()))
         self._raft.stable.rebase(head.base)
         self._runtime.counts["store_snapshots_made"] += 1
@@ -149,6 +150,7 @@ class Compaction:
 
     async def _install(self, source: str) -> None:
         snapshot, pieces = await download(self._runtime, self._rpc, source)
+        await self._secure_receipts()
         await self._files.prepare(pieces)
         head, now = snapshot.head, self._runtime.clock.monotonic()
         self._wake()
@@ -157,6 +159,10 @@ class Compaction:
             self._runtime.counts["store_snapshots_installed"] += 1
             logger.info("installed a snapshot from %s at index %d", source, head.base.index)
             await self._switch()
+
+    async def _secure_receipts(self) -> None:
+        if self._machine.receipts:
+            await self._machine.receipts.secure()
 
     async def _switch(self) -> None:
         self._wake()

@@ -14,6 +14,7 @@ import msgspec
 
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
+from skerry.store.outcomes import ReceiptKeeper
 
 T = TypeVar("T")
 # What `write_now`'s transaction may return if nothing rests on what it read. If it also wrote
@@ -247,6 +248,9 @@ class LocalReplica(Protocol):
 
         `prefix` is a key's bytes up to and including its first zero byte.
         """
+
+    def keep_receipts(self, keeper: ReceiptKeeper) -> None:
+        """Before the event loop next runs. With no keeper they go with the log."""
 
     def changes(self, prefix: bytes, after_revision: int) -> list[Change] | None:
         """Applied changes since a revision, or None if the reader must start from a snapshot.

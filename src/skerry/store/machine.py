@@ -9,7 +9,7 @@ import math
 import msgspec
 
 from skerry.store.feeds import Feeds
-from skerry.store.outcomes import Outcome, Outcomes
+from skerry.store.outcomes import Outcome, Outcomes, Receipt, ReceiptKeeper
 from skerry.store.snapshot import Snapshot
 from skerry.store.tables import RESTORED_AT, REVISION_LEAD, KeyWrites, Tables
 
@@ -19,6 +19,7 @@ class Effect(msgspec.Struct, array_like=True, frozen=True, gc=False):
     request_id: bytes = b""
     stamp_ms: int = 0
     outcome: Outcome | None = None
+    receipt: Receipt | None = None
 
 
 NO_EFFECT = Effect({})
@@ -29,6 +30,7 @@ decode_effect = msgspec.msgpack.Decoder(Effect).decode
 class Machine:
     def __init__(self, snapshot: Snapshot | None, now: float) -> None:
         self.feeds = Feeds()
+        self.receipts: ReceiptKeeper | None = None
         # The index of the last entry that is applied.
         self.applied = 0
         # And that of the last which was a transaction.
@@ -75,3 +77,5 @@ class Machine:
                     self.feeds.restart(tables.revision)
             if effect.outcome is not None:
                 self.outcomes.record(effect.request_id, effect.stamp_ms, effect.outcome, now)
+                if effect.receipt and self.receipts is not None:
+                    self.receipts.take(revision, effect.stamp_ms, effect.receipt, effect.outcome)

@@ -6,9 +6,11 @@ label: a wrong clock costs its owner one round trip, in which the home says what
 """
 
 import math
+from typing import Protocol
 
 import msgspec
 
+from skerry.runtime.errands import Asker
 from skerry.runtime.errors import Overloaded, PackedError
 
 # Outcomes are dropped a generation at a time, so each is kept for at least one whole generation.
@@ -36,6 +38,34 @@ class TimedOutcome(Outcome, frozen=True, gc=False):
     commit_s: float = 0.0
     unbroken_s: float = math.inf
     """See `Machine.unbroken_s`. A refusal says nothing of an attempt from before that."""
+
+
+class Receipt(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The API request behind a write. It is in the log, but in no table or snapshot."""
+
+    request_id: str
+    asker: Asker
+    # The node that took the request.
+    peer: str
+    procedure: str
+
+
+class ReceiptKeeper(Protocol):
+    def take(self, revision: int, at_ms: int, receipt: Receipt, outcome: Outcome) -> None:
+        """As its write is applied, and again after a restart if it is still in the log."""
+
+    async def secure(self) -> None:
+        """Return once the log may drop every receipt that was taken."""
+
+
+class Replayed(list[tuple[int, int, Receipt, Outcome]]):
+    """Holds what a replica applies from its own log as it opens, before it has a keeper."""
+
+    def take(self, revision: int, at_ms: int, receipt: Receipt, outcome: Outcome) -> None:
+        self.append((revision, at_ms, receipt, outcome))
+
+    async def secure(self) -> None:
+        raise AssertionError("nothing is compacted while a replica opens")
 
 
 class Outcomes:

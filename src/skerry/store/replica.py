@@ -33,6 +33,7 @@ from skerry.store.messages import (
     Vote,
     VoteRequest,
 )
+from skerry.store.outcomes import ReceiptKeeper, Replayed
 from skerry.store.raft import Raft
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
@@ -95,7 +96,9 @@ class Replica:
         self._is_woken = self._is_stopped = False
         self._withdrawn: str | None = None
         self._fears_blackouts = False
+        self.machine.receipts = self._replayed = Replayed()
         self._apply(now)
+        self.machine.receipts = None
         rpc.receive(RAFT, self._receive, rpc.own_group)
         rpc.carrier_for = lambda member: self.raft.detours.carrier_for(member, self._now())
         rpc.on_disconnect(self._lose_connection)
@@ -268,6 +271,12 @@ class Replica:
 
     def watch(self, prefix: bytes, notify: Notify) -> None:
         self.machine.feeds.watch(prefix, notify, self.machine.tables.revision)
+
+    def keep_receipts(self, keeper: ReceiptKeeper) -> None:
+        self.machine.receipts = keeper
+        for each in self._replayed:
+            keeper.take(*each)
+        self._replayed.clear()
 
     def changes(self, prefix: bytes, after_revision: int) -> list[Change] | None:
         return self.machine.feeds.since(prefix, after_revision, self.machine.tables.revision)

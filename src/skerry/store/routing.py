@@ -19,7 +19,7 @@ from skerry.net.link_clock import HOP_MARGIN
 from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
-from skerry.runtime.errands import deadline_within, errand, outlast, time_left
+from skerry.runtime.errands import Asker, deadline_within, errand, outlast, time_left
 from skerry.runtime.errors import (
     OTHER_VERSION,
     Elsewhere,
@@ -33,7 +33,7 @@ from skerry.runtime.errors import (
 )
 from skerry.runtime.timing import spent
 from skerry.store.interface import Allow, Hold, Lagging, View, Writes
-from skerry.store.outcomes import Outcome, TimedOutcome
+from skerry.store.outcomes import Outcome, Receipt, TimedOutcome
 from skerry.store.replica import Replica
 from skerry.store.transactions import Transactions
 from skerry.store.waiting import fail
@@ -59,6 +59,7 @@ class WriteRequest(ReadRequest, gc=False):
     stamp_ms: int
     # The API request behind it, for the home's audit trail and log.
     origin: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    asker: Asker | None = None
 
 
 READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome, may_shed=True)
@@ -137,7 +138,7 @@ class RoutingStore:
         self._holds[name] = hold
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
-        runtime, rpc, replica = self._runtime, self._rpc, self.replica
+        runtime, rpc, replica, task = self._runtime, self._rpc, self.replica, errand.get()
         deadline = deadline_within(self._clock, min(timeout_s, MAX_TIMEOUT_S))
         for _ in range(MAX_STAMPS):
             sent_at = self._now()
@@ -145,12 +146,13 @@ class RoutingStore:
                 raise Unavailable(f"No time was left to ask {group}. Nothing was done.")
             stamp_ms = int(runtime.clock.wall() * 1000) + self._stamp_offsets_ms.get(group, 0)
             request_id = runtime.secret_bytes(REQUEST_ID_BYTES)
-            request = WriteRequest(name, argument, left_s, request_id, stamp_ms)
+            request = WriteRequest(
+                name, argument, left_s, request_id, stamp_ms, task.request_id, task.asker
+            )
             try:
                 if replica and group == rpc.group and not replica.is_unfit:
                     outcome = await self._write_here(replica, rpc.identity, request, deadline)
                 else:
-                    request.origin = errand.get().request_id
                     outcome = await rpc.call_group(
                         group, WRITE, request, left_s, HEDGE_AFTER_S, has_effects=True
                     )
@@ -298,11 +300,13 @@ class RoutingStore:
     ) -> asyncio.Future[Outcome]:
         # It may run later, from a timer, and is still charged to its own project.
         run, within = self._find(self._writes, request.name, caller), copy_context().run
+        asker = request.asker
         outcome = transactions.submit(
             lambda tx: within(run, tx, caller, request.argument),
             deadline,
             request.id,
             request.stamp_ms,
+            Receipt(request.origin, asker, caller.name, request.name) if asker else None,
         )
         return _held(outcome, hold) if (hold := self._holds.get(request.name)) else outcome
 

@@ -30,7 +30,7 @@ from skerry.store.interface import UNCONFIRMED, Heavy, Lagging, Parked, Postpone
 from skerry.store.leadership import Leadership
 from skerry.store.machine import NO_EFFECT, Effect, Machine, encode_effect
 from skerry.store.messages import Entry
-from skerry.store.outcomes import Outcome, TimedOutcome
+from skerry.store.outcomes import Outcome, Receipt, TimedOutcome
 from skerry.store.raft import Raft
 from skerry.store.tables import Transaction
 from skerry.store.waiting import TIMER_STEP_S, Alarm, fail
@@ -69,6 +69,7 @@ class Request(msgspec.Struct, eq=False):
     stamp_ms: int = 0
     deadline: float = math.inf
     began_at: float = 0.0
+    receipt: Receipt | None = None
     postponed_at: float = 0.0
     parked_s: float = 0.0
     done: bool = False
@@ -137,7 +138,12 @@ class Transactions:
         self._unpaced = Budget(runtime.clock, 1 / PACE_S, UNPACED_BURST)
 
     def submit(
-        self, body: Callable[[Writes], bytes], deadline: float, request_id: bytes, stamp_ms: int
+        self,
+        body: Callable[[Writes], bytes],
+        deadline: float,
+        request_id: bytes,
+        stamp_ms: int,
+        receipt: Receipt | None = None,
     ) -> asyncio.Future[Outcome]:
         """Run it unless this id has run or is running. A refusal raised here is not committed."""
         outcomes = self._machine.outcomes
@@ -152,7 +158,7 @@ class Transactions:
         outcomes.check_stamp(stamp_ms, int(self._wall() * 1000))
         now = self._now()
         patience_s = max(deadline - now - LAST_WORD_S, (deadline - now) / 2)
-        request = Request(self, body, patience_s, request_id, stamp_ms, deadline, now)
+        request = Request(self, body, patience_s, request_id, stamp_ms, deadline, now, receipt)
         return self.start(request, PACE_S if self._is_gathering else self._pace_s())
 
     def _pace_s(self) -> float:
@@ -339,7 +345,7 @@ class Transactions:
             effect = Effect(tx.writes)
         else:
             outcome = Outcome(b"", PackedError.of(error)) if error else Outcome(result)
-            effect = Effect(tx.writes, request.id, request.stamp_ms, outcome)
+            effect = Effect(tx.writes, request.id, request.stamp_ms, outcome, request.receipt)
         size = len(data := encode_effect(effect))
         if size > MAX_TRANSACTION_BYTES:
             tx.abort()

@@ -38,12 +38,14 @@ class Entry(msgspec.Struct, kw_only=True, omit_defaults=True, gc=False):
     # The certificate that asked, when the request did not come through this node's API.
     peer: str | None = None
     action: str
-    # An HTTP status, or "done", "refused" or "unknown".
+    # An HTTP status, or "done", "refused", "unknown" or "receipt".
     outcome: str
     created: str | None = None
     detail: Any = None
     # A launch's Server-Timing header.
     timing: str | None = None
+    # Only a receipt has it: that of its write.
+    revision: int = 0
 
 
 class ApiChange(msgspec.Struct, gc=False):

@@ -2,16 +2,19 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from skerry.mapper import Homes
 from skerry.monitoring.access import Onlookers
 from skerry.monitoring.audit.entries import Entry
-from skerry.monitoring.audit.shelves import SERIES, Series, Shelf
+from skerry.monitoring.audit.receipts import Receipts
+from skerry.monitoring.audit.shelves import RECEIPTS, SERIES, Series, Shelf
 from skerry.monitoring.audit.trail import Trail
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
@@ -21,6 +24,9 @@ MAX_ENTRIES = 1000
 MAX_SEARCHES_AT_ONCE = 4
 # Entries that other processes may write between the dating and the writing of one.
 OUT_OF_ORDER = 256
+# A launch that searches for a site leaves several receipts in one group.
+RECEIPTS_A_REQUEST = 4
+FOLLOWING_BYTES = 128 << 10
 GROUPS_AT_ONCE = 128
 NODE_TIMEOUT_S = 3.0
 GROUP_TIMEOUT_S = 6.0
@@ -44,9 +50,14 @@ class Found(msgspec.Struct, frozen=True):
     unavailable: list[str]
 
 
+class Part(Found, frozen=True):
+    # Requests whose entries are just too new to match. Their receipts are a little older.
+    newer: list[str | None] = []
+
+
 _Signed = tuple[str | None, Search]
-SEARCH_NODE = Method[_Signed, Found]("monitoring.audit_node", _Signed, Found)
-SEARCH_GROUP = Method[_Signed, Found]("monitoring.audit", _Signed, Found)
+SEARCH_NODE = Method[_Signed, Part]("monitoring.audit_node", _Signed, Part)
+SEARCH_GROUP = Method[_Signed, Part]("monitoring.audit", _Signed, Part)
 
 
 async def search_groups(
@@ -54,44 +65,49 @@ async def search_groups(
 ) -> Found:
     turns = asyncio.Semaphore(GROUPS_AT_ONCE)
 
-    async def ask(group: str) -> Found:
+    async def ask(group: str) -> Part:
         async with turns:
             try:
                 return await homes.rpc.call_group(
                     group, SEARCH_GROUP, (token, search), GROUP_TIMEOUT_S, NODE_TIMEOUT_S / 2
                 )
             except SkerryError:
-                return Found([], [group])
+                return Part([], [group])
 
-    return _merged(await asyncio.gather(*map(ask, groups)), search.limit)
+    whole = _merged(await asyncio.gather(*map(ask, groups)), search.limit)
+    return Found(whole.entries, whole.unavailable)
 
 
 class Searches:
-    def __init__(self, homes: Homes, onlookers: Onlookers, trail: Trail) -> None:
+    def __init__(
+        self, homes: Homes, onlookers: Onlookers, trail: Trail, receipts: Receipts
+    ) -> None:
+        self._receipts = receipts
         self._homes, self._onlookers, self._trail = homes, onlookers, trail
         self._running = 0
         homes.rpc.serve(SEARCH_GROUP, self._search_group, nodes_and_operators)
         homes.rpc.serve(SEARCH_NODE, self._search_node, homes.rpc.own_group)
 
-    async def _search_group(self, peer: Identity, request: _Signed) -> Found:
+    async def _search_group(self, peer: Identity, request: _Signed) -> Part:
         token, search = request
         await self._onlookers.require_admin(peer, token)
 
-        async def ask(member: str) -> Found:
+        async def ask(member: str) -> Part:
             try:
                 return await self._homes.rpc.call(member, SEARCH_NODE, request, NODE_TIMEOUT_S)
             except SkerryError:
-                return Found([], [member])
+                return Part([], [member])
 
         members = self._homes.topology.group(self._homes.group).members
         return _merged(await asyncio.gather(*(ask(m.name) for m in members)), search.limit)
 
-    async def _search_node(self, _peer: Identity, request: _Signed) -> Found:
+    async def _search_node(self, _peer: Identity, request: _Signed) -> Part:
         if self._running >= MAX_SEARCHES_AT_ONCE:
             raise Overloaded("Too many searches of the audit trail are under way.")
         self._running += 1
         try:
             await self._trail.settle()
+            self._receipts.shelve()
             return await self._homes.runtime.offload(_scan, self._trail.shelf, request[1])
         except OSError as error:
             raise Unavailable(f"Cannot read the audit trail: {error}.") from None
@@ -99,20 +115,24 @@ class Searches:
             self._running -= 1
 
 
-def _scan(shelf: Shelf, search: Search) -> Found:
-    wanted = SERIES[:1] if search.only_admins else SERIES
-    count = search.limit + OUT_OF_ORDER
-    found = (Found(list(islice(_matches(shelf, s, search), count)), []) for s in wanted)
-    return _merged(found, search.limit)
+def _scan(shelf: Shelf, search: Search) -> Part:
+    parts = []
+    for kinds, each in ((SERIES, 1), (RECEIPTS, RECEIPTS_A_REQUEST)):
+        for series in kinds[:1] if search.only_admins else kinds:
+            newer = deque[str | None](maxlen=OUT_OF_ORDER)
+            found = _matches(shelf, series, search, newer)
+            entries = list(islice(found, each * search.limit + OUT_OF_ORDER))
+            parts.append(Part(entries, [], list(newer) if series in SERIES else []))
+    return _merged(parts, search.limit)
 
 
-def _matches(shelf: Shelf, series: Series, search: Search) -> Iterator[Entry]:
+def _matches(
+    shelf: Shelf, series: Series, search: Search, newer: deque[str | None]
+) -> Iterator[Entry]:
     """Only the lines that hold the text are parsed."""
     needle = msgspec.json.encode(search.text)[1:-1] or b"{"
-    for block in shelf.blocks(series):
+    for block in _blocks_near(shelf.blocks(series), search.before):
         end = len(block)
-        if search.before and _first_time(block) >= search.before:
-            continue
         while (hit := block.rfind(needle, 0, end)) >= 0:
             start = block.rfind(b"\n", 0, hit) + 1
             # A line that a crash tore is passed over.
@@ -120,7 +140,21 @@ def _matches(shelf: Shelf, series: Series, search: Search) -> Iterator[Entry]:
                 entry = _decode_entry(block[start : block.index(b"\n", hit)])
                 if not search.before or entry.time < search.before:
                     yield entry
+                elif not entry.peer:
+                    newer.append(entry.request_id)
             end = start
+
+
+def _blocks_near(blocks: Iterator[bytes], before: str) -> Iterator[bytes]:
+    """Those with older entries, and the first lines that follow them."""
+    following = b""
+    for block in blocks:
+        if before and _first_time(block) >= before:
+            following = (block[:FOLLOWING_BYTES] + following)[:FOLLOWING_BYTES]
+        else:
+            yield from (following, block)
+            following = b""
+    yield following
 
 
 def _first_time(block: bytes) -> str:
@@ -130,10 +164,18 @@ def _first_time(block: bytes) -> str:
         return ""
 
 
-def _merged(parts: Iterable[Found], limit: int) -> Found:
-    entries, unavailable = [], []
-    for part in parts:
-        entries += part.entries
-        unavailable += part.unavailable
+def _merged(parts: list[Part], limit: int) -> Part:
+    """A request's receipts show as one entry, and only if the entry of its own node is missing."""
+    found = [entry for part in parts for entry in part.entries]
+    newer = [request_id for part in parts for request_id in part.newer]
+    answered = {*newer, *(entry.request_id for entry in found if not entry.peer)}
+    receipts: dict[str | None, Entry] = {}
+    for entry in sorted(found, key=lambda entry: entry.time):
+        if entry.revision and entry.request_id not in answered:
+            first = receipts.get(entry.request_id, entry)
+            receipts[entry.request_id] = replace(
+                entry, created=entry.created or first.created, detail=first.detail | entry.detail
+            )
+    entries = [*(entry for entry in found if not entry.revision), *receipts.values()]
     entries.sort(key=lambda entry: entry.time, reverse=True)
-    return Found(entries[:limit], unavailable)
+    return Part(entries[:limit], [name for part in parts for name in part.unavailable], newer)

@@ -1,4 +1,4 @@
-"""Where entries are kept: lines of JSON, in two series that are each bounded.
+"""Where entries are kept: lines of JSON, in series that are each bounded.
 
 Admins' and operators' entries have a series of their own, so that no tenant can push them out.
 """
@@ -12,20 +12,25 @@ from typing import BinaryIO, Literal, Protocol
 
 from skerry.runtime.disk import private_opener, sync_directory
 
-Series = Literal["admins", "tenants"]
+Series = Literal["admins", "tenants", "admin_receipts", "tenant_receipts"]
 SERIES: tuple[Series, ...] = ("admins", "tenants")
+RECEIPTS: tuple[Series, ...] = ("admin_receipts", "tenant_receipts")
 
 FILE_BYTES = 8 << 20
-FILES_KEPT = {"admins": 8, "tenants": 32}
+FILES_KEPT = {"admins": 8, "tenants": 32, "admin_receipts": 8, "tenant_receipts": 32}
+TAIL_BYTES = 64 << 10
 BLOCKS_IN_MEMORY = 4096
 
 
 class Shelf(Protocol):
-    """Only `append` is quick enough for the event loop."""
+    """Only `append` and `tail` are quick enough for the event loop."""
 
     def append(self, series: Series, lines: bytes) -> None: ...
 
     def sync(self, series: Series) -> None: ...
+
+    def tail(self, series: Series) -> bytes:
+        """Some of the last lines. The next sync covers them, whichever process wrote them."""
 
     def blocks(self, series: Series) -> Iterator[bytes]:
         """Runs of lines, the newest run first."""
@@ -35,13 +40,18 @@ class MemoryShelf:
     """For a node with no directory, as in the simulator."""
 
     def __init__(self) -> None:
-        self._blocks = {series: deque[bytes](maxlen=BLOCKS_IN_MEMORY) for series in SERIES}
+        self._blocks = {
+            series: deque[bytes](maxlen=BLOCKS_IN_MEMORY) for series in SERIES + RECEIPTS
+        }
 
     def append(self, series: Series, lines: bytes) -> None:
         self._blocks[series].appendleft(lines)
 
     def sync(self, series: Series) -> None:
         """It has no disk."""
+
+    def tail(self, series: Series) -> bytes:
+        return next(iter(self._blocks[series]), b"")
 
     def blocks(self, series: Series) -> Iterator[bytes]:
         return iter(list(self._blocks[series]))
@@ -57,7 +67,7 @@ class FileShelf:
         self._directory = directory
         self._open: dict[Series, BinaryIO] = {}
         # What was open at the last sync, and each file that has been opened since.
-        self._unsynced = {series: deque([""]) for series in SERIES}
+        self._unsynced = {series: deque([""]) for series in SERIES + RECEIPTS}
 
     def append(self, series: Series, lines: bytes) -> None:
         # After a failure, as after a start, the file is looked for and checked again.
@@ -84,6 +94,14 @@ class FileShelf:
             sync_directory(self._directory)
         for _ in written[1:]:
             names.popleft()
+
+    def tail(self, series: Series) -> bytes:
+        for path in self._files(series)[-1:]:
+            self._unsynced[series].extend(map(str, self._files(series)))
+            with open(path, "rb") as file:
+                file.seek(max(0, path.stat().st_size - TAIL_BYTES))
+                return file.read()
+        return b""
 
     def blocks(self, series: Series) -> Iterator[bytes]:
         for path in reversed(self._files(series)):

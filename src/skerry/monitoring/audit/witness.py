@@ -32,6 +32,8 @@ _ONLY_LOOK = (
 )
 # Orders to a machine that change nothing by themselves, and come in great numbers.
 _ROUTINE_ORDERS = ("Inspect", "Upload")
+# Writes that change nothing, and only wait for something.
+_ONLY_WAIT = ("quota.await_deposit",)
 _FAILURES = (OutcomeUnknown, Unavailable)
 
 
@@ -44,7 +46,7 @@ class Witness:
         self, peer: Identity, method: str, request: Any, work: Awaitable[Any]
     ) -> Awaitable[Any]:
         if peer.role != "operator":
-            if method == WRITE.name and request.origin:
+            if method == WRITE.name and request.origin and request.name not in _ONLY_WAIT:
                 return self._record(peer, request.name, request.origin, None, work)
         elif method == WRITE.name:
             return self._record(peer, request.name, None, _unpacked(request.argument), work)

@@ -11,6 +11,7 @@ from skerry.monitoring.audit.shelves import Series
 from skerry.monitoring.metrics import Counted
 from skerry.net.channel import Payer
 from skerry.net.topology import Group, Identity
+from skerry.runtime.errands import Asker
 from skerry.runtime.errors import PackedError
 from skerry.store.lending import Piece
 
@@ -47,6 +48,7 @@ class Write(Question):
     group: str
     name: str
     argument: bytes
+    asker: Asker | None = None
 
 
 class Read(Question):

@@ -80,7 +80,8 @@ class RelayedStore:
     serve_write = serve_read = hold_results = _leave_to_the_node
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
-        return await self._ask(messages.Write, timeout_s, OutcomeUnknown, group, name, argument)
+        details = group, name, argument, errand.get().asker
+        return await self._ask(messages.Write, timeout_s, OutcomeUnknown, *details)
 
     async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         return await self._ask(messages.Read, timeout_s, Unavailable, group, name, argument)

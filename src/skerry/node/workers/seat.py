@@ -130,7 +130,8 @@ class Seat:
         self.line.send(messages.Lent(number, piece, packed, *state))
 
     async def _answer(self, asked: messages.Question) -> None:
-        errand.set(Errand(min(asked.deadline, asked.ends_at), asked.request_id))
+        asker = asked.asker if isinstance(asked, messages.Write) else None
+        errand.set(Errand(min(asked.deadline, asked.ends_at), asked.request_id, asker=asker))
         ticket.set(turn := asked.payer and Ticket(*asked.payer, self._now()))
         try:
             # All processes' requests queue as one, or a tenant would gain a share with each worker.

@@ -1,0 +1,127 @@
+"""The audit trail has every acknowledged change, whatever a power cut takes from its files."""
+
+import os
+import shutil
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from simulation.fleet.fleet import PASSWORD
+from skerry.monitoring.audit.search import Search, search_groups
+from skerry.monitoring.audit.trail import Trail
+from skerry.store import compaction
+from tests.api.compute.test_host_look_ups import register
+from tests.monitoring.test_audit import search
+
+
+class AuditDisks:
+    """Every node keeps its trail in real files, of which a power cut leaves only what is synced."""
+
+    def __init__(self, root, monkeypatch):
+        self.root, self._synced = root, {}
+        start = Trail.__init__
+
+        def start_with_files(trail, homes):
+            start(trail, homes)
+            if not homes.is_worker:
+                trail.keep_in(self.of(homes.rpc.name))
+
+        def sync(file):
+            self._synced[os.fstat(file).st_ino] = os.fstat(file).st_size
+
+        monkeypatch.setattr(Trail, "__init__", start_with_files)
+        monkeypatch.setattr(os, "fdatasync", sync)
+
+    def of(self, node):
+        return self.root / node.replace("/", "-")
+
+    def black_out(self, fleet):
+        nodes = [node for group in fleet.groups for node in fleet.nodes(group)]
+        for node in nodes:
+            node.power_off()
+        for file in self.root.glob("*/*.jsonl"):
+            os.truncate(file, self._synced.get(file.stat().st_ino, 0))
+        for node in nodes:
+            node.start()
+        fleet.wait_until_serving()
+        fleet.world.run_for(10)
+
+
+@pytest.fixture
+def disks(tmp_path, monkeypatch):
+    return AuditDisks(tmp_path, monkeypatch)
+
+
+def named(fleet, text):
+    return [entry for entry in search(fleet, text).entries if entry.user]
+
+
+@pytest.mark.parametrize("compacts", [False, True])
+@pytest.mark.parametrize(("home", "workers"), [("site-001", 0), ("site-002", 0), ("site-001", 1)])
+def test_a_power_cut_loses_no_entry_of_a_change_that_was_acknowledged(
+    disks, make_fleet, monkeypatch, home, workers, compacts
+):
+    fleet = make_fleet(sites=2, workers=workers)
+    node = fleet["site-001/node-1"]
+    tenant = fleet.tenant.through([node, *fleet.workers(node)][workers])
+    ids = [tenant.launch(site=home).expect(202).id for _ in range(3)]
+    tenant.destroy(ids[0]).expect(204)
+    if compacts:
+        with monkeypatch.context() as eager:
+            eager.setattr(compaction.Compaction, "_is_due", lambda *_: True)
+            counts = [each.runtime.counts for each in fleet.nodes(home)]
+            fleet.world.run_until(lambda: all(each["store_snapshots_made"] > 2 for each in counts))
+    disks.black_out(fleet)
+
+    found = named(fleet, f"{COMPUTE}/servers")
+    assert [(entry.user, entry.action, entry.created) for entry in reversed(found)] == [
+        *(("demo", f"POST {COMPUTE}/servers", server_id) for server_id in ids),
+        ("demo", f"DELETE {COMPUTE}/servers/{ids[0]}", None),
+    ]
+    assert (found[0].outcome, found[0].detail) == ("receipt", {"compute.act": "done"})
+
+
+def test_a_power_cut_loses_no_login_and_no_change_by_an_operator(disks, make_fleet):
+    fleet = make_fleet(sites=1)
+    tenant = fleet.tenant.at("site-001/node-1")
+    logins = len(named(fleet, "auth/tokens"))
+    for _ in range(3):
+        tenant.login("demo", PASSWORD, "demo")
+    register(fleet, "site-001", "the-last-host")
+    disks.black_out(fleet)
+    assert len(named(fleet, "auth/tokens")) == logins + 3
+    assert search(fleet, "the-last-host").entries
+
+
+def test_a_lost_disks_changes_are_still_found_and_an_admins_stay_apart(disks, make_fleet):
+    fleet, node = make_fleet(sites=1), "site-001/node-1"
+    server_id = fleet.tenant.at(node).launch().id
+    fleet.admin.at(node).destroy(server_id).expect(204)
+    shutil.rmtree(disks.of(node))
+    assert [entry.user for entry in named(fleet, server_id)] == ["admin", "demo"]
+    assert [entry.user for entry in search(fleet, server_id, only_admins=True).entries] == ["admin"]
+
+
+def test_a_restart_writes_no_receipt_twice(disks, make_fleet):
+    fleet = make_fleet(sites=1)
+    node, server_id = fleet["site-001/node-2"], fleet.tenant.launch().id
+    for _ in range(3):
+        node.kill()
+        node.start()
+        fleet.world.run_for(10)
+        search(fleet)
+    (file,) = disks.of(node.name).glob("tenant_receipts-*")
+    assert file.read_text().count(server_id) == 1
+
+
+def test_paging_shows_no_receipt_of_a_request_that_an_earlier_page_had(fleet):
+    for _ in range(4):
+        fleet.tenant.launch(site="site-001")
+    outcomes, before = [], ""
+    for _ in range(5):
+        wanted = Search(f"{COMPUTE}/servers", before, limit=1)
+        pending = search_groups(fleet.operator.program, None, fleet.groups, wanted)
+        for entry in fleet.operator.run(pending).entries:
+            outcomes.append(entry.outcome)
+            before = entry.time
+    assert outcomes == ["202"] * 4
