@@ -40,3 +40,7 @@ Keys that were used before the upgrade have no claim either.
 one more if it is refused. At a cut site it waits up to 3.5 s. Outside a reserve, it gets 503 while that region has no majority. Other launches pay nothing.
 
 **Tests.** `tests/compute/test_key_repeats.py`. `test_a_copy_on_each_side_of_a_cut_makes_one_server` is expected to fail.
+
+**The same key with another body.** Through another site it makes a second server. That is right, as a key belongs to a project and a site. But a true
+repeat of the first body then got 409 through that site, with "Nothing was done", though its server ran. On that refusal the endpoint now asks the region
+where this body has landed. If the region is unreachable the 409 stands, as a cut site must still refuse a key that was reused there.

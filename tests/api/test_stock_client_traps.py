@@ -173,5 +173,6 @@ def test_the_services_after_the_last_are_none(fleet, version):
     assert services(f"limit=1&marker={rest[-1]['id']}").json["services"] == []
     services("marker=none").expect(400)
     fleet.cut(rest[-1]["zone"])
-    services(f"marker={rest[-1]['id']}").expect(503)
+    assert services(f"marker={rest[-1]['id']}").expect(200).json["services"] == []
+    services("marker=none").expect(503)
     services(f"marker={first['id']}").expect(200)
