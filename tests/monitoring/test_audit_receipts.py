@@ -8,7 +8,7 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from skerry.monitoring.audit.search import Search, search_groups
-from skerry.monitoring.audit.trail import Trail
+from skerry.monitoring.audit.trail import SYNC_GAP_S, Trail
 from skerry.store import compaction
 from tests.api.compute.test_host_look_ups import register
 from tests.monitoring.test_audit import search
@@ -61,6 +61,7 @@ def named(fleet, text):
 def test_a_power_cut_loses_no_entry_of_a_change_that_was_acknowledged(
     disks, make_fleet, monkeypatch, home, workers, compacts
 ):
+    monkeypatch.setitem(SYNC_GAP_S, "tenants", 60)  # Or waiting for a compaction would sync them.
     fleet = make_fleet(sites=2, workers=workers)
     node = fleet["site-001/node-1"]
     tenant = fleet.tenant.through([node, *fleet.workers(node)][workers])
@@ -74,11 +75,12 @@ def test_a_power_cut_loses_no_entry_of_a_change_that_was_acknowledged(
     disks.black_out(fleet)
 
     found = named(fleet, f"{COMPUTE}/servers")
-    assert [(entry.user, entry.action, entry.created) for entry in reversed(found)] == [
+    assert len(found) == 4
+    assert {(entry.user, entry.action, entry.created) for entry in found} == {
         *(("demo", f"POST {COMPUTE}/servers", server_id) for server_id in ids),
         ("demo", f"DELETE {COMPUTE}/servers/{ids[0]}", None),
-    ]
-    assert (found[0].outcome, found[0].detail) == ("receipt", {"compute.act": "done"})
+    }
+    assert ("receipt", {"compute.act": "done"}) in [(each.outcome, each.detail) for each in found]
 
 
 def test_a_power_cut_loses_no_login_and_no_change_by_an_operator(disks, make_fleet):

@@ -81,8 +81,8 @@ _decode_flat = msgspec.json.Decoder(_Made).decode
 
 def timestamp(at: float) -> str:
     """These sort as text."""
-    second, millisecond = divmod(int(at * 1000), 1000)
-    return f"{_second(second)}.{millisecond:03}+00:00"
+    second, microsecond = divmod(round(at * 1_000_000), 1_000_000)
+    return f"{_second(second)}.{microsecond:06}+00:00"
 
 
 @lru_cache(maxsize=8)

@@ -178,4 +178,7 @@ def _merged(parts: list[Part], limit: int) -> Part:
             )
     entries = [*(entry for entry in found if not entry.revision), *receipts.values()]
     entries.sort(key=lambda entry: entry.time, reverse=True)
-    return Part(entries[:limit], [name for part in parts for name in part.unavailable], newer)
+    # The next page has only older entries, so this one has all that are as old as its last.
+    oldest = entries[:limit][-1].time if entries else ""
+    page = [entry for entry in entries if entry.time >= oldest]
+    return Part(page, [name for part in parts for name in part.unavailable], newer)
