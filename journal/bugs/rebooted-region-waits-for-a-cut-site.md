@@ -13,3 +13,10 @@ step, which fills each quota again.
 There were two ways out. Without `take_blackouts_for_losses`, a majority that goes back across a reboot is again not noticed,
 as in 0.6.0. The better way is for another group to store each mint before it counts, so that a recount need not wait for
 silent sites. `tests/compute/test_rebooted_regions.py` showed the wait with a keyed launch.
+
+## A second stall in the same step
+
+With that fixed, the same seed on a badly overloaded machine stalled there again, for three projects and with no region lost. Backups of every group showed
+the same thing for each. A site had given rights back to the ledger, that statement was lost, and the ledger had no account for the site, which had only ever been paid by other sites.
+A census that misses rights has payments and the ledger's notices sent again, but not that statement, so only a recount of every site would have found them.
+A site that has burnt anything now answers such a census with its statement too (`tests/quota/test_lost_payments.py`).

@@ -2,8 +2,9 @@
 
 import pytest
 
-from skerry.models.quota import Ledger
+from skerry.models.quota import Account, Ledger
 from skerry.quota.notes import Notice, Pay
+from skerry.quota.rights import Purse
 from skerry.quota.runner import Runner
 from tests.quota.probes import FAR, NEAR, fill, idle_cores, ledger_of, remove, usage
 from tests.quota.test_repair import retire
@@ -56,6 +57,33 @@ def test_a_lost_grant_of_the_ledgers_is_found_while_a_site_is_cut(fleet, monkeyp
     fleet.cut(IDLE)
     kill_as_it_is_paid(fleet, tenant, FAR, Notice, monkeypatch)
     assert len(fill(tenant, NEAR)) == 10
+
+
+def test_a_lost_burn_of_a_site_with_no_account_is_found_while_a_site_is_cut(fleet):
+    tenant = fleet.new_tenant("web", instances=10, cores=10, ram=10 * 1024)
+    remove(tenant, fill(tenant, NEAR)[1:])
+    servers = fill(tenant, FAR)
+    ledgers = fleet.leader(ledger_of(tenant)).program.homes
+    hear = Runner._hear
+
+    def lose(runner, sender, envelope, step):
+        if (runner._homes, sender) != (ledgers, FAR):
+            hear(runner, sender, envelope, step)
+
+    def burn(purse, size, release=Purse.release):
+        release(purse, size)
+        purse.burn(size)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Runner, "_hear", lose)
+        patch.setattr(Purse, "release", burn)
+        remove(tenant, servers)
+        fleet.world.run_for(5)
+    assert usage(tenant).unaccounted.cores == 9
+    assert ledgers.local.get(Account, tenant.project_id, FAR) is None
+    fleet.cut(IDLE)
+    fleet.world.run_for(10)
+    assert len(fill(tenant, OTHER)) == 9
 
 
 def test_a_launch_that_a_recount_holds_up_names_only_the_site_that_is_silent(fleet):

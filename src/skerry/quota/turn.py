@@ -293,6 +293,8 @@ class Turn:
             line.asking.promised = line.size
         # In case the ledger missed a burn that would bring the project within its limit.
         purse.owes_statement |= purse.rights.era.keeps is not Keeps.ALL
+        # The ledger asks again only the sites that it has heard of.
+        purse.owes_statement |= count.repeats and bool(purse.rights.burnt)
         for payee, pay in purse.payments() if count.repeats else ():
             self._send(payee, pay, is_urgent=True)
         self._send(centre, self._take_report())
