@@ -1,7 +1,7 @@
 """A site whose hosts die, break and are cut off, with nobody there until they are mended.
 
-Each has an agent and a BMC of its own. Tenants launch throughout, and the site's leader may die at
-any moment of a fence.
+Each has an agent and a BMC of its own. Tenants launch and hosts are drained throughout, and the
+site's leader may die at any moment of a fence.
 """
 
 import logging
@@ -9,14 +9,17 @@ from collections import Counter
 
 from simulation.checks import Violation
 from simulation.fleet import Fleet, Layout
+from simulation.fleet.client import COMPUTE, IMAGE_ID
 from simulation.fleet.racks import RackHost, add_rack, modelled_bmcs
 from simulation.world import World
 from skerry.agent.fake import Faults
+from skerry.compute.history import actions_of
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostChange
 from skerry.mapper import Reader, replace
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
+from skerry.runtime.errors import Conflict
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +28,7 @@ PAUSES_S = (0.05, 0.3, 1.5, 4, 4, 20, 65)
 LOOK_EVERY_S = 0.5
 # Past a boot's deadline, and past a fence.
 UNATTENDED_S = 160.0
-PACE = Faults(boot_ms=700, remove_ms=200)
+PACE = Faults(boot_ms=700, change_ms=300, remove_ms=200)
 ONCE = "no guest runs twice"
 ONLY_THE_DEAD = "only a host that nobody can reach is switched off"
 CAPPED = "at most two hosts are switched off in an hour"
@@ -41,11 +44,12 @@ class HostsScenario:
         # The first stays sound, so no launch has an excuse to fail for lack of a host.
         self._mortal = self._rack[1:]
         self._unreachable_at: dict[str, float] = {}
-        self._homes: dict[str, str | None] = {}
 
     def run(self) -> Counter[str]:
         weights = {
             self._launch: 12,
+            self._launch_group: 3,
+            self._drain: 3,
             self._delete: 3,
             self._lose_host: 4,
             self._mend_host: 2,
@@ -78,6 +82,32 @@ class HostsScenario:
         metadata = {"HA_Enabled": self._chance.choice(("True", "False"))}
         count = self._chance.choice((1, 1, 4))
         return self._fleet.tenant.launch(1, SITE, min_count=count, metadata=metadata).status
+
+    def _launch_group(self) -> object:
+        tenant, group = self._fleet.tenant, {"name": "together", "policy": "affinity"}
+        made = tenant.post(f"{COMPUTE}/os-server-groups", {"server_group": group})
+        if made.status != 200:
+            return made.status
+        server = {"name": "member", "flavorRef": "c1", "imageRef": IMAGE_ID, "networks": "none"}
+        server |= {
+            "min_count": 3,
+            "metadata": {"HA_Enabled": self._chance.choice(("True", "False"))},
+        }
+        hints = {"group": made.json["server_group"]["id"]}
+        return tenant.post(
+            f"{COMPUTE}/servers", {"server": server, "os:scheduler_hints": hints}
+        ).status
+
+    def _drain(self) -> object:
+        """Half of the time, a host is lost or breaks while the servers are on their way."""
+        first, second = self._chance.sample(self._mortal, 2)
+        drain = self._admin.drain(None, self._store().get(Host, first.name), others=(second.name,))
+        try:
+            emptied = self._fleet.operator.run(drain)
+        except Conflict as refusal:
+            return refusal
+        upset = self._chance.choice((self._lose_host, self._break_boots, tuple, tuple))
+        return first.name, second.name, emptied, upset()
 
     def _delete(self) -> object:
         ids = [server.id for server in self._store().query(Server)]
@@ -147,12 +177,18 @@ class HostsScenario:
                 raise Violation(ONLY_THE_DEAD, host.name)
         if sum(host.told_off_at[-1] > since - 3600 for host in told) > 2:
             raise Violation(CAPPED, str([host.name for host in told]))
-        for server in self._store().query(Server):
-            if server.launched_at and server.metadata["HA_Enabled"] == "False":
-                if self._homes.setdefault(server.id, server.host) != server.host:
-                    raise Violation(ASKED_FOR, str(server))
-            elif server.fault and "fell silent" not in server.fault.message:
+        store, homes = self._store(), {}
+        places = {each: host.name for host in self._rack for each in host.running()}
+        for server in store.query(Server):
+            was_evacuated = any(past.action == "evacuate" for past in actions_of(store, server))
+            if was_evacuated and server.metadata["HA_Enabled"] == "False":
+                raise Violation(ASKED_FOR, str(server))
+            fault = None if server.launched_at else server.fault
+            if fault and not fault.message.startswith("Its host fell silent"):
                 raise Violation("no launch fails beside a sound host", str(server))
+            place = places.get(server.id)
+            if server.group and place and homes.setdefault(server.group.id, place) != place:
+                raise Violation("server groups hold", str(server))
 
     def _check_unattended(self) -> None:
         hosts = {host.name: host for host in self._store().query(Host)}

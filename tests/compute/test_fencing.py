@@ -75,7 +75,7 @@ def test_silence_alone_fences_nothing(site, rack, fault):
         restore(site, backup)
     site.world.run_for(150)
     assert host.told_off_at == [] and not site.host(host.name).fenced
-    assert ("fence_held" in found(site, host)) == (fault in ("agent", "restored"))
+    assert ("fence_held" in found(site, host)) == (fault != "forgotten")
 
 
 @pytest.mark.parametrize("fault", ["dead", "stuck", "password"])

@@ -159,6 +159,7 @@ def test_a_boot_that_may_run_ends_in_error_but_keeps_its_claim(
     server = site.tenant.show(server_id).server
     assert (server["status"], server["OS-EXT-STS:task_state"]) == ("ERROR", None)
     assert server["addresses"] and site.host(doomed.name).used.vcpus == cores_used(site.tenant) == 2
+    assert [finding.kind for finding in site.findings()] == ["down"]
 
     doomed.start()
     site.world.run_for(5)

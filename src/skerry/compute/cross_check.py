@@ -7,6 +7,7 @@ from skerry.compute import attachments
 from skerry.compute.claims import claims_of, is_unheard
 from skerry.compute.groups import is_deleted
 from skerry.compute.orders import Finding
+from skerry.compute.steps.boot import is_unanswered
 from skerry.compute.steps.stage import is_awaited
 from skerry.mapper import Reader
 from skerry.models.directory import Image
@@ -153,7 +154,7 @@ def _server(reader: Reader, server: Server) -> Iterator[Finding]:
             for claim in claims_of(reader, server)
         ):
             yield Finding("missing_claim", server.id, f"It has no room claimed on {server.host}.")
-        if server.power == "absent":
+        if server.power == "absent" and not is_unanswered(server):
             yield Finding("missing_guest", server.id, f"{server.host} does not have its guest.")
 
 

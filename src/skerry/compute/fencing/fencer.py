@@ -92,6 +92,8 @@ class Fencer:
         name, state, now = host.name, host.bmc_state, self._now
         if host.fenced:
             return self._follow_up if state == "off" else None
+        if host.disabled and host.guests and not host.up and self._is_silent(name):
+            return partial(self._note, state="held", note="It is disabled, as for work on it.")
         pause_s = AGAIN_S.get(state, 0)
         # A new leader spreads its checks.
         first = now - self._homes.runtime.random.uniform(0, pause_s)

@@ -69,21 +69,25 @@ class _Room:
             min(host.vcpus, host.ram_mb // RAM_MB_PER_CORE, host.disk_gb // DISK_GB_PER_CORE)
             for host in site.hosts
         ]
-        # Hosts go out of service while their agent is not heard. A cut does not do that.
-        self._unheard = Spans(
-            (outage.began, outage.ended + HEAL_S)
-            for outage in run.outages
-            if outage.name.startswith(f"{site.name}/")
-        )
+        # Hosts go out of service while their agent is not heard. A cut does not do that, and a lone
+        # host's agent takes only that host out.
+        spans: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)
+        for outage in run.outages:
+            if outage.name.startswith(f"{site.name}/"):
+                lone = outage.name if "/agent-" in outage.name else ""
+                spans[lone].append((outage.began, outage.ended + HEAL_S))
+        self._unheard = Spans(spans.pop("", ()))
+        self._lone_unheard = [Spans(each) for each in spans.values()]
 
     def slots_during(self, launch: Launch) -> int:
         if self._unheard.touch(launch):
             return 0
-        cores = _as_cores(launch)
+        lost = sum(each.touch(launch) for each in self._lone_unheard)
+        cores, sizes = _as_cores(launch), sorted(self._sizes, reverse=True)[lost:]
         claimed = self._came.until(launch.answered).cores - self._went.before(launch.sent).cores
-        slots = sum(size // cores for size in self._sizes)
+        slots = sum(size // cores for size in sizes)
         # A host's first slot is spoiled by one core more than is spare there, and others by a slot.
-        for cost in sorted(size % cores + 1 for size in self._sizes if size >= cores):
+        for cost in sorted(size % cores + 1 for size in sizes if size >= cores):
             if cost > claimed:
                 break
             slots, claimed = slots - 1, claimed - cost
