@@ -24,6 +24,7 @@ from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.compute.orders import HostSpec
 from skerry.mapper import replace
 from skerry.models.hosts import Guest
+from skerry.models.layouts import Layout
 from skerry.models.servers import Power, Shape
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
@@ -195,7 +196,7 @@ class Domains:
 class Machine:
     """A host with an agent of its own. It also stands for that agent's Daemon."""
 
-    kind, trouble, outages = "qemu", None, 0
+    kind, trouble, outages, layout = "qemu", None, 0, Layout(())
 
     def __init__(
         self, world: World, topology: Topology, site: str, spec: HostSpec, all_: list["Machine"]
@@ -263,7 +264,7 @@ class _Hypervisor(driver.LibvirtHypervisor):
         return lambda: setattr(self._files(key), "draft", Disk(wanted.shape.disk_gb))
 
     async def _fetch_disks(
-        self, _held: AsyncExitStack, key: tuple[str, str], wanted: Guest
+        self, _held: AsyncExitStack, key: tuple[str, str], wanted: Guest, *_: object
     ) -> Callable[[], None]:
         """From the copy that has stopped for this move, which is the last to have stopped so."""
         copies = [(m, m.files[key[1]]) for m in self._machine.neighbours if key[1] in m.files]

@@ -23,6 +23,7 @@ from simulation.checks.answers import Effects, Reads
 from simulation.checks.limits import Limits, amounts, reserve_key
 from simulation.checks.records import Records
 from simulation.checks.replication import KeyChange, TrueLog
+from simulation.checks.usage import unreported_sites
 from simulation.faults import KINDS, Storm, Target
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.desk import Desk
@@ -31,6 +32,7 @@ from simulation.knobs import is_shrunk, shipped_sizes
 from simulation.scenarios.access import Access
 from simulation.scenarios.admins import Admins
 from simulation.scenarios.audit import Audit
+from simulation.scenarios.images import ImageOwner
 from simulation.scenarios.load import Load
 from simulation.scenarios.repairs import Repairs
 from simulation.scenarios.seekers import Seekers
@@ -51,6 +53,8 @@ STORM_S = 15.0
 MEAN_FAULT_GAP_S = 0.6
 MEAN_REQUEST_GAP_S = 0.12
 MEAN_ACCESS_GAP_S = 0.5
+# The share of seeds in which a tenant has images of its own.
+IMAGES_SHARE, MEAN_IMAGE_GAP_S = 0.4, 0.7
 SLOW_PACE = 5.0
 # A request that the storm held back may take 3 s to arrive, and then wait 8 s for quota.
 STRAGGLERS_S = 11.5
@@ -146,6 +150,9 @@ class FleetScenario:
         habits = tenants.habits | admins.habits | seekers.habits
         load.start(habits, MEAN_REQUEST_GAP_S * self.pace)
         load.start(access.habits, MEAN_ACCESS_GAP_S * self.pace)
+        images = ImageOwner(load, records, fleet.tenant)
+        if world.random_for("images").random() < IMAGES_SHARE:
+            load.start(images.habits, MEAN_IMAGE_GAP_S * self.pace)
         if is_bulky:
             self._flood(tenants)
         world.run_for(DIRECTORY_SPREAD_S if self.style == "wan" else self.chance.uniform(0, 2))
@@ -173,6 +180,9 @@ class FleetScenario:
         audit.eventually("every request is answered", lambda: load.waiting)
         audit.check_settling(effects)
         audit.eventually("directories catch up", admins.stale_directories)
+        audit.eventually("every image can be read everywhere", images.unreadable)
+        audit.eventually("deleted images' files are removed", images.leftovers)
+        audit.eventually("every site reports its usage", partial(unreported_sites, fleet, records))
         audit.check_books(clients, effects)
         audit.check_replicas(self.true_logs)
         counts = Counter({"servers": len(records.servers), f"{self.style} storms": 1})

@@ -9,6 +9,7 @@ from simulation.checks.room import Room
 from simulation.fleet import COMPUTE, IMAGE_ID, Client, Reply, flavor_id
 from simulation.fleet.fleet import RAM_MB_PER_CORE
 from simulation.fleet.largest import LARGEST_FLAVOR_ID, largest_labels
+from simulation.fleet.pins import DEDICATED, add_flavor
 from simulation.scenarios.load import Load
 from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
@@ -30,6 +31,12 @@ ACTIONS_BY_STATUS = {
 ANY_ACTION = sorted({*sum(ACTIONS_BY_STATUS.values(), ()), "lock", "unlock", "evacuate"})
 ADMINS_ACTIONS = ("migrate", "evacuate")
 POLICIES, SPARE_POLICIES = ("affinity", "anti-affinity"), ("affinity",) * 3
+# The share of seeds in which launches of these many cores have these specs.
+PINNED_SHARE = 0.3
+PINNED_SPECS = {
+    2: DEDICATED | {"pci_passthrough:alias": "vf:2"},
+    4: DEDICATED | {"hw:mem_page_size": "1GB"},
+}
 
 
 class Tenants:
@@ -46,6 +53,9 @@ class Tenants:
         self._load, self._fleet, self._chance = load, load.fleet, load.chance
         self._records, self._effects, self._reads = records, effects, reads
         self._clients = {client.project_id: client for client in clients}
+        pinned = PINNED_SPECS if load.world.random_for("pins").random() < PINNED_SHARE else {}
+        admin = load.fleet.admin
+        self._pinned = {n: add_flavor(admin, f"pinned{n}", n, specs) for n, specs in pinned.items()}
         self._groups = {c.project_id: _server_groups(c, POLICIES) for c in clients}
         self._spare_groups = [(c, g) for c in clients for g in _server_groups(c, SPARE_POLICIES)]
         # By endpoint and life, as a process remembers what it forwarded only while it lives.
@@ -105,6 +115,8 @@ class Tenants:
         fields |= {"name": launch, "networks": chance.choice(("none", "auto"))}
         if is_large and cores == 1:
             fields["flavorRef"] = LARGEST_FLAVOR_ID
+        elif cores in self._pinned:
+            fields["flavorRef"] = self._pinned[cores]
 
         def send(client: Client, attempt: int) -> None:
             if not load.is_running:
@@ -126,7 +138,7 @@ class Tenants:
                 elif reply.status == 403:
                     wanted = Size(least, least * cores, least * cores * RAM_MB_PER_CORE)
                     self._reads.over_quota(client.project_id, wanted, began, reply)
-                elif reply.status == 409 and group is None:
+                elif reply.status == 409 and group is None and cores not in self._pinned:
                     room.refused(site, Shape(cores, cores * RAM_MB_PER_CORE), least, reply)
 
             pending = client.begin_launch(cores, site, key, group, **fields)

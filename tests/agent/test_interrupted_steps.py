@@ -129,7 +129,7 @@ def test_a_guest_that_a_kill_left_half_made_or_half_removed_is_erased(host, monk
     if step == "launch":
         image.write_bytes(bytes(1 << 20))
         files.remove()
-        files.draft_disks(image, "raw", 1, b"")
+        files.draft_disks(image, "raw", guest_files.DiskSizes(1), b"")
         files.install_disks()
     else:
         with monkeypatch.context() as killed, pytest.raises(ZeroDivisionError):
@@ -335,14 +335,14 @@ def test_a_revert_that_fails_halfway_through_its_disk_only_goes_forward(host, mo
         subprocess.run(["qemu-io", "-c", "discard 1G 1G", arguments[-1]], check=True)
         raise GuestFailure("Failed to discard cropped clusters: No space left on device")
 
-    qemu_img, guest = guest_files._qemu_img, host.apply(host.new(power="stopped"))
+    qemu_img, guest = guest_files.qemu_img, host.apply(host.new(power="stopped"))
     assert on_disk(host, guest, "write -P 1")
     resize = host.do(guest, "resize", shape=LARGE, power="stopped")
     assert on_disk(host, guest, "write -P 2")
     resize = host.do(resize, "start")
     revert = host.after(resize, "revert", shape=SMALL)
     with monkeypatch.context() as full:
-        full.setattr(guest_files, "_qemu_img", run_out_of_room)
+        full.setattr(guest_files, "qemu_img", run_out_of_room)
         with pytest.raises(GuestFailure, match="No space"):
             host.apply(revert)
         assert host.running() == []

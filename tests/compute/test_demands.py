@@ -8,7 +8,6 @@ from tests.compute.sites import cores_used, new_flavor
 
 IMAGES = "/image/v2/images"
 UNMET_SPECS = {
-    "pci_passthrough:alias": "nic:1",
     "resources:VGPU": "1",
     "resources1:SRIOV_NET_VF": "1",
     "resources_gpu:CUSTOM_A100": "2",
@@ -17,9 +16,9 @@ UNMET_SPECS = {
     "trait1:CUSTOM_FAST": "required",
     "accel:device_profile": "fpga",
     "capabilities:cpu_info:features": "<in> aes",
-    "hw:cpu_policy": "dedicated",
-    "hw:numa_nodes": "2",
-    "hw:mem_page_size": "1GB",
+    "hw:cpu_policy": "mixed",
+    "hw:cpu_realtime": "yes",
+    "hw:emulator_threads_policy": "isolate",
     "hw:mem_encryption": "True",
 }
 UNMET_PROPERTIES = {

@@ -203,8 +203,8 @@ def test_what_no_real_host_can_boot_is_refused_at_once(site):
     assert "no location" in refusal(tenant.launch(1, site.name))
     assert "no location" in refusal(tenant.act(server_id, "rebuild", {"imageRef": IMAGE_ID}))
     for lack, name in (
-        ("swap", flavor("swaps", swap=512)),
-        ("hw:cpu_sockets", flavor("tuned", {"hw:cpu_sockets": "1"})),
+        ("rxtx_factor", flavor("fast", rxtx_factor=2)),
+        ("quota:cpu_shares", flavor("tuned", {"quota:cpu_shares": "1"})),
     ):
         assert lack in refusal(tenant.launch(1, site.name, imageRef=image, flavorRef=name))
         assert lack in refusal(tenant.act(server_id, "resize", {"flavorRef": name}))

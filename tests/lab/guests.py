@@ -16,8 +16,8 @@ class Guests:
         self.lab, self.admin, self.tenant = fleet.lab, fleet.admin, fleet.new_tenant("guests")
         self.directory = self.lab.folder.data_dir(AGENT) / "guests" / "site-001-host-01"
 
-    def launch(self, user_data="", image=BOOTABLE_IMAGE, site=SITE):
-        server = {"name": "vm", "flavorRef": "42", "imageRef": image, "availability_zone": site}
+    def launch(self, user_data="", image=BOOTABLE_IMAGE, site=SITE, flavor="42"):
+        server = {"name": "vm", "flavorRef": flavor, "imageRef": image, "availability_zone": site}
         server["user_data"] = base64.b64encode(user_data.encode()).decode()
         reply = self.tenant.at(SITE).send("POST", SERVERS, {"server": server})
         return reply.expect(202).json["server"]["id"]

@@ -200,3 +200,18 @@ def test_a_dead_hosts_guest_is_evacuated_and_does_not_run_twice_when_it_returns(
     eventually(lambda: not old_disk.exists())
     assert starts.read_text().count("starting up") == before
     assert hosts.running_on(server_id) == [SECOND]
+
+
+def test_a_move_carries_an_ephemeral_disk_and_gives_it_the_new_flavors_size(make_hosts):
+    hosts = make_hosts()
+    for name, ephemeral_gb, swap_mb in ("small", 1, 0), ("large", 2, 64):
+        sizes = {"vcpus": 1, "ram": 128, "disk": 1, "swap": swap_mb}
+        flavor = {"id": name, "name": name, "OS-FLV-EXT-DATA:ephemeral": ephemeral_gb, **sizes}
+        hosts.admin.send("POST", "/compute/v2.1/flavors", {"flavor": flavor}).expect(200)
+    script = KEEPS_A_FILE.replace("vda", "vdc") + "echo $(cat /sys/block/vd[cd]/size)\n"
+    server_id = hosts.launch(script, flavor="small")
+    hosts.wait_for(server_id, "ACTIVE", "2097152")
+    note = re.search(r"wrote: (.{36})\.", hosts.console(server_id))[1]
+    hosts.act(server_id, "resize", {"flavorRef": "large"}).expect(202)
+    hosts.wait_for(server_id, "VERIFY_RESIZE", "4194304 131072")
+    assert f"found: {note}." in hosts.console(server_id)

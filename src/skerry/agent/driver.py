@@ -1,6 +1,6 @@
 """What an agent needs of a hypervisor."""
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterable
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import Guest, Ratios
+from skerry.models.layouts import Layout, clashes
 from skerry.models.servers import Shape
 
 
@@ -23,6 +24,15 @@ class GuestFailure(Exception):
 def fits(wanted: Shape, held: Shape, free: Shape) -> bool:
     """A guest may keep what it holds, even on a host that is over its capacity."""
     return (free.at_least(Shape()) + held).covers(wanted)
+
+
+def pins_lacked(layout: Layout, wanted: Guest, guests: Iterable[Guest]) -> str:
+    """Why the host cannot give it its pins, if it cannot. A guest may always be stopped."""
+    if wanted.pins is None or (wanted.power == "stopped" and not wanted.operation.brings_guest):
+        return ""
+    others = [each.pins for each in guests if each.pins and each.server_id != wanted.server_id]
+    lacked = ", ".join(clashes(layout, wanted.pins, others))
+    return lacked and f"The guest does not fit on its host, which cannot give it {lacked}."
 
 
 def unsized(guest: Guest) -> Guest:

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from skerry.agent.driver import GuestFailure, fits
+from skerry.agent.driver import GuestFailure, fits, pins_lacked
+from skerry.agent.fake_layout import fake_layout
 from skerry.agent.record import Event, RecordFile, read_events
 from skerry.compute.orders import HostSpec
 from skerry.compute.protocol import Blueprint, Setup
@@ -39,7 +40,8 @@ class FakeHypervisor:
     def __init__(
         self, hosts: list[HostSpec], record: Path | None = None, faults: Faults | None = None
     ) -> None:
-        self.hosts = hosts
+        self._layouts = {host.name: host.layout or fake_layout(host.shape) for host in hosts}
+        self.hosts = [msgspec.structs.replace(h, layout=self._layouts[h.name]) for h in hosts]
         self.faults = faults or Faults()
         self.overcommit_attempts: list[Event] = []
         # What each guest was created with, by host and server. It is never written to the record.
@@ -143,12 +145,13 @@ class FakeHypervisor:
         current = self.guest(host, wanted.server_id)
         held = current.shape if current else Shape()
         free = self._ratios.stretch(self._physical[host]) - self._used[host]
-        if not fits(wanted.shape, held, free):
+        lacked = wanted.pins and pins_lacked(self._layouts[host], wanted, self.guests(host))
+        if lacked or not fits(wanted.shape, held, free):
             if len(self.overcommit_attempts) < MAX_OVERCOMMIT_ATTEMPTS_KEPT:
                 attempt = Event.of("overcommit", _now_ms(), host, wanted)
                 self.overcommit_attempts.append(attempt)
                 self._write(attempt)
-            raise GuestFailure("The guest does not fit on its host.")
+            raise GuestFailure(lacked or "The guest does not fit on its host.")
 
     def _place(self, host: str, guest: Guest) -> None:
         if former := self._guests[host].pop(guest.server_id, None):

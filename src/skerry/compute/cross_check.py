@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from skerry.compute import attachments
+from skerry.compute.attachments.pins import books as pins
 from skerry.compute.claims import claims_of, is_unheard
 from skerry.compute.groups import is_deleted
 from skerry.compute.orders import Finding
@@ -52,6 +53,7 @@ def findings(reader: Reader, quota_used: dict[str, Size], now_ms: int) -> Steps:
             message = f"This affinity group has members on {' and '.join(sorted(names))}."
             yield Finding("split_group", group_id, message)
     yield from attachments.check(reader)
+    yield from (flaw and Finding("pins", *flaw) for flaw in pins.flaws(reader))
     for project_id in sorted({*charged, *quota_used}):
         recorded, counted = quota_used.get(project_id, Size()), charged[project_id]
         if recorded != counted:

@@ -1,11 +1,13 @@
 """What flavors and images demand of a host, and the refusal of what no host can promise.
 
-The scheduler counts vCPUs, memory and disk, and knows aggregates. A demand for anything else would
-be met only by luck, so it is refused. Specs that only tune a guest go to the hypervisor's driver.
+The scheduler counts vCPUs, memory and disk, knows aggregates, and pins what a flavor asks for. A
+demand for anything else would be met only by luck, so it is refused. Specs that only tune a guest
+go to the hypervisor's driver.
 """
 
 import re
 
+from skerry.compute.attachments.pins import wishes
 from skerry.models.directory import Flavor, Image
 from skerry.models.servers import ServerFlavor, Shape
 from skerry.runtime.errors import Invalid
@@ -41,16 +43,16 @@ _DEMANDS = tuple(
 )
 
 
-def check_flavor(flavor_name: str, extra_specs: dict[str, str]) -> None:
-    _check(f"Flavor {flavor_name}", extra_specs)
-
-
 def promised(f: Flavor) -> ServerFlavor:
     """What a server keeps of it. Raises Invalid if it demands what no host can promise."""
-    check_flavor(f.name, f.extra_specs)
     sizes = f.vcpus, f.ram_mb, f.disk_gb, f.ephemeral_gb, f.swap_mb
     factor = None if f.rxtx_factor == 1 else f.rxtx_factor
-    return ServerFlavor(f.id, f.name, *sizes, f.extra_specs, factor)
+    flavor = ServerFlavor(f.id, f.name, *sizes, f.extra_specs, factor)
+    if f.extra_specs:
+        others = {k: v for k, v in f.extra_specs.items() if not wishes.SPECS.fullmatch(k)}
+        _check(f"Flavor {f.name}", others)
+        wishes.check(flavor)
+    return flavor
 
 
 def check_image(image: Image) -> None:
@@ -62,6 +64,11 @@ def _check(whose: str, items: dict[str, str]) -> None:
         spelling = key.replace(":", "_", 1)
         for pattern, what, harmless in _DEMANDS:
             if pattern.fullmatch(spelling) and value.lower() not in harmless:
+                if wishes.SPECS.fullmatch(spec := key.replace("_", ":", 1)):
+                    raise Invalid(
+                        f"{whose} asks for {what} ({key}={value}), which only a flavor's {spec} "
+                        "can. Nothing was done."
+                    )
                 raise Invalid(
                     f"{whose} asks for {what} ({key}={value}), which Skerry cannot promise on any "
                     "host. Nothing was done. To choose special hosts, put them in an aggregate."

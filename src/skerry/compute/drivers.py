@@ -7,6 +7,7 @@ fake driver. An image that the fleet keeps does so only at a site with no real h
 from collections.abc import Iterable
 from typing import Literal
 
+from skerry.compute.attachments.pins.wishes import SPECS
 from skerry.mapper import Reader
 from skerry.models.directory import Image
 from skerry.models.hosts import Host
@@ -25,16 +26,22 @@ DESCRIPTIONS: dict[RunsOn, str] = {
 _TUNING_SPECS = ("hw:", "hw_", "quota:")
 
 
-def beyond_libvirt(specs: Iterable[str], rxtx_factor: float, has_more_disks: bool) -> list[str]:
+def beyond_libvirt(specs: Iterable[str], rxtx_factor: float) -> list[str]:
     """What the libvirt driver cannot honour of a flavor."""
-    lacking = [name for name in specs if name.startswith(_TUNING_SPECS)]
-    lacking += ["rxtx_factor"] * (rxtx_factor != 1)
-    return lacking + ["ephemeral or swap disk"] * has_more_disks
+    lacking = [key for key in specs if key.startswith(_TUNING_SPECS) and not SPECS.fullmatch(key)]
+    return lacking + ["rxtx_factor"] * (rxtx_factor != 1)
 
 
 def unreal_parts(flavor: ServerFlavor) -> list[str]:
-    has_more_disks = bool(flavor.ephemeral_gb or flavor.swap_mb)
-    return beyond_libvirt(flavor.extra_specs, flavor.rxtx_factor or 1, has_more_disks)
+    return beyond_libvirt(flavor.extra_specs, flavor.rxtx_factor or 1)
+
+
+def needs_new_agent(flavor: ServerFlavor) -> bool:
+    """A real host's agent of 0.6.0, which reports no layout, would refuse it."""
+    specs = flavor.extra_specs
+    return bool(
+        flavor.ephemeral_gb or flavor.swap_mb or (specs and any(map(SPECS.fullmatch, specs)))
+    )
 
 
 def can_run(host: Host, runs_on: RunsOn) -> bool:

@@ -3,18 +3,21 @@
 import math
 from collections.abc import Callable, Iterable, Iterator
 from heapq import heappop, heappush
-from itertools import chain, islice
+from itertools import chain, islice, repeat
 from random import Random
 from typing import NamedTuple
 
 from msgspec.structs import astuple
 
 from skerry.compute import drivers, groups
+from skerry.compute.attachments.pins.books import count_fitting
+from skerry.compute.attachments.pins.wishes import wish_of
 from skerry.compute.claims import host_named
 from skerry.compute.groups import Members
 from skerry.compute.standing import Handicap, Standing
-from skerry.mapper import Reader
+from skerry.mapper import Reader, replace
 from skerry.models.hosts import Aggregate, Claim, Host
+from skerry.models.layouts import HostLayout
 from skerry.models.servers import GroupRule, ServerFlavor, Shape
 from skerry.runtime.errors import Invalid, NoCapacity
 
@@ -23,6 +26,8 @@ AGGREGATE_SCOPE = "aggregate_instance_extra_specs:"
 PACK_ABOVE = 0.75
 # More hosts than the usual site has.
 WINDOW = 64
+# Trying a host's layout takes much longer than comparing its room.
+PINNING_WINDOW, MOST_PINNED_COUNTED = 8, 256
 
 
 class Need(NamedTuple):
@@ -40,6 +45,9 @@ def suitable(reader: Reader, flavor: ServerFlavor) -> Callable[[Host], bool]:
     if drivers.unreal_parts(flavor):
         is_in_aggregates = _in_aggregates(reader, flavor)
         return lambda host: not host.real_guests and is_in_aggregates(host)
+    if drivers.needs_new_agent(flavor):
+        suits = _in_aggregates(reader, flavor)
+        return lambda h: suits(h) and not (h.real_guests and reader.row(HostLayout, h.name) is None)
     return _in_aggregates(reader, flavor)
 
 
@@ -65,6 +73,8 @@ def _takes_guests(host: Host) -> bool:
 def room_for(reader: Reader, hosts: Iterable[Host], flavor: ServerFlavor) -> int:
     """How many guests of that flavor they could take."""
     shape, suits = flavor.shape, suitable(reader, flavor)
+    if wish_of(flavor):
+        hosts = (_as_far_as_it_pins(reader, host, flavor, MOST_PINNED_COUNTED) for host in hosts)
     return sum(max(0, _fitting(host.free, shape)) for host in hosts if suits(host))
 
 
@@ -86,7 +96,7 @@ class Scheduler:
         self._random = Random(site)
 
     def choose(self, reader: Reader, need: Need) -> Host:
-        if need.group or need.named_host is not None or need.server_id:
+        if need.group or need.named_host is not None or need.server_id or wish_of(need.flavor):
             return host_named(reader, self.plan(reader, need, 1, 1)[0])
         shape, suits, runs_on = need.flavor.shape, suitable(reader, need.flavor), need.runs_on
         standing = self.standing
@@ -108,11 +118,14 @@ class Scheduler:
         """One host for the members of an affinity group, which leave theirs together."""
         hosts = [host for host in reader.query(Host) if not self.standing.is_lost(host.name)]
         shape = sum((need.flavor.shape for need in needs), Shape())
-        hosts = [host for host in hosts if host.has_room_for(shape)]
+        flavors = [need.flavor for need in needs]
         hosts.sort(key=lambda h: (self.standing.handicap(h, 0, False), _order(h, h.free, False)))
         suiting = [(need, suitable(reader, need.flavor)) for need in needs]
         for host in hosts:
-            if all(suits(host) and _is_eligible(reader, host, need) for need, suits in suiting):
+            is_fit = all(
+                suits(host) and _is_eligible(reader, host, need) for need, suits in suiting
+            )
+            if is_fit and count_fitting(reader, host, flavors) == len(flavors):
                 return host
         raise NoCapacity(
             f"No valid host was found: no other host of {self._site} can take the {len(needs)} "
@@ -138,7 +151,11 @@ class Scheduler:
         members = Members(reader, need.group, need.server_id) if need.group else None
         planned: list[str] = []
         eligible = most_on_one = 0
-        for hosts in self._candidates(reader, need, members, max(WINDOW, 2 * max_count)):
+        is_pinned = wish_of(need.flavor) is not None
+        size = PINNING_WINDOW if is_pinned else max(WINDOW, 2 * max_count)
+        for hosts in self._candidates(reader, need, members, size):
+            if is_pinned:
+                hosts = [_as_far_as_it_pins(reader, h, need.flavor, max_count) for h in hosts]
             eligible += len(hosts)
             roomy = [host for host in hosts if host.has_room_for(shape)]
             if _is_together(need) and roomy:
@@ -269,6 +286,7 @@ class Scheduler:
         where = need.named_host or self._site
         if eligible or (need.group and need.group.policy == "affinity"):
             policy = f" under the group's {need.group.policy} policy" if need.group else ""
+            policy += ", counting what its flavor pins" if wish_of(need.flavor) else ""
             cause = (
                 f"{where} has room for {fit} of {wanted} with {shape.vcpus} vCPUs, "
                 f"{shape.ram_mb} MB and {shape.disk_gb} GB{policy}"
@@ -290,6 +308,12 @@ def _is_eligible(reader: Reader, host: Host, need: Need) -> bool:
         and host.name not in need.avoid
         and not (need.server_id and reader.row(Claim, host.name, need.server_id))
     )
+
+
+def _as_far_as_it_pins(reader: Reader, host: Host, flavor: ServerFlavor, most: int) -> Host:
+    """The host, with room for just as many such guests as it can take."""
+    count, shape = count_fitting(reader, host, repeat(flavor, most)), flavor.shape
+    return replace(host, capacity=host.used + Shape(*(count * each for each in astuple(shape))))
 
 
 def _fitting(free: Shape, shape: Shape) -> int:

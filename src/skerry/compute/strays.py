@@ -17,7 +17,12 @@ class Strays:
 
     def hold(self, tx: Transaction, host: str, guest: Guest) -> None:
         claim = Claim(
-            host=host, server_id=guest.server_id, reserved=guest.shape, guest=guest, unknown=True
+            host=host,
+            server_id=guest.server_id,
+            reserved=guest.shape,
+            guest=guest,
+            pins=guest.pins,
+            unknown=True,
         )
         claims.hold(tx, claims.host_named(tx, host), claim)
         self._quota.charge(tx, guest.project_id, guest.size)

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterable, Iterator
-from contextlib import aclosing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 
 import msgspec
 
@@ -124,13 +124,12 @@ class ImageData:
         """Its end comes only if the whole is right."""
         total, size = hashlib.sha256(), 0
         with self._transfer(caller):
-            async with aclosing(transfer.read(self._homes.rpc, file)) as pieces:
-                async for data in pieces:
-                    await self._homes.runtime.offload(total.update, data)
-                    size += len(data)
-                    if size >= file.size and total.hexdigest() != file.sha256:
-                        raise Unavailable("A node gave other data than the image's. Try again.")
-                    yield data
+            async for data in transfer.read(self._homes.rpc, file):
+                await self._homes.runtime.offload(total.update, data)
+                size += len(data)
+                if size >= file.size and total.hexdigest() != file.sha256:
+                    raise Unavailable("A node gave other data than the image's. Try again.")
+                yield data
 
     async def stage(self, caller: Caller, image_id: str, site: str) -> Image:
         def add(image: Image) -> Image:
@@ -194,7 +193,9 @@ async def current_image(
     """Its data may have come a moment ago, through another site."""
     image = await directory.images.get(caller, image_id)
     if image.awaits_data or image.upload:
-        await copy.catch_up(home_of(homes.topology, image_id))
+        await copy.catch_up(home := home_of(homes.topology, image_id))
+        if copy.local.row(Image, image_id) != homes.local.row(Image, image_id):
+            await copy.await_confirmed(home)
         image = await directory.images.get(caller, image_id)
     return image
 

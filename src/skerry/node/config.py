@@ -84,8 +84,10 @@ class AgentConfig(ProcessConfig, frozen=True, kw_only=True):
             raise ValueError('Give a `libvirt` table only with `driver = "libvirt"`')
         if self.driver != "fake" and self.faults != Faults():
             raise ValueError("Only the fake driver takes `faults`")
-        if any(host.real_guests or host.hypervisor for host in self.hosts):
-            raise ValueError("The driver sets `real_guests` and `hypervisor`, so remove them")
+        if any(host.real_guests or host.hypervisor or host.layout for host in self.hosts):
+            raise ValueError(
+                "The driver sets `real_guests`, `hypervisor` and `layout`. Remove them"
+            )
         delays = (self.faults.boot_ms, self.faults.change_ms, self.faults.remove_ms)
         if not all(0 <= delay <= MAX_DELAY_MS for delay in delays):
             raise ValueError(f"A delay in `faults` must be from 0 to {MAX_DELAY_MS} ms")

@@ -17,6 +17,7 @@ import libvirt
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.models.layouts import Layout
 
 T = TypeVar("T")
 
@@ -52,7 +53,7 @@ async def in_thread(work: Callable[..., T], *arguments: Any) -> T:
 class Daemon:
     def __init__(self, settings: LibvirtSettings, on_change: Callable[[], None]) -> None:
         """`on_change` is called whenever `trouble` changes."""
-        self.kind = "qemu"
+        self.kind, self.layout = "qemu", Layout(())
         self.trouble: str | None = None
         # How often it has been found not to answer. Such time does not count against a guest.
         self.outages = 0
@@ -97,7 +98,7 @@ class Daemon:
 
     async def _try(self, work: Callable[..., T], *arguments: Any) -> T:
         domains = self._idle.pop() if self._idle else Domains(self._settings)
-        domains.kind = self.kind
+        domains.kind, domains.layout = self.kind, self.layout
 
         def run() -> T:
             try:

@@ -22,8 +22,10 @@ from skerry.agent.guard.protocol import tap_of
 from skerry.agent.libvirt import users
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.agent.libvirt.tuning import shared_cpus, tuned
 from skerry.models.filters import port_key
 from skerry.models.hosts import Guest
+from skerry.models.layouts import Layout
 from skerry.models.servers import Power, Shape
 from skerry.runtime.socket_paths import short_path
 
@@ -53,7 +55,7 @@ libvirt.registerErrorHandler(lambda *_: None, None)
 class Domains:
     def __init__(self, settings: LibvirtSettings) -> None:
         self._settings = settings
-        self.kind = "qemu"
+        self.kind, self.layout = "qemu", Layout(())
 
     @cached_property
     def connection(self) -> libvirt.virConnect:
@@ -145,6 +147,18 @@ class Domains:
         domain = self._own(host, server_id)
         return domain is not None and domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING
 
+    def confine(self, host: str, guest: Guest) -> None:
+        """It may have been started, or saved, before some of the host's CPUs were dedicated."""
+        domain, shared = self._own(host, guest.server_id), shared_cpus(self.layout)
+        if shared and domain is not None and domain.isActive():
+            mask = tuple(cpu in shared for cpu in range(max(shared) + 1))
+            domain.pinEmulator(mask, libvirt.VIR_DOMAIN_AFFECT_LIVE)
+            for vcpu, own in enumerate(
+                () if guest.pins and guest.pins.cpus else domain.vcpuPinInfo()
+            ):
+                if any(may_run and cpu not in shared for cpu, may_run in enumerate(own)):
+                    domain.pinVcpuFlags(vcpu, mask, libvirt.VIR_DOMAIN_AFFECT_LIVE)
+
     def press_power_button(self, host: str, server_id: str) -> None:
         if domain := self._own(host, server_id):
             with contextlib.suppress(libvirt.libvirtError):
@@ -172,6 +186,7 @@ class Domains:
                 raise GuestFailure("The disk's revert is half done. A hard reboot finishes it.")
             if not domain.isActive():
                 domain.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
+                self.confine(host, guest)
             _drop_saved_memory(domain)
             if domain.state()[0] == libvirt.VIR_DOMAIN_PMSUSPENDED:
                 before_running()
@@ -231,6 +246,8 @@ class Domains:
             <metadata><s:guest xmlns:s="{NAMESPACE}" host={quoteattr(host)}/></metadata>"""
         devices = _disk_xml(files.disk, "qcow2", "vda")
         devices += _disk_xml(files.config_drive, "raw", "vdb", "<readonly/>")
+        for disk, device in zip(files.more_disks(), ("vdc", "vdd"), strict=False):
+            devices += _disk_xml(disk, "qcow2", device)
         macs = {tap_of(guest.server_id): guest.mac} if guest.mac else {}
         macs |= _by_tap(guest.server_id, guest.options.ports if guest.options else ())
         if self._settings.bridge:
@@ -251,6 +268,7 @@ class Domains:
         log = files.console_log
         xml = _domain_xml(self.kind, identity, shape.vcpus, shape.ram_mb, devices, log)
         will_run = guest.power != "stopped"
+        xml = tuned(xml, guest, self.layout) if will_run else xml
         return _as_user(xml, users.admit(files)) if will_run and self.has_users() else xml
 
 

@@ -9,7 +9,6 @@ import json
 import math
 import os
 import shutil
-import subprocess
 from pathlib import Path
 from tempfile import mkdtemp
 from typing import Any, NamedTuple
@@ -17,20 +16,29 @@ from typing import Any, NamedTuple
 import msgspec
 
 from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt.more_disks import make_ephemeral, make_swap
+from skerry.agent.libvirt.qemu_img import qemu_img, run_qemu_img
 from skerry.compute.protocol import MAX_CONSOLE_BYTES
 from skerry.images import formats
 from skerry.models.hosts import Guest
 from skerry.runtime.disk import sync_directory
 from skerry.runtime.errors import Invalid
 
-QEMU_IMG_TIMEOUT_S = 300
 BASE = "image-"
 BEFORE_RESIZE = "before-resize-"
 # A tenant's file may be made to keep it busy. These are far more than a sound one needs.
 _LIMITED = "prlimit", f"--as={1 << 30}", "--cpu=30"
 
 
+class DiskSizes(NamedTuple):
+    # 0 takes the image's own.
+    root_gb: int
+    ephemeral_gb: int = 0
+    swap_mb: int = 0
+
+
 class Footprint(NamedTuple):
+    # Of all its disks.
     disk_gb: int
     # The most that a resize's snapshot keeps beside that.
     snapshot_bytes: int
@@ -40,12 +48,16 @@ class GuestFiles:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.disk = directory / "disk.qcow2"
+        self.ephemeral, self._swap = directory / "ephemeral.qcow2", directory / "swap.qcow2"
         self.config_drive = directory / "config.iso"
         self.console_log = directory / "console.log"
         self._record = directory / "guest.json"
         self._rebuilt = directory / "rebuilt.json"
         self._going_back = directory / "going-back"
         self._rubbish = directory / "rubbish"
+
+    def more_disks(self) -> list[Path]:
+        return [disk for disk in (self.ephemeral, self._swap) if disk.exists()]
 
     def read_record(self) -> Guest | None:
         if not self._record.exists():
@@ -94,6 +106,7 @@ class GuestFiles:
             record = self.read_record()
             is_installed = not _draft_of(self.disk).exists()
             if is_installed and record and record.generation < rebuilt.generation:
+                self._install_more_disks()
                 self.write_record(rebuilt)
             self._rebuilt.unlink()
             sync_directory(self.directory)
@@ -106,18 +119,19 @@ class GuestFiles:
             self.disk.unlink(missing_ok=True)  # Before its mark.
             shutil.rmtree(self.directory)
 
-    def draft_disks(self, image: Path, image_format: str, size_gb: int, drive: bytes) -> None:
-        """Make new disks beside any that are in use. A size of 0 takes the image's own."""
+    def draft_disks(self, image: Path, image_format: str, sizes: DiskSizes, drive: bytes) -> None:
+        """Make new disks beside any that are in use."""
         base = self._hold(image)
         try:
-            _create_overlay(_draft_of(self.disk), base, image_format, size_gb)
+            _create_overlay(_draft_of(self.disk), base, image_format, sizes.root_gb)
         except GuestFailure as failure:
             raise GuestFailure(str(failure), is_guests_fault=True) from None
         _draft_of(self.config_drive).write_bytes(drive)
+        self._draft_more_disks(sizes)
 
-    def draft_arrival(self, incoming: "GuestFiles", image: Path, size_gb: int) -> None:
+    def draft_arrival(self, incoming: "GuestFiles", image: Path, sizes: DiskSizes) -> None:
         """Take the disks that another host sent as the drafts. The sender keeps its own."""
-        base = self._hold(image)
+        base, size_gb = self._hold(image), sizes.root_gb
         found = _checked_info(incoming.disk, base.name)
         if (image_format := found.get("backing-filename-format")) not in ("raw", "qcow2"):
             raise GuestFailure("The disk does not say what format its image has.")
@@ -128,19 +142,24 @@ class GuestFiles:
         incoming.disk.replace(_draft_of(self.disk))
         if size_gb << 30 > found["virtual-size"]:
             qemu_img("resize", "-f", "qcow2", _draft_of(self.disk), f"{size_gb}G")
+        if incoming.ephemeral.exists():
+            if sizes.ephemeral_gb << 30 < _image_size(incoming.ephemeral, "qcow2"):
+                raise GuestFailure("A real guest's disk cannot shrink.")
+            draft = incoming.ephemeral.replace(_draft_of(self.ephemeral))
+            qemu_img("resize", "-f", "qcow2", draft, f"{sizes.ephemeral_gb}G")
+            sizes = sizes._replace(ephemeral_gb=0)
+        self._draft_more_disks(sizes)
+
+    def _draft_more_disks(self, sizes: DiskSizes) -> None:
+        if sizes.ephemeral_gb:
+            make_ephemeral(_draft_of(self.ephemeral), sizes.ephemeral_gb)
+        if sizes.swap_mb:
+            make_swap(_draft_of(self._swap), sizes.swap_mb)
 
     def check_disks(self) -> None:
         """The record can outlive them."""
-        qemu_img("info", "--backing-chain", "--force-share", "-f", "qcow2", self.disk)
-        if _info(self.disk)["format-specific"]["data"].get("corrupt"):
-            raise GuestFailure("QEMU has marked the disk as corrupt.")
-        # A cluster that a running QEMU adds during a check looks damaged, but to that check only.
-        if (damage := _damage(self.disk)) and damage & _damage(self.disk):
-            raise GuestFailure("The disk is damaged, or has been cut short.")
-        # A check passes a file that ends inside its last cluster. The size is read last, as a
-        # running QEMU writes a cluster before it enters it in the tables.
-        if _data_end(self.disk) > self.disk.stat().st_size:
-            raise GuestFailure("The disk has been cut short.")
+        for disk in self.disk, *self.more_disks():
+            _check_disk(disk)
         self.config_drive.stat()
 
     def image_sha256(self) -> str:
@@ -153,18 +172,28 @@ class GuestFiles:
         disk = _draft_of(self.disk) if of_draft else self.disk
         found = _info(disk)
         snapshot_bytes = disk.stat().st_size if found.get("snapshots") else 0
-        return Footprint(math.ceil(found["virtual-size"] / (1 << 30)), snapshot_bytes)
+        return Footprint(_whole_gb(found) + self._more_gb(of_draft), snapshot_bytes)
+
+    def _more_gb(self, of_draft: bool = False) -> int:
+        disks = (_draft_of(disk) if of_draft else disk for disk in (self.ephemeral, self._swap))
+        return sum(_whole_gb(_info(disk)) for disk in disks if disk.exists())
 
     def install_disks(self) -> None:
         """Replace the old disks with the drafts. The guest must be off."""
         self._install(_draft_of(self.config_drive))
         self._install(_draft_of(self.disk))
+        self._install_more_disks()
         self._going_back.unlink(missing_ok=True)
+
+    def _install_more_disks(self) -> None:
+        for draft in map(_draft_of, (self.ephemeral, self._swap)):
+            if draft.exists():
+                self._install(draft)
 
     def tidy(self) -> None:
         """Drop any drafts, and let go of every image that the disk is not made from."""
         self.recover_rebuild()
-        for path in (self.disk, self.config_drive):
+        for path in (self.ephemeral, self._swap, self.disk, self.config_drive):
             _draft_of(path).unlink(missing_ok=True)
         in_use = BASE + self.image_sha256()
         for base in self.directory.glob(f"{BASE}*"):
@@ -175,12 +204,14 @@ class GuestFiles:
         """A disk cannot safely shrink again, so it keeps a snapshot for `undo_growth`."""
         if not self.has_grown(generation):
             self.keep_growth()
-            if size_gb << 30 < _info(self.disk)["virtual-size"]:
+            if size_gb - self._more_gb() << 30 < _info(self.disk)["virtual-size"]:
                 raise GuestFailure("A real guest's disk cannot shrink.")
             qemu_img("snapshot", "-c", f"{BEFORE_RESIZE}{generation}", self.disk)
         self.extend_disk(size_gb)
 
     def extend_disk(self, size_gb: int) -> None:
+        """The root disk, until all the disks together have that size."""
+        size_gb -= self._more_gb()
         if size_gb << 30 > _info(self.disk)["virtual-size"]:
             qemu_img("resize", "-f", "qcow2", self.disk, f"{size_gb}G")
 
@@ -265,8 +296,21 @@ def _image_size(image: Path, image_format: str) -> int:
         size = formats.virtual_size(head, image_format, image.stat().st_size)
     except Invalid as flaw:
         raise GuestFailure(flaw.message) from None
-    _run_qemu_img("info", "--force-share", "-f", image_format, image, passes=(0,), under=_LIMITED)
+    run_qemu_img("info", "--force-share", "-f", image_format, image, passes=(0,), under=_LIMITED)
     return size
+
+
+def _check_disk(disk: Path) -> None:
+    qemu_img("info", "--backing-chain", "--force-share", "-f", "qcow2", disk)
+    if _info(disk)["format-specific"]["data"].get("corrupt"):
+        raise GuestFailure("QEMU has marked the disk as corrupt.")
+    # A cluster that a running QEMU adds during a check looks damaged, but to that check only.
+    if (damage := _damage(disk)) and damage & _damage(disk):
+        raise GuestFailure("The disk is damaged, or has been cut short.")
+    # A check passes a file that ends inside its last cluster. The size is read last, as a
+    # running QEMU writes a cluster before it enters it in the tables.
+    if _data_end(disk) > disk.stat().st_size:
+        raise GuestFailure("The disk has been cut short.")
 
 
 def _checked_info(path: Path, base: str) -> Any:
@@ -276,6 +320,10 @@ def _checked_info(path: Path, base: str) -> Any:
     if found.get("backing-filename") != base or "data-file" in specific:
         raise GuestFailure("The image refers to another file, which a guest may not read.")
     return found
+
+
+def _whole_gb(info: Any) -> int:
+    return math.ceil(int(info["virtual-size"]) / (1 << 30))
 
 
 def _info(path: Path) -> Any:
@@ -292,28 +340,7 @@ def _data_end(disk: Path) -> int:
 
 def _damage(disk: Path) -> set[str]:
     """Each error names its cluster. A check exits with 2 for those, and with 3 for mere leaks."""
-    done = _run_qemu_img("check", "-U", "-f", "qcow2", disk, passes=(0, 2, 3))
+    done = run_qemu_img("check", "-U", "-f", "qcow2", disk, passes=(0, 2, 3))
     if done.returncode != 2:
         return set()
     return {line for line in done.stderr.splitlines() if line.startswith("ERROR")} or {"unnamed"}
-
-
-def qemu_img(*arguments: str | Path) -> str:
-    return _run_qemu_img(*arguments, passes=(0,)).stdout
-
-
-def _run_qemu_img(
-    *arguments: str | Path, passes: tuple[int, ...], under: tuple[str, ...] = ()
-) -> subprocess.CompletedProcess[str]:
-    try:
-        done = subprocess.run(
-            [*under, "qemu-img", *arguments],
-            capture_output=True,
-            text=True,
-            timeout=QEMU_IMG_TIMEOUT_S,
-        )
-    except subprocess.TimeoutExpired:
-        raise GuestFailure(f"qemu-img {arguments[0]} did not end.") from None
-    if done.returncode not in passes:
-        raise GuestFailure(done.stderr.strip())
-    return done

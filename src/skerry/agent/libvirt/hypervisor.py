@@ -12,6 +12,7 @@ A failed step is undone only if its guest cannot have run since the step first b
 
 import asyncio
 import logging
+import math
 import re
 import shutil
 from collections.abc import AsyncGenerator, Callable, Coroutine
@@ -22,14 +23,15 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from skerry.agent.driver import GuestFailure
+from skerry.agent.driver import GuestFailure, pins_lacked
 from skerry.agent.libvirt.census import defined_for, foreign_size
 from skerry.agent.libvirt.config_drive import config_drive
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.downloads import from_site
-from skerry.agent.libvirt.files import GuestFiles
+from skerry.agent.libvirt.files import DiskSizes, GuestFiles
 from skerry.agent.libvirt.images import ImageCache
+from skerry.agent.libvirt.layout import read_layout
 from skerry.agent.libvirt.neighbours import Neighbours
 from skerry.agent.libvirt.ports import Ports
 from skerry.agent.libvirt.power import Key, PowerSwitch
@@ -46,7 +48,7 @@ from skerry.models.operations import HARD_REBOOT, RETURN, SET_ASIDE, STOP
 from skerry.models.servers import Power, Shape
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
-from skerry.runtime.errors import Unavailable, cause_of
+from skerry.runtime.errors import Invalid, Unavailable, cause_of
 
 # Puts a guest's new disks beside any that it has. It blocks.
 Draft = Callable[[], None]
@@ -77,6 +79,8 @@ class LibvirtHypervisor:
         self._room = Room(hosts, size, self._cache, settings.cache_mb, self._records, self._needs)
         # The room that each guest's job may come to need, and the job. Its result is its error.
         self._jobs: dict[Key, tuple[Shape, asyncio.Task[GuestFailure | None]]] = {}
+        # The instructions of those jobs, whose guests may have no record yet.
+        self._pinning: dict[Key, Guest] = {}
         self._abandoned: set[Key] = set()
         # Those to be removed or set aside, which must not start again after the machine's restart.
         self._unwanted: set[Key] = set()
@@ -95,10 +99,16 @@ class LibvirtHypervisor:
         machine = Hypervisor(has_kvm, has_network, self._daemon.trouble, self._address)
         machine = replace(machine, foreign=self._room.foreign, filter_trouble=self._ports.trouble)
         machine = replace(machine, tunnel_address=self._settings.tunnel_address)
-        return [replace(spec, real_guests=True, hypervisor=machine) for spec in self._specs]
+        return [
+            replace(spec, real_guests=True, hypervisor=machine, layout=self._daemon.layout)
+            for spec in self._specs
+        ]
 
     async def open(self) -> None:
         shutil.rmtree(self._directory / "incoming", ignore_errors=True)
+        self._daemon.layout = layout = read_layout(self._settings)
+        if len(self._specs) > 1 and (layout.devices or layout.size != Shape()):
+            raise Invalid("An agent with dedicated CPUs, huge pages or devices must have one host.")
         try:
             if not await self._daemon.answers():
                 raise GuestFailure("its daemon does not answer.")
@@ -131,6 +141,8 @@ class LibvirtHypervisor:
         if guest is None:
             return await self._remove(key)
         await self._records.take_over(key, guest)
+        if self._settings.dedicated_cpus:
+            await self._daemon.call(Domains.confine, key[0], guest)
 
     async def _rescue(self, key: Key) -> None:
         files = self._files(key)
@@ -269,7 +281,7 @@ class LibvirtHypervisor:
             await self._run(key, Shape(), work)
             return
         assert blueprint is not None
-        _check_supported(wanted, blueprint)
+        _check_supported(wanted)
         found = self._guests.get(key)
         if found is None and wanted.address and not self._settings.has_network:
             raise GuestFailure("The host has no `bridge`, so the guest would have no NIC.")
@@ -279,7 +291,7 @@ class LibvirtHypervisor:
         async with AsyncExitStack() as held:
             draft = None
             if found is None and wanted.operation.disk == "fetch":
-                draft = await self._fetch_disks(held, key, wanted)
+                draft = await self._fetch_disks(held, key, wanted, blueprint)
             elif found is None or (
                 wanted.operation.disk == "replace" and found.generation != wanted.generation
             ):
@@ -288,7 +300,17 @@ class LibvirtHypervisor:
                 await self._await_daemon(may_give_up=found is None)
             await self.settle(*key)
             self._room.check(key, wanted.shape)
+            self._hold_pins(key, wanted)
             await self._run(key, wanted.shape, self._carry_out(key, found, wanted, draft))
+
+    def _hold_pins(self, key: Key, wanted: Guest) -> None:
+        self._pinning = {
+            other: each for other, each in self._pinning.items() if other in self._jobs
+        }
+        others = *self._guests.values(), *self._pinning.values()
+        if lacked := pins_lacked(self._daemon.layout, wanted, others):
+            raise GuestFailure(lacked)
+        self._pinning[key] = wanted
 
     async def watch(self) -> None:
         while True:
@@ -381,16 +403,18 @@ class LibvirtHypervisor:
         finally:
             self._awaiting_image.pop(key[1], None)
         drive = await in_thread(config_drive, wanted, plan, setup, self._settings.has_network)
-        return partial(files.draft_disks, image, source.disk_format, wanted.shape.disk_gb, drive)
+        return partial(files.draft_disks, image, source.disk_format, _sizes(wanted, plan), drive)
 
-    async def _fetch_disks(self, held: AsyncExitStack, key: Key, wanted: Guest) -> Draft:
+    async def _fetch_disks(
+        self, held: AsyncExitStack, key: Key, wanted: Guest, plan: Blueprint
+    ) -> Draft:
         if self._neighbours is None:
             raise GuestFailure("This host cannot fetch a disk from another host.")
         incoming = GuestFiles(self._directory / "incoming" / f"{key[1]}-{wanted.generation}")
         held.callback(shutil.rmtree, incoming.directory, ignore_errors=True)
         await in_thread(partial(incoming.directory.mkdir, parents=True, exist_ok=True))
         image = await self._neighbours.fetch_guest(key, incoming, held)
-        return partial(self._files(key).draft_arrival, incoming, image, wanted.shape.disk_gb)
+        return partial(self._files(key).draft_arrival, incoming, image, _sizes(wanted, plan))
 
     async def _carry_out(
         self, key: Key, found: Guest | None, wanted: Guest, draft: Draft | None
@@ -585,13 +609,18 @@ class LibvirtHypervisor:
         return GuestFiles(self._directory.joinpath("guests", *key))
 
 
+def _sizes(wanted: Guest, plan: Blueprint) -> DiskSizes:
+    root_gb = wanted.shape.disk_gb - plan.ephemeral_gb - math.ceil(plan.swap_mb / 1024)
+    return DiskSizes(root_gb, plan.ephemeral_gb, plan.swap_mb)
+
+
 def _gives_up(wanted: Guest) -> bool:
     return wanted.power == "absent" or wanted.operation is SET_ASIDE
 
 
-def _check_supported(wanted: Guest, blueprint: Blueprint) -> None:
+def _check_supported(wanted: Guest) -> None:
     options = wanted.options or GuestOptions()
     specs = dict(options.extra_specs)
-    if lacking := beyond_libvirt(specs, options.rxtx_factor, blueprint.has_more_disks):
+    if lacking := beyond_libvirt(specs, options.rxtx_factor):
         cause = f"The libvirt driver cannot honour the flavor's {', '.join(lacking)}."
         raise GuestFailure(cause, is_guests_fault=True)

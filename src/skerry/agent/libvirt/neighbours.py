@@ -55,6 +55,7 @@ class Manifest(Struct, frozen=True):
     image: Sha256
     disk: Sha256
     config_drive: Sha256
+    ephemeral: Sha256 | None = None
 
 
 class Piece(Struct, frozen=True):
@@ -119,7 +120,7 @@ class Neighbours:
                     f"Cannot copy the disk: {refusal}", is_guests_fault=True
                 ) from None
             except (*FAILURES, GuestFailure) as error:
-                size = incoming.disk.stat().st_size if incoming.disk.exists() else 0
+                size = sum(path.stat().st_size for path in incoming.directory.iterdir())
                 if size > copied:
                     copied, deadline = size, clock.monotonic() + GIVE_UP_AFTER_S
                 # These come from this host's own disk, or from a wrong checksum.
@@ -141,9 +142,10 @@ class Neighbours:
         for path, sha256 in (
             (incoming.config_drive, manifest.config_drive),
             (incoming.disk, manifest.disk),
+            (incoming.ephemeral, manifest.ephemeral),
         ):
-            source = partial(self._read_from, sender, sha256, there)
-            await download(path, sha256, source)
+            if sha256 is not None:
+                await download(path, sha256, partial(self._read_from, sender, sha256, there))
         return ImageSource("", manifest.image, "", (sender,))
 
     async def _read_from(
@@ -191,7 +193,9 @@ class Neighbours:
     async def _sum_up(self, files: GuestFiles) -> Manifest | str:
         try:
             image = await self._runtime.offload(files.image_sha256)
-            return Manifest(image, await checksum(files.disk), await checksum(files.config_drive))
+            more = [files.ephemeral] if files.ephemeral.exists() else []
+            paths = files.disk, files.config_drive, *more
+            return Manifest(image, *[await checksum(path) for path in paths])
         except (OSError, GuestFailure) as error:
             return str(error)
 
@@ -209,7 +213,8 @@ class Neighbours:
         stands = offer and (offer.taker, offer.guest) == (peer.name, self._guest(*key))
         sums = offer.manifest.result() if offer and stands and offer.manifest.done() else None
         if isinstance(sums, Manifest):
-            return files.disk if sha256 == sums.disk else files.config_drive
+            disks = {sums.disk: files.disk, sums.ephemeral: files.ephemeral}
+            return disks.get(sha256, files.config_drive)
         raise Forbidden(f"{self._rpc.name} has not offered that disk to {peer.name}.")
 
 

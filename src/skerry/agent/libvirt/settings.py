@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from skerry.agent.guard.protocol import DEFAULT_SOCKET, LinkName
+from skerry.models.layouts import Alias, PciAddress, cpus_in
 
 
 class LibvirtSettings(
@@ -29,8 +30,18 @@ class LibvirtSettings(
     source_host: str | None = None
     # This host's end of tenant networks' tunnels. By default, its address on the way to the site.
     tunnel_address: str | None = None
+    # These three let a flavor ask for whole cores, huge pages and PCI functions. They are off
+    # because ordinary guests cannot use what they name. Set them on hosts for network functions
+    # (journal/design/pins.md).
+    dedicated_cpus: str = ""
+    huge_pages: bool = False
+    devices: dict[Alias, tuple[PciAddress, ...]] = {}
 
     def __post_init__(self) -> None:
+        cpus_in(self.dedicated_cpus)
+        addresses = [address for each in self.devices.values() for address in each]
+        if len(set(addresses)) < len(addresses):
+            raise ValueError("`devices` names an address twice")
         if self.bridge and self.unplugged:
             raise ValueError("Give `bridge` or `unplugged`, but not both")
         if self.tunnel_address:

@@ -19,8 +19,9 @@ from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt import users
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
-from skerry.agent.libvirt.files import GuestFiles, qemu_img
+from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.power import Key
+from skerry.agent.libvirt.qemu_img import qemu_img
 from skerry.agent.libvirt.room import Room
 from skerry.images.protocol import PIECE_BYTES
 

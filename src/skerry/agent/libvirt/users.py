@@ -34,7 +34,8 @@ def admit(files: GuestFiles) -> int:
     for parent in (host, guests, data):
         _add_mode(parent, stat.S_IXOTH)
     _allow(directory, user, _SEARCH)
-    _allow(files.disk, user, _READ | _WRITE)
+    for disk in files.disk, *files.more_disks():
+        _allow(disk, user, _READ | _WRITE)
     _allow(files.config_drive, user, _READ)
     # Guests share an image's file, but each reaches it only through its own directory.
     for image in directory.glob(f"{BASE}*"):

@@ -32,7 +32,7 @@ def follow(tx: Transaction, books: Books, server: Server, host: str, guest: Gues
     found = Claim(
         host=host, server_id=server.id, reserved=reserved, guest=guest, group_id=server.group_id
     )
-    claims.hold_found(tx, found)
+    claims.hold_found(tx, replace(found, pins=guest.pins))
     if server.host is None:
         tx.delete(Stranded(server_id=server.id))
     if server.has_setup and guest.generation >= server.generation:
@@ -54,7 +54,7 @@ def note(tx: Transaction, books: Books, server: Server, guest: Guest) -> Server:
     is_real = claims.host_named(tx, server.host).real_guests
     if is_real and guest.shape.disk_gb > flavor.shape.disk_gb:
         # A real disk cannot shrink, so every later instruction must carry its size.
-        flavor = replace(flavor, disk_gb=guest.shape.disk_gb)
+        flavor = replace(flavor, disk_gb=flavor.disk_gb + (guest.shape - flavor.shape).disk_gb)
     claims.cover(tx, claims.claim_on(tx, server.host, server.id), guest.shape, flavor.shape)
     shape = None if guest.shape == flavor.shape else guest.shape
     size = None if flavor.size.covers(guest.size) else guest.size.at_least(flavor.size)

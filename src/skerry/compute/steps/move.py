@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 from skerry.compute import claims, drivers
+from skerry.compute.attachments.pins.wishes import wish_of
 from skerry.compute.lifecycle import allowed_step
 from skerry.compute.placement import Need, suitable
 from skerry.compute.settings import require_heard
@@ -48,6 +49,7 @@ def start(
     new = flavor or server.flavor
     either = claim.reserved.at_least(new.shape)
     stays = flavor and suitable(tx, new)(target) and (target.free + claim.reserved).covers(either)
+    stays = stays and _can_change_in_place(target, server.flavor, new)
     if target.real_guests and new.disk_gb < server.flavor.disk_gb:
         raise Conflict(f"The disk of instance {server.id} cannot shrink. Nothing was done.")
     if not stays:
@@ -77,6 +79,12 @@ def require_may_migrate(tx: Transaction, books: Books, server: Server) -> None:
 def _require_may_leave(tx: Transaction, host: Host, server: Server) -> None:
     if obstacle := _why_it_cannot_leave(tx, host, server):
         raise Conflict(f"Instance {server.id} cannot leave its host: {obstacle}")
+
+
+def _can_change_in_place(host: Host, old: ServerFlavor, new: ServerFlavor) -> bool:
+    """A claim's pins never change, and only a root disk can be put back for a revert."""
+    has_same_disks = (old.ephemeral_gb, old.swap_mb) == (new.ephemeral_gb, new.swap_mb)
+    return wish_of(old) == wish_of(new) and (has_same_disks or not host.real_guests)
 
 
 def _leave_for(tx: Transaction, server: Server, target: Host) -> Server:

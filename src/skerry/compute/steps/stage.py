@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from skerry.compute import claims, history
+from skerry.compute.attachments.pins import books as pins
 from skerry.compute.lifecycle import STATUS_AT_REST, STEPS
 from skerry.compute.steps.books import MAX_HOSTS_TRIED, MAX_TRIES, Books
 from skerry.mapper import Transaction, replace
@@ -123,6 +124,8 @@ def hold_for(
         guest=guest,
         group_id=server.group_id,
     )
+    if flavor.extra_specs and (chosen := pins.choose(tx, host, flavor)):
+        claim = replace(claim, pins=chosen, guest=guest and replace(guest, pins=chosen))
     claims.hold(tx, host, claim)
 
 

@@ -1,0 +1,99 @@
+"""What is pinned on each host, and what that leaves of its capacity.
+
+A pinned guest claims its whole size, as any guest does. What is dedicated is withheld from the
+host's capacity, and comes back to it, never overcommitted, as far as guests have pinned it. So
+`Host.free` is what ordinary guests may take, and placing those reads no layout.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from skerry.compute.attachments.pins.fitting import fit
+from skerry.compute.attachments.pins.wishes import wish_of
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.hosts import Claim, Host, Ratios, SiteSettings
+from skerry.models.layouts import HostLayout, Layout, Pins, clashes
+from skerry.models.servers import ServerFlavor, Shape
+
+
+def count_fitting(reader: Reader, host: Host, flavors: Iterable[ServerFlavor]) -> int:
+    """How many of those, in their order, it has the room and the pins for."""
+    row = reader.get(HostLayout, host.name) or HostLayout(host=host.name, layout=Layout(()))
+    taken, ratios, count = list(row.taken), _ratios(reader, host), 0
+    for flavor in flavors:
+        if wish := wish_of(flavor):
+            if (pins := fit(row.layout, taken, wish)) is None:
+                break
+            taken.append(pins)
+            host = _with_taken(host, row.layout, taken, ratios)
+        if not host.has_room_for(flavor.shape):
+            break
+        host, count = replace(host, used=host.used + flavor.shape), count + 1
+    return count
+
+
+def choose(reader: Reader, host: Host, flavor: ServerFlavor) -> Pins | None:
+    """For a host that placement has found to fit."""
+    if (wish := wish_of(flavor)) is None:
+        return None
+    row = reader.get(HostLayout, host.name)
+    pins = fit(row.layout, row.taken, wish) if row else None
+    assert pins is not None, f"{host.name} cannot pin flavor {flavor.id}"
+    return pins
+
+
+def recount(tx: Transaction, name: str, layout: Layout | None = None) -> Host:
+    """After a change to a claim that has pins, or with the host's new layout."""
+    host, row = tx.get(Host, name), tx.get(HostLayout, name)
+    assert host is not None
+    layout = layout or (row.layout if row else Layout(()))
+    taken = tuple(_held(tx, name).values())
+    tx.put(HostLayout(host=name, layout=layout, taken=taken))
+    counted = _with_taken(host, layout, taken, _ratios(tx, host))
+    return host if counted == host else tx.put(counted)
+
+
+def note_layout(tx: Transaction, host: Host, layout: Layout | None) -> Host:
+    row = tx.get(HostLayout, host.name) if layout else None
+    is_news = layout is not None and (row is None or row.layout != layout)
+    return recount(tx, host.name, layout) if is_news else host
+
+
+def lost_by(reader: Reader, claim: Claim) -> list[str]:
+    """What it has pinned that another claim has too, or that its host no longer offers."""
+    if claim.pins is None or claim.tombstone:
+        return []
+    row, held = reader.get(HostLayout, claim.host), _held(reader, claim.host)
+    others = [pins for server_id, pins in held.items() if server_id != claim.server_id]
+    return list(clashes(row.layout if row else Layout(()), claim.pins, others))
+
+
+def flaws(reader: Reader) -> Iterator[tuple[str, str] | None]:
+    """Each with its host. It yields None between reads."""
+    for row in reader.query(HostLayout):
+        held = _held(reader, row.host)
+        if tuple(held.values()) != row.taken:
+            yield row.host, "What it counts as pinned is not what its claims hold."
+        for server_id, pins in held.items():
+            others = [other for each, other in held.items() if each != server_id]
+            if lost := ", ".join(clashes(row.layout, pins, others)):
+                yield row.host, f"{server_id} has {lost}, which the host lacks or another has too."
+        yield None
+
+
+def _held(reader: Reader, host: str) -> dict[str, Pins]:
+    claims = reader.query(Claim).where(host=host)
+    return {claim.server_id: claim.pins for claim in claims if claim.pins and not claim.tombstone}
+
+
+def _with_taken(host: Host, layout: Layout, taken: Sequence[Pins], ratios: Ratios) -> Host:
+    pinned = sum((pins.size for pins in taken), Shape())
+    withheld = replace(pinned, vcpus=sum(len(pins.cpus) for pins in taken))
+    if not layout.lends_idle:
+        withheld = withheld.at_least(layout.size)
+    host = replace(host, pinned=pinned, withheld=withheld)
+    return replace(host, capacity=host.capacity_at(ratios))
+
+
+def _ratios(reader: Reader, host: Host) -> Ratios:
+    settings = reader.get(SiteSettings, host.site)
+    return settings.ratios if settings else Ratios()
