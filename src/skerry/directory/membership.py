@@ -15,10 +15,8 @@ _GROUPS = Procedure[None, list[Group]]("directory.groups", None, list[Group])
 def keep_topology_current(homes: Homes) -> None:
     def adopt(changes: list[RecordChange[Membership]] | None) -> None:
         changed = [c.after for c in changes] if changes else homes.local.query(Membership).all()
-        for membership in changed:
-            if membership is not None:
-                homes.topology.put(membership.group)
-                homes.topology.note_opening(membership.name, membership.has_opened)
+        opened = {each.name: each.has_opened for each in changed if each}
+        homes.topology.put(*(each.group for each in changed if each), has_opened=opened)
 
     homes.serve_read(
         _GROUPS, lambda reader, _: [m.group for m in reader.query(Membership)], may_read

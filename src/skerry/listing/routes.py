@@ -25,7 +25,7 @@ def index_line(topology: Topology, site: Group) -> list[tuple[str, list[str]]]:
     Neighbours start at different nodes. That shares the reading, and it sends a region's changes
     over two connections, where one is too slow under loss.
     """
-    regions = [region for region in topology.regions() if index_members(region)]
+    regions = topology.index_regions()
     if topology.find(site.region):
         regions = topology.nearest(site.region, regions)
     line = []

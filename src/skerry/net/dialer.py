@@ -303,7 +303,7 @@ class Dialer:
         for listener in self.on_lost:
             listener(name)
 
-    def _expel(self, _changed: Group) -> None:
+    def _expel(self, _changed: list[Group]) -> None:
         self._lacking = None
         for channel in list(self._channels):
             if not self._topology.admits(channel.peer):

@@ -2,8 +2,8 @@
 
 import math
 import zlib
-from collections.abc import Callable, Iterable
-from typing import Literal
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -103,31 +103,37 @@ def group_of(member_name: str) -> str:
 class Topology:
     def __init__(self, groups: Iterable[Group]) -> None:
         self._groups = {group.name: group for group in groups}
-        self._listeners: list[Callable[[Group], None]] = []
+        self._listeners: list[Callable[[Any], None]] = []
         self._has_opened: dict[str, bool] = {}
         self._reindex()
 
-    def put(self, group: Group) -> None:
-        """Adopt the group, unless a later version of it is known."""
-        known = self._groups.get(group.name)
-        if known is None or (known != group and known.version <= group.version):
-            self._groups[group.name] = group
-            self._announce(group)
+    def put(self, *groups: Group, has_opened: Mapping[str, bool] | None = None) -> None:
+        """Adopt each group, unless a later version of it is known.
 
-    def note_opening(self, name: str, has_opened: bool) -> None:
-        """As the directory has it. Without that word, any enrolled site may have served."""
-        site = self._groups[name]
-        had_served = self.may_have_served(site)
-        self._has_opened[name] = has_opened or self._has_opened.get(name, False)
-        if self.may_have_served(site) != had_served:
-            self._announce(site)
+        `has_opened` is the directory's word. Without it, any enrolled site may have served.
+        """
+        changed = {}
+        for group in groups:
+            known = self._groups.get(group.name)
+            if known is None or (known != group and known.version <= group.version):
+                changed[group.name] = self._groups[group.name] = group
+        for name, has in (has_opened or {}).items():
+            had_served = self.may_have_served(site := self._groups[name])
+            self._has_opened[name] = has or self._has_opened.get(name, False)
+            if self.may_have_served(site) != had_served:
+                changed[name] = site
+        if changed:
+            self._reindex()
+            for listener in self._listeners:
+                listener(list(changed.values()))
 
     def may_have_served(self, site: Group) -> bool:
         """A site that never has holds no server and no quota right, so nobody waits for it."""
         has_opened = self._has_opened.get(site.name)
         return has_opened or (site.is_enrolled and not (site.must_open and has_opened is False))
 
-    def watch(self, listener: Callable[[Group], None]) -> None:
+    def watch(self, listener: Callable[[Any], None]) -> None:
+        """It is given all the groups that have changed together."""
         self._listeners.append(listener)
 
     def find(self, name: str) -> Group | None:
@@ -164,6 +170,9 @@ class Topology:
 
     def regions(self) -> list[Group]:
         return self._regions
+
+    def index_regions(self) -> list[Group]:
+        return self._index_regions
 
     def site_by_number(self, number: int) -> Group | None:
         return self._by_number.get(("site", number))
@@ -204,15 +213,11 @@ class Topology:
         group = self._groups[group_of(peer.name)]
         return group.kind == peer.role and not group.has_revoked(peer)
 
-    def _announce(self, group: Group) -> None:
-        self._reindex()
-        for listener in self._listeners:
-            listener(group)
-
     def _reindex(self) -> None:
         groups = sorted(self._groups.values(), key=lambda group: group.number)
         self._by_number = {(group.kind, group.number): group for group in groups}
         self._sites = [g for g in groups if g.kind == "site" and not g.retired]
         self._served_sites = list(filter(self.may_have_served, self._sites))
         self._regions = [g for g in groups if g.kind == "region" and not g.retired]
+        self._index_regions = [r for r in self._regions if any(m.keeps_index for m in r.members)]
         self._founders = [g for g in groups if g.kind == "region" and g.founding] or self._regions

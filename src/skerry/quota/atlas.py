@@ -115,6 +115,6 @@ class Atlas:
                 nearest[region] = min(nearest[region], (gap_ms, farthest))
         return {region: chosen for region, (_, chosen) in nearest.items()}
 
-    def _forget(self, _changed: Group) -> None:
+    def _forget(self, _changed: list[Group]) -> None:
         self._regions, self._near, self._around, self._serving = None, {}, {}, None
         self.round_trip_ms.cache_clear()

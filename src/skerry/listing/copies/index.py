@@ -13,6 +13,7 @@ says which graves it leaves out, and fits only a copy that has those.
 import math
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
+from itertools import compress
 
 from skerry.listing import deletions
 from skerry.listing.copies.shelf import EVERY_PROJECT, Shelves
@@ -44,6 +45,10 @@ class Index:
         self.held = 0
         # Each copy's `as_of` again, so that a page need not visit every copy.
         self.watermarks: dict[int, float] = {}
+        # The same in two parts, with a time that no recent one is before. See `older_than`.
+        self._old: dict[int, float] = {}
+        self._recent: dict[int, float] = {}
+        self._recent_from = math.inf
         # The copies that have late projects.
         self.partial: dict[int, SiteCopy] = {}
         self.shelves, self.graves = Shelves(), Shelves()
@@ -73,6 +78,23 @@ class Index:
     def is_behind(self, key: Key, other: Update | Mark) -> bool:
         held = self.version(*key)
         return held.is_behind(other) if held else key[1] == EVERY_PROJECT
+
+    def older_than(self, time: float) -> list[int]:
+        """It reads every watermark only once the oldest recent one may have got that old."""
+        recent = self._recent
+        if self._recent_from < time and self._oldest_recent() < time:
+            for site in list(compress(recent, map(float(time).__gt__, recent.values()))):
+                self._old[site] = recent.pop(site)
+        return [site for site, as_of in self._old.items() if as_of < time]
+
+    def oldest_since(self, time: float) -> float:
+        """The oldest watermark that is no earlier, or infinity."""
+        self.older_than(time)
+        return min([self._oldest_recent(), *(at for at in self._old.values() if at >= time)])
+
+    def _oldest_recent(self) -> float:
+        self._recent_from = min(self._recent.values(), default=math.inf)
+        return self._recent_from
 
     def apply(self, update: Update) -> Fit:
         held = self.version(update.site, update.project)
@@ -135,7 +157,9 @@ class Index:
         return True
 
     def hold(self, copy: SiteCopy, as_of: float) -> None:
-        self.watermarks[copy.number] = copy.as_of = as_of
+        self.watermarks[copy.number] = self._recent[copy.number] = copy.as_of = as_of
+        self._old.pop(copy.number, None)
+        self._recent_from = min(self._recent_from, as_of)
         if copy.number not in self.copies:
             self.copies[copy.number] = copy
             self.held |= 1 << copy.number
@@ -143,7 +167,7 @@ class Index:
     def drop(self, site: int) -> None:
         if copy := self.copies.pop(site, None):
             self.held ^= 1 << site
-            del self.watermarks[site]
+            del self.watermarks[site], (self._old if site in self._old else self._recent)[site]
             self.partial.pop(site, None)
             self.change(copy, (), list(copy.rows), copy.revision, 0)
             self.drop_graves(copy, math.inf)

@@ -8,6 +8,8 @@ no earlier one is heard publishing it, having left two rounds to every earlier o
 import asyncio
 import math
 from contextlib import suppress
+from itertools import chain
+from typing import NamedTuple
 
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import EVERY_PROJECT
@@ -51,6 +53,11 @@ MAX_HEDGES_AT_ONCE = 2
 SLACK_TIMES = 4
 
 
+class _Place(NamedTuple):
+    earlier: list[Upstream]
+    is_far: bool
+
+
 class Collection:
     def __init__(self, homes: Homes, index: Index, codec: Codec, disk: Disk | None = None) -> None:
         rpc = homes.rpc
@@ -64,7 +71,10 @@ class Collection:
         self.tenancies = Tenancies(self._intake, disk)
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
+        # The sites that it collects, stands in for, or has not heard of lately.
         self._followed_sites: dict[str, FollowedSite] = {}
+        # By a site's region and its place there, the index nodes before this one, if it is in line.
+        self._places: dict[tuple[str, int], _Place | None] = {}
         self._hedges = Budget(self._clock, HEDGES_PER_S, MAX_HEDGES_AT_ONCE)
         # Since when this node has run without a stall.
         self._awake_since = self._clock.monotonic()
@@ -76,7 +86,7 @@ class Collection:
         rpc.runtime.spawn(self._run(), "collect and publish listing updates")
         rpc.runtime.spawn(self._rebuild(disk), "rebuild and archive the listing index")
 
-    def _note_map_change(self, _group: Group) -> None:
+    def _note_map_change(self, _changed: list[Group]) -> None:
         self._map_changed = True
 
     def _read_fleet_map(self) -> None:
@@ -95,24 +105,29 @@ class Collection:
             if peer != name
         }
         lateness.compared_at = {n: lateness.compared_at.get(n, -math.inf) for n in self._peers}
-        followed_sites = {}
+        counts = (len(index_members(region)) for region in topology.regions())
+        self._places, self._turns = {}, math.lcm(*filter(None, counts))
+        before, self._followed_sites = self._followed_sites, {}
         for site in topology.sites():
-            regions = [members for _, members in index_line(topology, site)]
-            line = [member for members in regions for member in members]
-            if (
-                name in line
-                and site.members
-                and (site.is_enrolled or site.number in lateness.served_sites)
-            ):
-                followed = followed_sites[site.name] = self._followed_sites.get(
-                    site.name
-                ) or FollowedSite(self._intake, site)
-                followed.site, followed.earlier = (
-                    site,
-                    [self._peers[n] for n in line[: line.index(name)]],
-                )
-                followed.is_far = not any(name in members for members in regions[:NEAR_REGIONS])
-        self._followed_sites = followed_sites
+            if site.name in before or ((place := self._place_for(site)) and not place.earlier):
+                self._follow(site, before.get(site.name))
+
+    def _place_for(self, site: Group) -> _Place | None:
+        if (key := (site.region, site.number % self._turns)) not in self._places:
+            regions = [members for _, members in index_line(self._rpc.topology, site)]
+            name, line = self._rpc.name, list(chain.from_iterable(regions))
+            self._places[key] = None
+            if name in line:
+                earlier = list(map(self._peers.__getitem__, line[: line.index(name)]))
+                self._places[key] = _Place(earlier, name not in chain(*regions[:NEAR_REGIONS]))
+        return self._places[key]
+
+    def _follow(self, site: Group, followed: FollowedSite | None = None) -> None:
+        has_begun = site.is_enrolled or site.number in self.lateness.served_sites
+        if site.members and has_begun and (place := self._place_for(site)):
+            followed = followed or FollowedSite(self._intake, site)
+            followed.site, (followed.earlier, followed.is_far) = site, place
+            self._followed_sites[site.name] = followed
 
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         if upstream := self._peers.get(peer.name):
@@ -236,7 +251,11 @@ class Collection:
     def _tend_sites(self, now: float) -> None:
         runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S
         slack_s = SLACK_TIMES * runtime.strain.late_s
-        for followed in self._followed_sites.values():
+        for number in sorted((*self._index.older_than(old), *self.lateness.unheld())):
+            site = self._rpc.topology.site_by_number(number)
+            if site and site.name not in self._followed_sites:
+                self._follow(site)
+        for followed in list(self._followed_sites.values()):
             if followed.site.number not in held and self._may_come_from_a_peer(followed, now):
                 continue
             if (
@@ -244,6 +263,7 @@ class Collection:
                 and not followed.upstreams
                 and held.get(followed.site.number, old) > old
             ):
+                del self._followed_sites[followed.site.name]
                 continue
             if followed.earlier and not self._must_stand_in(followed, now, slack_s):
                 followed.give_up()

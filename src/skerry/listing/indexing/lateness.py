@@ -67,6 +67,7 @@ class Lateness:
         self.live_sites: dict[int, str] = {}
         # The others hold no server yet, and nobody waits for them.
         self.served_sites: set[int] = set()
+        self._unheld: tuple[int, dict[int, str], list[int]] = 0, self.live_sites, []
         # For each peer, when the last comparison that it answered was sent.
         self.compared_at: dict[str, float] = {}
         # For each site, when the peers last showed that there is no later copy.
@@ -80,10 +81,16 @@ class Lateness:
 
     def lacking(self, age_s: float = BOUND_S) -> list[int]:
         """The sites that this node has no copy of, or only an older one."""
-        held, oldest = self._index.watermarks, self._now() - age_s
-        if held.keys() >= self.served_sites and min(held.values(), default=oldest) >= oldest:
-            return []
-        return [n for n in self.served_sites if held.get(n, -math.inf) < oldest]
+        sites = (*self._index.older_than(self._now() - age_s), *self.unheld())
+        return sorted(filter(self.served_sites.__contains__, sites))
+
+    def unheld(self) -> list[int]:
+        """The sites that this node has no copy of, even if they have yet to serve."""
+        index, (held, of_sites, _) = self._index, self._unheld
+        if held != index.held or of_sites is not self.live_sites:
+            sites = sorted(self.live_sites.keys() - index.copies.keys())
+            self._unheld = index.held, self.live_sites, sites
+        return self._unheld[2]
 
     def is_in_minority(self) -> bool:
         """Whether most sites are about to be doubted."""

@@ -58,6 +58,9 @@ MAX_BYTES_TO_RENDER = 768 << 10
 class _Standing(NamedTuple):
     held: bytes
     watermarks: dict[int, float]
+    # No other site's watermark is before `others`.
+    lagging: set[int]
+    others: float
     revisions: dict[int, int]
     state: State
     unsure_for_s: float
@@ -108,7 +111,8 @@ class RegionListing:
         await self._get_in_touch(peer, query, arrived_at)
         sites, time = self._lateness.live_sites, query.updated_at__gte / 1000
         if query.site is not None:
-            sites = {number: name for number, name in sites.items() if name == query.site}
+            zone = self._rpc.topology.find(query.site)
+            sites = {zone.number: zone.name} if zone and sites.get(zone.number) == zone.name else {}
         self._time.check(request.stamp)
         # The last poll of a client that asks for this time was stamped a bound later, or more.
         last_stamp = time + BOUND_S
@@ -309,20 +313,30 @@ class RegionListing:
         """Of one project's rows, or with None of every project's."""
         copies, held, watermarks = self.index.copies, self.index.held, self.index.watermarks.copy()
         revisions = {number: copies[number].revision for number in about if number in copies}
+        lags_at = self._clock.monotonic() - LAGGING_S
+        lagging, others = {*self.index.older_than(lags_at)}, self.index.oldest_since(lags_at)
         for number, copy in self.index.partial.items():
             late = copy.oldest() if project is None else copy.late.get(project, copy)
             watermarks[number] = late.as_of
+            if late.as_of < lags_at:
+                lagging.add(number)
+            else:
+                others = min(others, late.as_of)
             if number in revisions:
                 revisions[number] = late.revision
         for number in self._tenancies.never_used(project) if project is not None else ():
             held |= 1 << number
+            lagging.add(number)
             watermarks[number] = self._clock.monotonic() - LAST_KNOWN_AGE_S
         if (state := self._lateness.state(project, asker.site)) >= State.AWAY:
             # An age may be overstated. The asker then names every site, or asks another node.
             past_bound = self._clock.monotonic() - PATIENCE_S
             watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
+            lagging, others = set(watermarks), math.inf
         sites, unsure_for_s = held.to_bytes(held.bit_length() // 8 + 1), self._lateness.unsure_for_s
-        return _Standing(sites, watermarks, revisions, state, unsure_for_s(asker.site))
+        return _Standing(
+            sites, watermarks, lagging, others, revisions, state, unsure_for_s(asker.site)
+        )
 
     def _age_of_available_ms(self) -> float:
         now = self._clock.monotonic()
@@ -336,10 +350,7 @@ def _digest(found: list[rows.Row]) -> bytes:
 
 def _date(sites: set[int], arrived_at: float, standing: _Standing) -> Ages:
     """With the ages of `sites` one by one, and of any that the asker may find past the bound."""
-    watermarks, named = standing.watermarks, {*sites, *standing.revisions}
-    oldest = min(watermarks.values(), default=arrived_at)
-    if oldest < arrived_at - LAGGING_S:
-        named.update(n for n, at in watermarks.items() if at < arrived_at - LAGGING_S)
-        oldest = min((at for n, at in watermarks.items() if n not in named), default=arrived_at)
+    watermarks, named = standing.watermarks, {*sites, *standing.revisions, *standing.lagging}
+    oldest = arrived_at if standing.others == math.inf else standing.others
     by_site = {n: at_most_ms(arrived_at - watermarks[n]) for n in sorted(named) if n in watermarks}
     return Ages(standing.held, by_site, at_most_ms(arrived_at - oldest), standing.revisions)

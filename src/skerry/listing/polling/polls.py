@@ -9,7 +9,7 @@ which sites any poll may have left out since then, and from which revision (see 
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from functools import cached_property
 from itertools import compress
 from typing import NamedTuple
@@ -144,8 +144,10 @@ class Poll:
         doubted = copies if left_out is None or since <= self._index.stirred_at else left_out
         return {
             site: _last_loss(copies[site], project)
-            for site in sorted(sites.keys() & copies.keys() & doubted.keys())
-            if why_incomplete(copies[site], project, self.floors(site), sites[site])
+            for site in sorted(doubted.keys() & sites.keys())
+            if site in copies
+            and copies[site].forgotten
+            and why_incomplete(copies[site], project, self.floors(site), sites[site])
         }
 
     def why_incomplete(self, project: bytes, sites: dict[int, str]) -> str | None:
@@ -161,16 +163,17 @@ class Poll:
 class Polls:
     """An index node's part."""
 
-    def __init__(self, index: Index, clock: Clock) -> None:
-        self._index, self._now = index, clock.monotonic
+    def __init__(self, index: Index, clock: Clock, unheld: Callable[[], list[int]]) -> None:
+        self._index, self._now, self._unheld = index, clock.monotonic, unheld
         # No earlier than each site's retirement.
         self._retired_at: dict[int, float] = {}
         self._seen_retiring: set[int] = set()
 
-    def older_than(self, age_s: float, sites: Iterable[int], project: bytes) -> Revisions:
+    def older_than(self, age_s: float, sites: Container[int], project: bytes) -> Revisions:
         """Those of the sites of which the project's rows are older, each with its revision."""
         oldest, found = self._now() - age_s, {}
-        for site in sites:
+        doubted = (*self._index.older_than(oldest), *self._index.partial, *self._unheld())
+        for site in filter(sites.__contains__, doubted):
             if (copy := self._index.copies.get(site)) is None:
                 found[site] = FROM_THE_START
             elif (mark := copy.of_project(project)).as_of < oldest:

@@ -52,7 +52,7 @@ class Intake:
         # This node publishes a whole number of rounds from this time.
         self.beat_at = rpc.runtime.clock.monotonic()
         self.lateness = Lateness(index, rpc.runtime.clock)
-        self.polls = Polls(index, rpc.runtime.clock)
+        self.polls = Polls(index, rpc.runtime.clock, self.lateness.unheld)
         # For each copy that is being pulled: from whom.
         self.pulling: dict[Key, set[Upstream]] = {}
         # Sites heard from directly since this node last published, and those that it waits for.

@@ -72,8 +72,9 @@ class AgentMailbox:
                 del self._polls[agent.name]
         return mail.result() if mail.done() else Mail(rpc.name)
 
-    def _announce(self, group: Group) -> None:
-        while group.name == self._rpc.group and self._polls:
+    def _announce(self, changed: list[Group]) -> None:
+        group = next((each for each in changed if each.name == self._rpc.group), None)
+        while group and self._polls:
             self._polls.popitem()[1].set_result(Mail(self._rpc.name, group))
 
     async def _pass_on(self, _: Identity, request: tuple[str, Order]) -> Report:

@@ -75,8 +75,7 @@ class Caretaker:
             case orders.Inspect():
                 pass
             case orders.Learn(groups):
-                for group in groups:
-                    self._rpc.topology.put(group)
+                self._rpc.topology.put(*groups)
                 await offload(fleet_map.remember, self._config, groups)
             case orders.Trust(authorities):
                 await self._trust(authorities)

@@ -12,6 +12,7 @@ from typing import Protocol
 from skerry.api.messages import Request, Respond
 from skerry.api.server import DRAIN_TIMEOUT_S
 from skerry.listing.endpoint.forwarded import Note
+from skerry.net.topology import Group
 from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
 from skerry.node.workers.seat import Child, Seat
@@ -69,7 +70,7 @@ class Pool:
         self._pause_s = 0.0
         self._is_reviewing = self._is_closed = False
         node.listing.forwarded.on_added = lambda note: self._share_note(None, note)
-        node.homes.topology.watch(lambda group: self._tell(messages.Mapped(group)))
+        node.homes.topology.watch(self._tell_of)
         node.monitoring.meter.hear_workers = node.monitoring.trail.hear_workers = self._call_roll
         runtime.gauges["api_workers"] = lambda: sum(seat.takes_clients for seat in self.seats)
 
@@ -205,6 +206,10 @@ class Pool:
         if source:
             self._node.listing.forwarded.put(note)
         self._tell(messages.Noted(note), but=source)
+
+    def _tell_of(self, changed: list[Group]) -> None:
+        for group in changed:
+            self._tell(messages.Mapped(group))
 
     def _tell(self, message: messages.ToWorker, but: Seat | None = None) -> None:
         for seat in self.seats:
