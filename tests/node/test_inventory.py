@@ -165,7 +165,7 @@ def test_the_most_central_site_of_a_new_region_is_its_hub():
     groups, _ = plan_additions([], [], Inventory(sites, nodes))
     topology = Topology(groups)
     for site in sites:
-        topology.note_opening(site.name, has_opened=True)
+        topology.put(has_opened={site.name: True})
     assert [sites[0] for sites in Atlas(topology, str).regions.values()] == ["mid"]
 
 

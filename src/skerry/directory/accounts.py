@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
+from skerry.directory import endings
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
@@ -39,7 +40,9 @@ class Accounts:
 
     def all(self, kind: type[Account], after_id: str) -> Iterator[Account]:
         """By id, so that one that is renamed during a pause still comes exactly once."""
-        return resumable(self._copy.local.query(kind).where(id__gt=after_id))
+        local = self._copy.local
+        stored = resumable(local.query(kind).where(id__gt=after_id))
+        return filter(None, (endings.applied(local, account) for account in stored))
 
     async def create(self, caller: Caller, account: Account) -> Account:
         """Store it under a fresh id."""
@@ -76,7 +79,8 @@ class Accounts:
             grants = grants.where(project_id__gte=from_project_id)
         for grant in resumable(grants):
             project, user = local.get(Project, grant.project_id), local.get(User, grant.user_id)
-            yield (grant, project, user) if project and user else None
+            held, user = endings.applied(local, grant), endings.applied(local, user)
+            yield (held, project, user) if held and project and user else None
 
     async def grant(self, caller: Caller, project_id: str, user_id: str, role: Role) -> None:
         await self.get(Project, project_id)

@@ -2,6 +2,7 @@
 
 import base64
 
+from skerry.directory import endings
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
@@ -142,7 +143,11 @@ class Credentials:
 
     def _of(self, user_id: str) -> list[ApplicationCredential]:
         held = self._copy.local.query(ApplicationCredential).where(user_id=user_id)
-        return [each for each in held if not each.trustee_id]
+        return [
+            each
+            for each in held
+            if not (each.trustee_id or endings.pending(self._copy.local, each))
+        ]
 
 
 def _place(group: ServerGroup) -> tuple[int, str]:

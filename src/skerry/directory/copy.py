@@ -12,7 +12,7 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.directory import log, sweeping, unconfirmed
+from skerry.directory import endings, log, sweeping, unconfirmed
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch, Span
 from skerry.directory.placement import home_of
@@ -116,7 +116,7 @@ class Copy:
         if record is None:
             await self._bring_level(kind, *key)
             record = self.local.get(kind, *key)
-        return record
+        return endings.applied(self.local, record)
 
     async def _bring_level(self, kind: type[R], *key: str) -> None:
         await self.catch_up(home := home_of(self._homes.topology, key[0]))
@@ -133,7 +133,7 @@ class Copy:
             if owner_id is not None:
                 await self._bring_level(kind, owner_id)
                 record = self.named(kind, name)
-        return record
+        return endings.applied(self.local, record)
 
     def named(self, kind: type[R], name: str) -> R | None:
         """While a name passes from one home to another, the copy may show it on two records."""

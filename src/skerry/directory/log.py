@@ -33,6 +33,7 @@ from skerry.models.directory import (
     LogTrim,
     Republication,
 )
+from skerry.models.endings import Ending
 from skerry.models.plans import NetworkNames
 from skerry.runtime.batches import until_full
 
@@ -64,6 +65,7 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         models.ServerGroup,
         models.Membership,
         models.QuotaClass,
+        Ending,
         NetworkNames,
     )
 }
@@ -78,6 +80,7 @@ _URGENT = {
         models.Flavor,
         models.Membership,
         models.QuotaClass,
+        Ending,
     )
 }
 _NOT_READ_BY_CLIENTS = (models.Tick.schema.name, models.Membership.schema.name)

@@ -25,16 +25,19 @@ def project_region(topology: Topology, project_id: str) -> str:
 
 def hex_id_beside(homes: Homes, id_or_name: str) -> str:
     """A fresh id in Keystone's spelling, with the same home as that id or name."""
-    return _draw(homes, id_or_name, lambda drawn: drawn.hex)
+    return hex_id_in(homes, home_of(homes.topology, id_or_name))
+
+
+def hex_id_in(homes: Homes, home: Group) -> str:
+    return _draw(homes, home, lambda drawn: drawn.hex)
 
 
 def uuid_beside(homes: Homes, id_or_name: str) -> str:
-    return _draw(homes, id_or_name, str)
+    return _draw(homes, home_of(homes.topology, id_or_name), str)
 
 
-def _draw(homes: Homes, neighbour: str, spell: Callable[[uuid.UUID], str]) -> str:
-    home = home_of(homes.topology, neighbour)
+def _draw(homes: Homes, home: Group, spell: Callable[[uuid.UUID], str]) -> str:
     while True:  # As many draws, on average, as there are regions.
         drawn = spell(uuid.UUID(bytes=homes.runtime.secret_bytes(16), version=4))
-        if home_of(homes.topology, drawn) is home:
+        if home_of(homes.topology, drawn).name == home.name:
             return drawn

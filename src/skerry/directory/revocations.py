@@ -12,8 +12,10 @@ import zlib
 
 from skerry.directory import ticks
 from skerry.directory.claims import Claims
+from skerry.directory.placement import home_of
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.directory import ApplicationCredential, Revocation
+from skerry.models.directory import ApplicationCredential, Revocation, User
+from skerry.models.endings import Ending
 from skerry.net.topology import Topology
 from skerry.runtime.errors import NotFound, Unavailable
 
@@ -75,11 +77,30 @@ def spent(tx: Transaction, newest: Revocation) -> list[Revocation]:
     ]
 
 
+def as_ending(tx: Transaction, topology: Topology, asked: Ending) -> Ending:
+    """Away from the user's home nothing can be dated, so one too many ends all their tokens."""
+    own = replace(asked, tick=ticks.count_of(tx, ticks.tick_id_beside(topology, asked.id)))
+    held = _endings_beside(tx, topology, own)
+    if sum(not _has_lapsed(tx, old, own.tick) for old in held) < MAX_REVOCATIONS_PER_USER:
+        return own
+    return Ending(id=own.id, kind=User.schema.name, subject_id=own.subject_id, effect="end tokens")
+
+
+def spent_endings(tx: Transaction, topology: Topology, newest: Ending) -> list[Ending]:
+    held = _endings_beside(tx, topology, newest)
+    return [old for old in held if _has_lapsed(tx, old, newest.tick)]
+
+
+def _endings_beside(tx: Transaction, topology: Topology, ending: Ending) -> list[Ending]:
+    held = tx.query(Ending).where(kind=Revocation.schema.name, subject_id=ending.subject_id)
+    return held.keep(lambda old: home_of(topology, old.id) is home_of(topology, ending.id)).all()
+
+
 def _share_id(credential_id: str | None, audit_id: str) -> str:
     return f"{credential_id or ''}/{zlib.crc32(audit_id.encode()) % SHARES}"
 
 
-def _has_lapsed(tx: Transaction, revocation: Revocation, count: int) -> bool:
+def _has_lapsed(tx: Transaction, revocation: Revocation | Ending, count: int) -> bool:
     """By both clocks: the count may not have reached a cut site, and the date may be wrong."""
     is_counted_out = count > revocation.tick + ticks.ticks_in(ticks.TOKEN_LIFE_S)
     return is_counted_out and revocation.expires_at + GRACE_MS < tx.now_ms

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from skerry.directory import image_rules, revocations, ticks
+from skerry.directory import endings, image_rules, revocations, ticks
 from skerry.directory.caller import Caller
 from skerry.directory.placement import home_of
 from skerry.directory.quota_class import logged_limit
@@ -28,6 +28,7 @@ from skerry.models.directory import (
     Tick,
     User,
 )
+from skerry.models.endings import Ending
 from skerry.net.topology import Group, Topology, group_of
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQuota, Unavailable
 
@@ -70,6 +71,8 @@ def vet(
     """Refuse the change, or return the record as it is to be stored."""
     either = after or before
     assert either is not None
+    if isinstance(either, Ending):
+        return _ending(context, either, is_new=before is None)
     if rule := _TENANT_RULES.get(type(either)):
         for record in (before, after):
             if record is not None:
@@ -100,6 +103,7 @@ def vet(
         after = replace(after, **{name: getattr(old, name) for name in _KEPT_BY_THE_HOME})
     match after:
         case User() | Project() | Grant():
+            after = replace(after, endings=_endings_done(context.tx, before, after))
             is_voiding = before is None or _voids_tokens(before, after)
             if isinstance(after, Grant):
                 kept = before.demoted_at if isinstance(before, Grant) and not is_voiding else 0
@@ -120,6 +124,8 @@ def casualties(
     tx = context.tx
     if isinstance(after, Revocation):
         return [*revocations.spent(tx, after)]
+    if isinstance(after, Ending):
+        return [*revocations.spent_endings(tx, context.topology, after)]
     owned: tuple[type[DirectoryRecord], ...]
     if after is None and isinstance(before, User):
         owned = (KeyPair, ApplicationCredential, Revocation, Grant)
@@ -174,12 +180,53 @@ def _since(record: Any) -> int:
 
 
 def _voids_tokens(before: Any, after: User | Project | Grant) -> bool:
+    if after.endings != before.endings:
+        return True
     if isinstance(after, Grant):
         return not set(before.roles) <= set(after.roles)
     is_disabled = not (before.enabled and after.enabled)
     if not isinstance(after, User) or after.password == before.password:
         return is_disabled
     return is_disabled or not (after.password and after.password.is_same(before.password))
+
+
+def _endings_done(tx: Transaction, before: Any, after: endings.Account) -> tuple[str, ...]:
+    due = [ending.id for ending in endings.pending(tx, after)]
+    if before is not None and set(due) - set(before.endings):
+        raise Unavailable(
+            "Its home is carrying out an earlier change. Nothing was done. Try again."
+        )
+    return tuple(dict.fromkeys([*(before.endings if before else due), *after.endings]))
+
+
+def _ending(context: Context, ending: Ending, is_new: bool) -> Ending:
+    """It needs the rights of the change that it stands for."""
+    tx, key = context.tx, (ending.subject_id, ending.second_id)
+    if not is_new:
+        raise Invalid("An ending of access cannot be changed or deleted.")
+    kind: type[DirectoryRecord]
+    if ending.kind == Revocation.schema.name:
+        context.require_user(ending.subject_id)
+        kind = Revocation
+    elif ending.kind == ApplicationCredential.schema.name:
+        if (credential := tx.get(ApplicationCredential, ending.subject_id)) is None:
+            raise Unavailable("This region does not know that application credential.")
+        _credential(context, credential, is_new=False)
+        kind, key, ending = (
+            ApplicationCredential,
+            (credential.id, ""),
+            replace(ending, second_id=""),
+        )
+    else:
+        context.require("admin")
+        if bool(ending.second_id) != (ending.kind == Grant.schema.name):
+            raise Invalid("The key is not that of such a record.")
+        return ending
+    # A tenant must not be able to fill every copy by repeating one.
+    for earlier in endings.of(tx, kind, key):
+        if home_of(context.topology, earlier.id) is home_of(context.topology, ending.id):
+            raise Conflict("That access has already ended.")
+    return revocations.as_ending(tx, context.topology, ending) if kind is Revocation else ending
 
 
 def _check_group(topology: Topology, membership: Membership, before: Any) -> None:

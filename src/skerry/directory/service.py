@@ -5,6 +5,7 @@ from skerry.directory.belongings import Credentials, KeyPairs, ServerGroups
 from skerry.directory.catalog import Flavors, Images
 from skerry.directory.copied import confirm_own_log
 from skerry.directory.editor import Editor
+from skerry.directory.ending_editor import EndingEditor, carry_out_endings
 from skerry.directory.feed import FeedReader, FeedSource
 from skerry.directory.home import DirectoryHome
 from skerry.directory.membership import Memberships, keep_topology_current
@@ -27,7 +28,7 @@ class Directory:
     def __init__(self, homes: Homes, tokens: Tokens, password_cost: int = DEFAULT_COST) -> None:
         copy = tokens.copy
         # A region edits only for a site, which confirms the change itself.
-        editor = Editor(homes, copy if homes.rpc.identity.role == "site" else None)
+        editor = EndingEditor(homes, copy) if homes.rpc.identity.role == "site" else Editor(homes)
         self.passwords = Passwords(homes.runtime, password_cost)
         self.sign_in = SignIn(homes, tokens, editor, self.passwords)
         self.accounts = Accounts(homes, copy, editor)
@@ -50,6 +51,7 @@ class Directory:
             Restorer(homes, copy)
             Trimmer(homes)
             Ticker(homes)
+            carry_out_endings(homes)
             migrate_region(homes)
             serve_openings(homes)
         else:

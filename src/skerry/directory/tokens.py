@@ -24,7 +24,7 @@ from functools import partial
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.directory import claims as token_format
-from skerry.directory import log, proofs, revocations, sealing, ticks
+from skerry.directory import endings, log, proofs, revocations, sealing, ticks
 from skerry.directory.caller import Caller, implied_roles, strongest
 from skerry.directory.claims import Claims, Trustee, Unverified
 from skerry.directory.copy import Copy
@@ -38,6 +38,7 @@ from skerry.models.directory import (
     Grant,
     LogPosition,
     Project,
+    Revocation,
     SecretHash,
     User,
 )
@@ -380,6 +381,8 @@ class Tokens:
 
         def is_void(kind: type[_Basis], key: log.Key, seen: int, version: int) -> bool:
             record = local.get(kind, *key)
+            for ending in endings.pending(local, record):
+                raise _void("its access was ended", ending.id)
             if record is None or (isinstance(record, User | Project) and not record.enabled):
                 origin = home_of(self._homes.topology, key[0]).number
                 if whole_to(log.position(local, origin)) >= seen:
@@ -395,6 +398,9 @@ class Tokens:
             raise _void("its user was deleted or disabled, or has a new password", user_id)
         if revocations.is_revoked(local, claims):
             raise _void("it was revoked", user_id)
+        for audit_id in (*claims.audit_ids, *claims.between):
+            for ending in endings.of(local, Revocation, (user_id, audit_id)):
+                raise _void("it was revoked", ending.id)
         credential_id = claims.credential_id
         if credential_id and is_void(ApplicationCredential, (credential_id,), seen, seen):
             raise _void("its application credential was deleted", user_id)

@@ -83,6 +83,8 @@ class Project(DirectoryRecord, kw_only=True, frozen=True):
     stamps: Stamps = ()
     image_limit_mb: Annotated[int, Meta(ge=-1)] | None = None
     """For the data of its images. None is the default, and -1 is no limit."""
+    endings: tuple[Name, ...] = ()
+    """The ids of the Endings that its home has carried out."""
 
     @property
     def unique_name(self) -> str:
@@ -109,6 +111,7 @@ class User(DirectoryRecord, kw_only=True, frozen=True):
     default_project_id: Name | None = None
     tokens_from: int = 0
     stamps: Stamps = ()
+    endings: tuple[Name, ...] = ()
 
     @property
     def unique_name(self) -> str:
@@ -126,6 +129,7 @@ class Grant(DirectoryRecord, kw_only=True, frozen=True):
     demoted_at: int = 0
     """When a role was last lost, if before `tokens_from`, as 0.6.0 could leave it."""
     stamps: Stamps = ()
+    endings: tuple[Name, ...] = ()
 
     def has_ended(self, made_at: int, role: Role) -> bool:
         """Whether a credential that was made then, with that role, went with a lost role."""

@@ -1,0 +1,124 @@
+"""Sends a change that ends access to another region if its home is silent. See `endings.py`."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+from skerry.directory import endings, ticks
+from skerry.directory.editor import Editor
+from skerry.directory.log import Key, key_of
+from skerry.directory.nearby import abandon
+from skerry.directory.placement import hex_id_in, home_of
+from skerry.mapper import Homes, replace
+from skerry.mapper.large_tables import resumable
+from skerry.models.directory import DirectoryRecord, Revocation
+from skerry.models.endings import Ending
+from skerry.net.topology import Group
+from skerry.runtime.errors import Conflict, NotFound, OutcomeUnknown, SkerryError, Unavailable
+
+R = TypeVar("R", bound=DirectoryRecord)
+
+# Long enough for an election, and short enough to leave another region its time.
+HOME_PATIENCE_S = 3.0
+REGIONS_TO_TRY = 3
+RETRY_S = 1.0
+
+
+class EndingEditor(Editor):
+    """A site's editor."""
+
+    async def create(self, token: str | None, record: R) -> R:
+        at_home = super().create(token, record)
+        if not isinstance(record, Revocation):
+            return await at_home
+        return await self._or_elsewhere(token, at_home, None, record) or record
+
+    async def create_or_edit(
+        self, token: str | None, first: R, change: Callable[[R | None], R]
+    ) -> None:
+        if endings.of(self._homes.local, type(first), key_of(first)):
+            await self.edit(token, type(first), key_of(first), change)
+        else:
+            await super().create_or_edit(token, first, change)
+
+    async def edit(
+        self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
+    ) -> R | None:
+        if kind not in endings.KINDS:
+            return await super().edit(token, kind, key, change)
+        try:
+            after = change(before := self._homes.local.get(kind, *key))
+        except SkerryError:
+            before = after = None  # Only the home can say so.
+        at_home = self._edit_after_endings(token, kind, key, change)
+        return await self._or_elsewhere(token, at_home, before, after)
+
+    async def _edit_after_endings(
+        self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
+    ) -> R | None:
+        """The home may not have heard of them yet, and would then undo this later change."""
+        local, edit = self._homes.local, partial(super().edit, token, kind, key)
+        known = tuple(ending.id for ending in endings.of(local, kind, key))
+        if issubclass(kind, endings.Account) and endings.pending(local, local.get(kind, *key)):
+            with suppress(NotFound):
+                await edit(partial(endings.applied, local))
+
+        def with_endings(before: R | None) -> R | None:
+            after = change(before)
+            return replace(after, endings=known) if known and after and not before else after
+
+        return await edit(with_endings)
+
+    async def _or_elsewhere(
+        self, token: str | None, at_home: Awaitable[R | None], before: R | None, after: R | None
+    ) -> R | None:
+        ending = endings.for_change(before, after)
+        if ending is None or not (others := self._stand_ins(ending)):
+            return await at_home
+        attempt = asyncio.ensure_future(at_home)
+        try:
+            await asyncio.wait([attempt], timeout=HOME_PATIENCE_S)
+            if not attempt.done() or isinstance(attempt.exception(), Unavailable | OutcomeUnknown):
+                for region in others:
+                    with suppress(Unavailable):
+                        with suppress(Conflict):  # It has taken the same before.
+                            fresh = replace(ending, id=hex_id_in(self._homes, region))
+                            await super().create(token, fresh)
+                        return after
+            return await attempt
+        finally:
+            abandon([attempt])
+
+    def _stand_ins(self, ending: Ending) -> list[Group]:
+        """None while a node of 0.6.0 runs, which would not store the record."""
+        topology, home = self._homes.topology, self._home(ending.subject_id)
+        others = (region for region in topology.regions() if region.founding and region is not home)
+        count = REGIONS_TO_TRY * ticks.has_begun(self._homes.local)
+        return topology.nearest(self._homes.group, others)[:count]
+
+
+def carry_out_endings(homes: Homes) -> None:
+    """At a region, for the records that are homed there."""
+    editor, has_changed = Editor(homes), asyncio.Event()
+
+    async def carry_out(kind: type[R]) -> None:
+        for ending in resumable(homes.local.query(Ending).where(kind=kind.schema.name)):
+            key = tuple(filter(None, (ending.subject_id, ending.second_id)))
+            is_own = home_of(homes.topology, ending.subject_id).name == homes.group
+            if is_own and endings.pending(homes.local, homes.local.get(kind, *key)):
+                await editor.edit(None, kind, key, partial(endings.applied, homes.local))
+            await asyncio.sleep(0)
+
+    async def run() -> None:
+        while True:
+            has_changed.clear()
+            with suppress(SkerryError):
+                for kind in endings.KINDS:
+                    await carry_out(kind)
+                await has_changed.wait()
+            await asyncio.sleep(RETRY_S)
+
+    homes.watch(Ending, lambda _: has_changed.set())
+    homes.while_leading(run)
