@@ -8,6 +8,7 @@ from tests.listing.test_changes import (
     happenings_in_a_cut,
     restart,
 )
+from tests.listing.test_last_known import lose_uplink
 
 
 def kill(fleet, *regions):
@@ -128,3 +129,19 @@ def test_a_poll_takes_as_long_as_a_page(make_fleet, cut):
         return sorted(took)[20]
 
     assert median_s(lambda: poller.poll(after_s=0)) < 1.2 * median_s(tenant.list)
+
+
+@pytest.mark.parametrize("fault", ["frozen", "unplugged"])
+def test_an_index_that_was_away_makes_no_poll_list_a_sound_site_again(make_fleet, fault):
+    fleet = make_fleet(sites=5)
+    for site in ("site-004", "site-005"):
+        fleet.tenant.at(site).boot(site=site)
+    fleet.world.run_for(40)
+    index = fleet["region-01/node-1"]
+    index.pause() if fault == "frozen" else lose_uplink(fleet, index.name, "site-001")
+    fleet.world.run_for(20)
+    poller = Poller(fleet, fleet.tenant.at("site-002"))
+    fleet.heal()
+    index.resume()
+    poller.poll(after_s=10).expect(200)
+    assert poller.seen == {}

@@ -16,6 +16,7 @@ from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.indexing.archive import Archive
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S
 from skerry.listing.indexing.tenancies import Tenancies
+from skerry.listing.polling.last_release import ask_witnesses_the_time
 from skerry.listing.polling.notices import Notices, Notifier
 from skerry.listing.protocol import (
     CONFIRM,
@@ -234,13 +235,23 @@ class Collection:
             hears_most or min(lateness.compared_at.values(), default=-math.inf) > now - BOUND_S
         ):
             self.time.agree(len(lateness.served_sites) - len(lateness.lacking()))
+        if self.time.is_due and now - self._intake.met_old_at < 2 * ROUND_S:
+            self._rpc.runtime.spawn(ask_witnesses_the_time(self._rpc, self.time), "learn the time")
         if any(peer.is_old and now - peer.answered_at < LEASE_S for peer in self._peers.values()):
             self.notices.doubt()
         self.notices.tend()
         lagging = {}
         if self.is_ready:
             lateness.settle_doubts(self._site_of, hears_most)
+        # Every poll in the fleet makes up for a notice, so none is given for this node's own fault.
+        if (
+            self.is_ready
+            and now - self._awake_since > ROUND_S
+            and not lateness.is_cut_off(LAGGING_S)
+        ):
             lagging = self.polls.older_than(LAGGING_S, lateness.live_sites, EVERY_PROJECT)
+            for site, _ in lateness.owed(EVERY_PROJECT):
+                lagging.pop(site, None)
         silent = {lateness.live_sites[n] for n in lateness.lacking(LAGGING_S)} - {self._rpc.site}
         self.notifier.tend(lagging, lambda name: hears_most and self._site_of(name) in silent)
 

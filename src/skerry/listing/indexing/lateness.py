@@ -92,13 +92,13 @@ class Lateness:
             self._unheld = index.held, self.live_sites, sites
         return self._unheld[2]
 
-    def is_in_minority(self) -> bool:
+    def is_in_minority(self, age_s: float = NEARLY_DOUBTED_S) -> bool:
         """Whether most sites are about to be doubted."""
-        return 2 * len(self.lacking(NEARLY_DOUBTED_S)) > len(self.served_sites)
+        return 2 * len(self.lacking(age_s)) > len(self.served_sites)
 
-    def is_cut_off(self) -> bool:
+    def is_cut_off(self, age_s: float = NEARLY_DOUBTED_S) -> bool:
         """If its peers have answered since, it is those sites that are out."""
-        return self.is_in_minority() and not self._is_compared(NEARLY_DOUBTED_S)
+        return self.is_in_minority(age_s) and not self._is_compared(age_s)
 
     def _is_compared(self, age_s: float) -> bool:
         """Whether enough peers have answered about every copy of that age."""

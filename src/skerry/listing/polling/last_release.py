@@ -6,11 +6,13 @@ from typing import NamedTuple
 
 from skerry.listing.neighbours import ask_each
 from skerry.listing.polling.arrivals import Revisions
-from skerry.listing.polling.consensus import Consensus
+from skerry.listing.polling.consensus import MAX_AHEAD_S, MAX_BEHIND_S, Consensus, Span
 from skerry.listing.rounds import SILENT_S
 from skerry.listing.routes import index_nodes
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
+
+WAIT_S = SILENT_S / 2
 
 
 class Statement(NamedTuple):
@@ -42,12 +44,24 @@ def serve_as_witness(rpc: Rpc, on_omission: Callable[[], None]) -> None:
     rpc.serve(WITNESS, serve, index_nodes(rpc.topology))
 
 
-async def tell_witnesses(rpc: Rpc, left_out: Revisions, time: Consensus) -> bool:
+async def tell_witnesses(rpc: Rpc, left_out: Revisions, stamp: float) -> bool:
     """Whether most have noted it."""
+    walls, count = await _call(rpc, [stamp], left_out)
+    return 2 * sum(-MAX_BEHIND_S <= stamp - wall <= MAX_AHEAD_S for wall in walls) > count
+
+
+async def ask_witnesses_the_time(rpc: Rpc, time: Consensus) -> None:
+    """Old sites do not tell theirs."""
+    walls, count = await _call(rpc, [], {})
+    time.agree_among([Span(wall, wall + WAIT_S) for wall in walls], count)
+
+
+async def _call(rpc: Rpc, stamps: list[float], left_out: Revisions) -> tuple[list[float], int]:
+    """The wall clocks of those that answer, and how many there are."""
     founders = [region for region in rpc.topology.regions() if region.founding][:3]
     names = [m.name for r in founders for m in r.members if m.token_keys and not m.awaits_promotion]
-    names, span = names[: (len(names) - 1) | 1], time.now()
-    assert span is not None
-    statement = Statement(zlib.crc32(" ".join(names).encode()), [span.latest], 0, left_out, [])
-    heard = await ask_each(rpc, names, WITNESS, statement, SILENT_S / 2)
-    return 2 * sum(-12 <= span.latest - each.wall <= 2 for each in heard) > len(names)
+    names = names[: (len(names) - 1) | 1]
+    statement = Statement(zlib.crc32(" ".join(names).encode()), stamps, 0, left_out, [])
+    return [each.wall for each in await ask_each(rpc, names, WITNESS, statement, WAIT_S)], len(
+        names
+    )

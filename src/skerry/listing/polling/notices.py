@@ -306,7 +306,9 @@ class Notifier:
                 cover(name)
             except Elsewhere:
                 old.append(name)
-                if len(old) == 1 and await tell_witnesses(self._rpc, notice.left_out, self._time):
+                if len(old) == 1 and await tell_witnesses(
+                    self._rpc, notice.left_out, notice.until - NOTICE_S - 1
+                ):
                     old.append(EVERYBODY)
                 for each in covered.keys() & old if EVERYBODY in old else ():
                     cover(each)

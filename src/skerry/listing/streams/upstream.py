@@ -59,6 +59,8 @@ class Intake:
         self.collected: dict[int, None] = {}
         self.awaited: set[int] = set()
         self.all_collected = asyncio.Event()
+        # When a node of 0.6.0 last answered.
+        self.met_old_at = -math.inf
 
     def collect(self, site: int) -> None:
         self.collected[site] = None
@@ -196,6 +198,8 @@ class Upstream:
         if site is not None and request.follows != reply.run:
             intake.marks.stored.pop(site, None)
         self._add_marks(reply.marks or {})
+        if self.is_old:
+            intake.met_old_at = asked_at
         walls = {n: span for n, span in reply.walls.items() if site in (None, n)}
         intake.time.take(walls, asked_at, is_own=site is not None)
         if site is None and reply.omissions:
