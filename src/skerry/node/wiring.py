@@ -28,7 +28,7 @@ from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
 from skerry.images.shelf import Shelf
 from skerry.listing import RegionListing, SiteListing, TenantFile
-from skerry.listing.polling.witness import Witness
+from skerry.listing.polling.notices import NoticeBoard
 from skerry.mapper import Homes, Transaction
 from skerry.monitoring.service import Monitoring
 from skerry.net.link import Network
@@ -110,7 +110,7 @@ async def start_node(
         index = RegionListing(homes, tokens, disk, INDEX_STYLES) if member.keeps_index else None
         if index is None:
             TenantFile(rpc, disk)
-        Witness(rpc)
+            NoticeBoard(rpc)
         deposits = Deposits(homes, is_fleet_upgraded=ticks.has_begun)
         serve_pins(homes, tokens, deposits)
         serve_region_room(homes)

@@ -64,6 +64,8 @@ class Filters:
 
     def is_sought(self, server: Server) -> bool:
         """Of one that it admits: neither "db.eu2" nor "db-eu" settles a search for "db.eu"."""
+        if not self._wholes:
+            return True  # Its rows may be rendered.
         held = {"name": (server.name,), "addresses": server.addresses}
         return all(whole.intersection(held[field]) for field, whole in self._wholes.items())
 
