@@ -1,13 +1,20 @@
 """No two sites give out one address, unless an operator asks for it."""
 
 import asyncio
+from contextlib import nullcontext
+from ipaddress import IPv4Network
+from itertools import pairwise
+from unittest.mock import patch
 
 import pytest
 
+from simulation.fleet import Fleet, Layout
+from skerry.compute import upkeep
 from skerry.compute.attachments.addresses.network import default_network
 from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import SettingsChange
 from skerry.compute.settings import settings_of
+from skerry.mapper import replace
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
@@ -123,3 +130,28 @@ def test_a_site_that_is_added_later_gets_a_default_network_that_no_site_was_give
         register.note_network("10.1.0.0/16")
         register.add(read_inventory(longer))
         assert default_network(register.group("alta").number) == "10.2.0.0/18"
+
+
+def test_no_two_site_numbers_have_default_networks_that_overlap():
+    networks = sorted(IPv4Network(default_network(number)) for number in range(1, 16_384))
+    assert not any(one.overlaps(other) for one, other in pairwise(networks))
+
+
+@pytest.mark.parametrize(
+    ("is_old", "expected"), [(False, "100.64.4.0/22"), (True, "10.0.128.0/18")]
+)
+def test_a_site_past_the_first_1024_keeps_the_network_that_it_had(world, is_old, expected):
+    class Late(Layout):
+        def groups(self):
+            return [
+                replace(g, number=1026) if g.name == "site-003" else g for g in super().groups()
+            ]
+
+    with patch.object(upkeep, "store_default_network") if is_old else nullcontext():
+        fleet = Fleet(world, Late()).start()
+    for node in fleet.nodes("site-003"):
+        node.kill()
+        node.start()
+    fleet.wait_until_serving()
+    fleet.hosts = HostAdmin(fleet.operator.program)
+    assert network_at(fleet, "site-003") == expected

@@ -308,3 +308,17 @@ def test_a_stored_debt_stops_no_delete_and_is_taken_from_the_limit(fleet):
     remove(tenant, servers[:1])
     fleet.world.run_for(SETTLE_S)
     assert len(fill(tenant, FAR)) == 1
+
+
+def test_retired_sites_are_not_in_the_rights_that_a_launch_rewrites(make_fleet):
+    fleet = make_fleet(sites=5)
+    tenant = fleet.new_tenant("shop", cores=20)
+    for site in ("site-001", "site-005"):
+        tenant.at(site).boot(site=site)
+    retire(fleet, "site-005")
+    fleet.admin.set_limits(tenant.project_id, cores=3).expect(200)
+    local = fleet.leader("site-001").program.homes.local
+    era = local.get(Rights, tenant.project_id).era
+    assert era.number and era.retired == ()
+    assert Purse(local, tenant.project_id).era_to_send().retired == ("site-005",)
+    assert [tenant.launch(site="site-002").status for _ in range(3)] == [202, 202, 403]

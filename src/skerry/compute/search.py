@@ -31,8 +31,7 @@ def not_taken(site: str, refusal: Refused) -> Refused:
 class Search:
     def __init__(self, homes: Homes, sites: Canvass, regions: Canvass, question: Question) -> None:
         self._homes, self._sites, self._regions, self._question = homes, sites, regions, question
-        topology = homes.topology
-        self._ranked = [site.name for site in topology.nearest(homes.site, topology.served_sites())]
+        self._ranked = homes.topology.served_around(homes.site)
         self._rings = self._widen()
         self._asked: list[asyncio.Future[Room]] = []
         self._room: Room = {}

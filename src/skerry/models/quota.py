@@ -27,7 +27,18 @@ class Era(msgspec.Struct, frozen=True, array_like=True, gc=False):
     number: int = 0
     keeps: Keeps = Keeps.ALL
     retired: tuple[str, ...] = ()
-    """Every site that was retired when it began. One that still runs must never enter it."""
+    """Every site that was retired when it began. One that still runs must never enter it.
+
+    A site may pass it on with later ones too, as it keeps one list for all of its projects.
+    """
+
+
+@model("retired_sites", home="site", key=("id",))
+class RetiredSites(Record, kw_only=True, frozen=True):
+    """Those of every era that the site has entered. There is one such record."""
+
+    id: int = 0
+    names: tuple[str, ...] = ()
 
 
 class Appointment(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -200,6 +200,12 @@ class Topology:
         region = self.group(origin).region
         return sorted(groups, key=lambda g: (g.region != region, self.distance_ms(origin, g.name)))
 
+    def served_around(self, origin: str) -> list[str]:
+        """The names of the served sites, the nearest first."""
+        if origin not in self._around:
+            self._around[origin] = [site.name for site in self.nearest(origin, self._served_sites)]
+        return self._around[origin]
+
     def admits(self, peer: Identity) -> bool:
         """Whether a certificate's holder still belongs to the fleet."""
         if peer.role == "operator":
@@ -220,4 +226,5 @@ class Topology:
         self._served_sites = list(filter(self.may_have_served, self._sites))
         self._regions = [g for g in groups if g.kind == "region" and not g.retired]
         self._index_regions = [r for r in self._regions if any(m.keeps_index for m in r.members)]
+        self._around: dict[str, list[str]] = {}
         self._founders = [g for g in groups if g.kind == "region" and g.founding] or self._regions

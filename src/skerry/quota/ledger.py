@@ -370,7 +370,7 @@ class Books:
         account = replace(before, minted=minted.at_least(statement.minted), burnt=burnt)
         out = self.ledger.out + account.balance - before.balance
         ledger = replace(self.ledger, out=out.at_least(NOTHING))
-        self.ledger, is_present = ledger, era == ledger.era
+        self.ledger, is_present = ledger, replace(era, retired=ledger.era.retired) == ledger.era
         was_counted = account.counted_era == ledger.era.number or not ledger.is_counting
         is_counted = is_present and not was_counted and statement.count is not None
         if statement.count is not None and era.number >= account.counted_era:

@@ -13,9 +13,19 @@ So once the project's record tells of a restore, no total from an earlier era is
 
 import logging
 
+from skerry.directory import ticks
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.directory import Project
-from skerry.models.quota import NOTHING, Appointment, Era, Keeps, Pair, ReserveHolder, Rights
+from skerry.models.quota import (
+    NOTHING,
+    Appointment,
+    Era,
+    Keeps,
+    Pair,
+    ReserveHolder,
+    RetiredSites,
+    Rights,
+)
 from skerry.models.size import Size
 from skerry.quota.notes import Notice, Pay, Statement, are_totals
 
@@ -101,8 +111,23 @@ class Purse:
             if rights.keeps is not Keeps.ALL and self._is_outdated():
                 # The restored ledger has forgotten that the project is over its limit.
                 rights = replace(rights, kept_before=rights.keeps)
+            era = self._without_retired(era)
             self.rights = replace(rights, era=era, traded_before=rights.traded, declared=None)
             self._drain()
+
+    def era_to_send(self) -> Era:
+        era = self.rights.era
+        kept = self._tx.get(RetiredSites, 0) if era.number and not era.retired else None
+        return replace(era, retired=kept.names) if kept else era
+
+    def _without_retired(self, era: Era) -> Era:
+        """Every launch rewrites the rights. But a node of 0.6.0 must be sent the very same list."""
+        if not (era.retired and ticks.has_begun(self._tx)):
+            return era
+        kept = self._tx.get(RetiredSites, 0) or RetiredSites()
+        if not set(era.retired) <= set(kept.names):
+            self._tx.put(replace(kept, names=tuple(sorted({*kept.names, *era.retired}))))
+        return replace(era, retired=())
 
     def pay(self, payee: str, incarnation: int, amount: Size) -> Pay | None:
         pair, rights = self._pair(payee, incarnation), self.rights
@@ -147,6 +172,7 @@ class Purse:
     def hear(self, era: Era, notice: Notice) -> Size:
         """Returns what was newly minted."""
         rights = self.rights
+        era = replace(era, retired=rights.era.retired)
         if era != rights.era or notice.incarnation != rights.incarnation or self._is_outdated():
             self.owes_statement = True
             return NOTHING

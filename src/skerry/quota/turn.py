@@ -98,7 +98,9 @@ class Turn:
         purse.save()
         restored_at = last_restore(step.tx, self._project_id) if self._mail else 0
         for group, notes in self._mail.items():
-            envelope = Envelope(self._project_id, rights.era, rights.centre, notes, restored_at)
+            envelope = Envelope(
+                self._project_id, purse.era_to_send(), rights.centre, notes, restored_at
+            )
             step.mail.append((group, envelope, group in self._urgent))
             step.must_commit |= any(isinstance(note, BINDING) for note in notes)
         if is_resuming:

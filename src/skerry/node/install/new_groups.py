@@ -24,7 +24,6 @@ from skerry.node.install.inventory import (
 from skerry.runtime.errors import Conflict, Invalid
 
 INDEX_NODES = 2
-DEFAULT_NETWORKS = 1024
 _KINDS = ("site", "region")
 
 
@@ -86,11 +85,11 @@ def plan_additions(
 
 
 def _site_numbers(last: int, networks: Iterable[str]) -> Iterator[int]:
-    """It passes over those whose default networks overlap these, until the defaults repeat."""
+    """It passes over those whose default networks overlap these."""
     taken = list(map(IPv4Network, networks))
     for number in count(last + 1):
         default = IPv4Network(default_network(number))
-        if number > DEFAULT_NETWORKS or not any(map(default.overlaps, taken)):
+        if not any(map(default.overlaps, taken)):
             yield number
 
 

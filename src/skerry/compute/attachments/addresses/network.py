@@ -7,8 +7,9 @@ from ipaddress import IPv4Address, IPv4Network
 from itertools import chain, repeat
 from typing import NamedTuple
 
-from skerry.mapper import Reader, Transaction
-from skerry.models.hosts import Address, SiteSettings
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.hosts import Address, Host, SiteSettings
+from skerry.net.topology import Group
 from skerry.runtime.errors import Conflict, Invalid
 
 # Drawn at random, so that there is no cursor to write and a freed address is rarely reused soon.
@@ -17,6 +18,8 @@ RANDOM_DRAWS = 16
 BLOCK = 256
 SHORTEST_PREFIX = 16
 LONGEST_PREFIX = 29
+# How many default networks 10.0.0.0/8 and 100.64.0.0/10 hold.
+IN_TEN, IN_SHARED_SPACE = 1024, 4096
 
 
 class Network(NamedTuple):
@@ -26,9 +29,24 @@ class Network(NamedTuple):
 
 @lru_cache(maxsize=64)
 def default_network(site_number: int) -> str:
-    """The first 1,024 sites each get a /18 of their own."""
-    block = site_number % 1024
-    return f"10.{block // 4}.{block % 4 * 64}.0/18"
+    """Each of the first 1,024 sites gets a /18, the next 4,096 a /22, and any others a /18."""
+    if site_number <= IN_TEN:
+        return _in_ten(site_number)
+    if site_number <= IN_TEN + IN_SHARED_SPACE:
+        return f"{IPv4Address('100.64.0.0') + ((site_number - IN_TEN - 1) << 10)}/22"
+    return f"{IPv4Address('240.0.0.0') + ((site_number - IN_TEN - IN_SHARED_SPACE - 1) << 14)}/18"
+
+
+def _in_ten(site_number: int) -> str:
+    return f"{IPv4Address('10.0.0.0') + (site_number % IN_TEN << 14)}/18"
+
+
+def store_default_network(site: Group, tx: Transaction) -> None:
+    """Up to 0.6.0 the first 1,024 were repeated, and a site that had hosts then keeps its own."""
+    settings = tx.get(SiteSettings, site.name) or SiteSettings(site=site.name)
+    if site.number > IN_TEN and not settings.network:
+        default = _in_ten if tx.query(Host).first() else default_network
+        tx.put(replace(settings, network=default(site.number)))
 
 
 @lru_cache(maxsize=64)
