@@ -1,15 +1,18 @@
 """A fleet runs short of processor time, and then gets it back.
 
-    taskset -c 0-4 python benchmarks/collapse.py --sites 70 --load 0.3 --squeeze-to 1
-    taskset -c 0-4 python benchmarks/collapse.py --sites 70 --load 0.3 --stop --overload-s 8
+    python benchmarks/collapse.py --cores 0,1,2,3 --squeeze-to 2
+    python benchmarks/collapse.py --cores 0,1,2,3 --sites 70 --load 0.3 --stop --overload-s 8
 
-It starts a lab on all its cores but the last, which sends `skerry bench`'s load. For a while the
+It starts a lab on those cores, and sends `skerry bench`'s load from the others. For a while the
 lab is then confined to fewer cores, or stopped. Goodput is the calls that were served within 2 s.
+The share served counts each call that the load planned once, however often it was then repeated.
 """
 
 import argparse
+import math
 import os
 import random
+import re
 import shutil
 import signal
 import sys
@@ -17,17 +20,23 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from contextvars import ContextVar
 from pathlib import Path
 from statistics import fmean
 from unittest.mock import patch
 
 from skerry.lab import launch
 from skerry.lab.bench import run, usage
+from skerry.lab.bench.calls import SEEN_ACTIVE
 from skerry.lab.bench.driver import Driver
 
 STEP_S = 2
 TIMELY_S = 2.0
+STEP_WITHIN_S = 15.0
 KINDS = ("good", "late", "429", "failed", "partial")
+CALLS = ("launches", "deletes", "reads", "listings")
+
+first_try = ContextVar("first_try", default=None)
 
 
 class CountingDriver(Driver):
@@ -40,7 +49,17 @@ class CountingDriver(Driver):
         async def call(*request):
             began = time.monotonic()
             answer = await send(*request)
-            if (now := time.monotonic()) >= calls.timed_from:
+            now = time.monotonic()
+            if request[1] == "DELETE" and answer.status == 204:
+                deleted_at[request[2].rpartition("/")[2]] = now
+            if planned := first_try.get():
+                first_try.set(None)
+                kind, due = planned
+                step = int((due - calls.timed_from) // STEP_S)
+                is_served = 200 <= answer.status < 429 and now - due < TIMELY_S
+                calls.figures.counts[f"second {step}: {kind} planned"] += 1
+                calls.figures.counts[f"second {step}: {kind} served"] += is_served
+            if now >= calls.timed_from:
                 step = int(now - calls.timed_from) // STEP_S
                 if answer.status == 429:
                     kind = "429"
@@ -55,7 +74,33 @@ class CountingDriver(Driver):
                 calls.figures.add(f"period {step}", (now - began) * 1000)
             return answer
 
-        fleet.call = call
+        async def status(books, vm, *others):
+            shown = await read_status(books, vm, *others)
+            since = vm.acked_at if shown == "BUILD" else deleted_at.get(vm.id, math.inf)
+            if shown not in ("", "GONE") and others[-1] - since > STEP_WITHIN_S:
+                calls.figures.counts["late steps"] += vm.id not in late
+                late.add(vm.id)
+            return shown
+
+        read_status, deleted_at, late = calls.status, {}, set()
+        fleet.call, calls.status = call, status
+
+    async def _status(self, due):
+        await self._planned("reads", super()._status(due), due)
+
+    async def _listing(self, due):
+        await self._planned("listings", super()._listing(due), due)
+
+    async def _live(self, launch, entry, due, follow):
+        await self._planned("launches", super()._live(launch, entry, due, follow), due)
+
+    async def _end(self, books, vm, due, follow):
+        ending = super()._end(books, vm, due, follow)
+        await self._planned("deletes", ending, max(due, time.monotonic()))
+
+    async def _planned(self, kind, work, due):
+        first_try.set((kind, due))
+        await work
 
 
 def confine(pids, cores):
@@ -72,6 +117,8 @@ def upheavals(directory):
             "WAN connections opened": usage.relayed_here(directory).opened,
             "handshakes abandoned": logs.count("refused a connection"),
             "leaders given up": logs.count("leader is None"),
+            "elections": len(set(re.findall(r'"process":"([^/"]+)/.*?"term (\d+):', logs))),
+            "of them hand-overs": logs.count("handing over to"),
         }
     )
 
@@ -117,14 +164,32 @@ def report(result, samples, given):
     print(
         f"seed {result.seed}: goodput {before:.0f}/s before and {during:.0f}/s during; "
         f"normal after: {recovery}; "
-        f"a 429's p50 {figures.percentile_ms('a 429', 50):.0f} ms; {result.wrong} wrong answers"
+        f"{result.wrong} wrong answers"
     )
+
+    def share_served(kinds):
+        steps = range(first, last)
+        served, planned = (
+            sum(figures.counts[f"second {n}: {k} {what}"] for n in steps for k in kinds)
+            for what in ("served", "planned")
+        )
+        return f"{served / max(planned, 1):.0%}"
+
+    shares = ", ".join(f"{kind} {share_served([kind])}" for kind in CALLS)
+    print(f"Served within {TIMELY_S:g} s at the first try: {share_served(CALLS)} ({shares})")
+    for series in ("a 429", SEEN_ACTIVE):
+        tail = ", ".join(f"p{p} {figures.percentile_ms(series, p):.0f}" for p in (50, 90, 99))
+        print(f"{series}, ms: {tail}")
+    late = figures.counts["late steps"]
+    print(f"{late} acknowledged boots and deletes were seen unfinished after {STEP_WITHIN_S:g} s")
 
 
 def main(given):
-    *cores, load_core = sorted(os.sched_getaffinity(0))
+    allowed = os.sched_getaffinity(0)
+    cores = given.cores or sorted(allowed)[:-1]
+    os.sched_setaffinity(0, cores)
     directory = given.dir or Path(tempfile.mkdtemp()) / "lab"
-    lab = launch.up(directory, owner=os.getpid(), sites=given.sites, loss=1, hosts=10)
+    lab = launch.up(directory, owner=os.getpid(), sites=given.sites, loss=1, hosts=given.hosts)
     samples, before = [], Counter()
     disturber = threading.Thread(target=disturb, args=(lab, given, cores, samples))
 
@@ -135,8 +200,7 @@ def main(given):
             before.update(upheavals(directory))
 
     try:
-        confine([process.pid for process in lab.processes()], cores)
-        os.sched_setaffinity(0, [load_core])
+        os.sched_setaffinity(0, allowed - set(cores))
         seconds = given.before_s + given.overload_s + given.after_s
         plan = run.Plan(given.seed, seconds, given.warmup_s, given.load, 0.2, keep=True)
         with patch.object(run, "Driver", CountingDriver):
@@ -154,9 +218,15 @@ def main(given):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--sites", type=int, default=70)
-    parser.add_argument("--load", type=float, default=0.3, help="times the peak's rates")
-    parser.add_argument("--squeeze-to", type=int, default=1, help="cores left in the overload")
+    parser.add_argument("--sites", type=int, default=30)
+    parser.add_argument("--hosts", type=int, default=40, help="at each site")
+    parser.add_argument(
+        "--cores",
+        type=lambda text: [*map(int, text.split(","))],
+        help="the lab's, with commas; by default all but the last",
+    )
+    parser.add_argument("--load", type=float, default=1.0, help="times the peak's rates")
+    parser.add_argument("--squeeze-to", type=int, default=2, help="cores left in the overload")
     parser.add_argument("--stop", action="store_true", help="stop every process instead")
     for name, seconds in {"warmup": 10, "before": 6, "overload": 20, "after": 24}.items():
         parser.add_argument(f"--{name}-s", type=int, default=seconds, help="an even number")

@@ -18,10 +18,9 @@ import multiprocessing
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
-from unittest.mock import patch
 
-from benchmarks.busy_loop import BusyLoop
 from benchmarks.calls import AT_ONCE, HOSTS, PROJECTS, batched, fill, show, time_calls
+from benchmarks.cpu_meter import CpuMeter
 from simulation.fleet import COMPUTE, PASSWORD, Fleet, Layout
 from simulation.world import World
 from skerry.compute.host_admin import HostAdmin
@@ -175,14 +174,12 @@ def flood(name):
     for n in range(round(seconds / LAUNCH_GAP_S)):
         world.after(n * LAUNCH_GAP_S, lambda: launches.append(neighbour.begin_launch(1, SITE)))
     gc.get_referents(*gc.get_objects())  # The fork's pages are copied now, and not while timed.
-    for node in nodes:
-        node.loop.charges = node.runtime.charges
-    BusyLoop.is_timed = True
-    BusyLoop.start_sampling()
+    (meter := CpuMeter()).time_everybody(world)
+    meter.start_sampling()
     world.run_for(seconds + 12)
     return Result(
         name,
-        1000 * max(node.loop.longest_turn_s for node in fleet.nodes(SITE)),
+        1000 * max(node.loop.thread.longest_turn_s for node in fleet.nodes(SITE)),
         p99_ms(statuses),
         p99_ms(statuses[round(1 / STATUS_GAP_S) :]),
         p99_ms(launches),
@@ -222,7 +219,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=2, help="how many floods run at once")
     parser.add_argument("--json", type=Path, help="write every flood's figures here")
     options = parser.parse_args()
-    with patch("simulation.world.process.Loop", BusyLoop), World(seed=1) as world:
+    with World(seed=1) as world:
         # One heap holds seven processes, so a collection here is not what a node would pay.
         gc.disable()
         fleet = filled(world, options.scale)

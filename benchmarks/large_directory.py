@@ -14,8 +14,8 @@ from collections import defaultdict
 from functools import partial
 from unittest.mock import patch
 
-from benchmarks.busy_loop import BusyLoop
 from benchmarks.calls import batched
+from benchmarks.cpu_meter import CpuMeter
 from simulation.fleet import Fleet, Layout
 from simulation.world import World
 from skerry.directory import log, trimming
@@ -104,13 +104,14 @@ def measure(fleet, name, fault, doomed):
     fault(fleet, doomed)
     nodes = [node for group in fleet.groups for node in fleet.nodes(group)]
     for node in nodes:
-        node.loop.longest_turn_s = 0.0
-    with patch.object(BusyLoop, "is_timed", True):
-        took_s = until_level(fleet)
-        fleet.world.run_for(10)
+        node.run_on(CpuMeter())
+    took_s = until_level(fleet)
+    fleet.world.run_for(10)
     assert {store_of(fleet, group).query(KeyPair).count() for group in fleet.groups} == {expected}
-    worst = max(nodes, key=lambda node: node.loop.longest_turn_s)
-    turn_ms = 1000 * worst.loop.longest_turn_s
+    worst = max(nodes, key=lambda node: node.loop.thread.longest_turn_s)
+    turn_ms = 1000 * worst.loop.thread.longest_turn_s
+    for node in nodes:
+        node.run_on(None)
     print(f"{name:<30}level after {took_s:5.1f} s; {turn_ms:7.1f} ms at {worst.name}", flush=True)
 
 
@@ -124,7 +125,6 @@ def main():
         sites=2 * regions, regions=regions, replicas=1, region_replicas=1, index_nodes=1
     )
     with (
-        patch("simulation.world.process.Loop", BusyLoop),
         patch.object(trimming, "ROUND_S", 20.0),
         World(seed=1) as world,
     ):

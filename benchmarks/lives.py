@@ -11,9 +11,8 @@ import cProfile
 import gc
 import pstats
 from functools import partial
-from unittest.mock import patch
 
-from benchmarks.busy_loop import BusyLoop
+from benchmarks.cpu_meter import CpuMeter
 from benchmarks.floods import is_served, p99_ms
 from simulation.fleet import Fleet, Layout
 from simulation.world import World
@@ -61,7 +60,7 @@ def main():
     parser.add_argument("--profile", action="store_true", help="of the leader; work takes no time")
     options = parser.parse_args()
     hosts = {"hosts": 400, "host_vcpus": 144, "host_ram_mb": 589_824, "host_disk_gb": 4000}
-    with patch("simulation.world.process.Loop", BusyLoop), World(seed=1) as world:
+    with World(seed=1) as world:
         gc.disable()
         fleet = Fleet(world, Layout(sites=1, **hosts)).start()
         if options.agent_a_host:
@@ -78,11 +77,11 @@ def main():
             for order in ("cumulative", "tottime"):
                 pstats.Stats(profile).strip_dirs().sort_stats(order).print_stats(60)
             return
-        leader.loop.is_timed = True
+        leader.run_on(CpuMeter())
         launches = run(fleet, tenants, options.per_s, options.seconds)
         syncs = leader.runtime.counts["store_syncs"] - counts["store_syncs"]
         print(
-            f"{1e6 * leader.loop.cpu_s / len(launches):.0f} us of the leader and "
+            f"{1e6 * leader.loop.core_time.ran_s / len(launches):.0f} us of the leader and "
             f"{syncs / len(launches):.2f} syncs a life; launch p99 {p99_ms(launches):.1f} ms"
         )
 

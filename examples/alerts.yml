@@ -133,6 +133,20 @@ groups:
         annotations:
           summary: "{{ $labels.group }} keeps answering 429."
           action: "`skerry audit` shows who is busy there."
+      - alert: SkerryShortOfCpu
+        expr: avg_over_time(skerry_short_of_cpu[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of CPU."
+          action: See what else runs on its machine, and whether it swaps.
+      - alert: SkerryLinkFull
+        expr: rate(skerry_pages_shed_total[5m]) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing listings, as a link is full."
+          action: "`skerry doctor` names the link. One of its sites may be on a backup link."
       - alert: SkerryLaunchesSlow
         expr: |
           sum by (group) (rate(skerry_launch_seconds_bucket{le="0.6"}[10m]))

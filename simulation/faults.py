@@ -14,12 +14,17 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from simulation.world import Process, Weather, World
+from simulation.world.cores import Core, Meter
 from simulation.world.disk import DiskImage
 
 log = logging.getLogger(__name__)
 
 LONGEST_FAULT_S = 6.0
 SHORTEST_FAULT_S = 0.02
+# A node takes seconds to notice that it, or its link, is short of room.
+LONGEST_SICKNESS_S = 12.0
+# For how long a process is stopped, and then runs.
+STUTTERS_S = ((0.33, 0.04), (0.9, 0.1), (2.0, 0.3))
 HEALTHY_SYNC_S = (0.0002, 0.002)
 # A disk goes back to what it held at one of the last so many faults.
 KEPT_IMAGES = 6
@@ -251,6 +256,32 @@ def _bad_weather(storm: Storm) -> None:
     storm.later(lambda: setattr(internet, "weather", Weather()))
 
 
+def _stutter(storm: Storm) -> None:
+    _, process = storm.victim()
+    pattern = storm.chance.choice(STUTTERS_S)
+    storm.note("stop and run %s by turns of %s s", process.name, pattern)
+    storm.later(process.stutter(*pattern), LONGEST_SICKNESS_S, shortest_s=1.0)
+
+
+def _starve(storm: Storm) -> None:
+    """A node, its group or every group share one slow core."""
+    target, process = storm.victim()
+    everybody = [node for each in storm.targets for node in each.nodes]
+    core = Core(storm.world.timeline, Meter(callback_s := storm.chance.choice((0.0005, 0.003))))
+    for node in storm.chance.choice(([process], target.nodes, everybody)):
+        if node.running:
+            storm.note("put %s on a shared core, at %g s a callback", node.name, callback_s)
+            node.run_on(core)
+            storm.later(lambda node=node: node.run_on(None), LONGEST_SICKNESS_S, shortest_s=1.0)
+
+
+def _thin_link(storm: Storm) -> None:
+    site, thin_sites = storm.victim()[1].identity.site, storm.world.internet.thin_sites
+    thin_sites[site] = storm.chance.choice((30e3, 250e3))
+    storm.note("thin the link of %s to %d bytes a second", site, thin_sites[site])
+    storm.later(lambda: storm.world.internet.widen(site), LONGEST_SICKNESS_S, shortest_s=1.0)
+
+
 def _slow_disks(storm: Storm) -> None:
     target, process = storm.victim()
     for node in storm.chance.choice(([process], target.nodes)):
@@ -307,6 +338,9 @@ KINDS: dict[str, Callable[[Storm], None]] = {
     "cut_in_part": _cut_in_part,
     "break_links": _break_links,
     "bad_weather": _bad_weather,
+    "stutter": _stutter,
+    "starve": _starve,
+    "thin_link": _thin_link,
     "slow_disks": _slow_disks,
     "stall_disk": _stall_disk,
     "fill_disk": _fill_disk,

@@ -43,7 +43,7 @@ class Site:
         sent = self.world.now
         turn = Ticket(project_id, kind == "delete", self.process.runtime.clock.monotonic())
         try:
-            self.admission.enter(turn, kind == "health")
+            self.admission.enter(turn)
             if turn.granted:
                 await turn.granted
         except Overloaded:
@@ -204,15 +204,6 @@ def test_an_overload_that_follows_an_election_is_still_refused_quickly(world):
     site.leaderless_until = world.now + 0.4
     fates = site.serve(steady(2000, 5, "launch", "abcdefghij"))
     assert max(fate.took_s for fate in fates if fate.sent >= 3) < 3 * limits.SHORT_WAIT_S
-
-
-def test_a_node_that_is_short_of_cpu_refuses_its_share_at_once_but_no_delete_or_health_check(world):
-    site = Site(world)
-    site.process.runtime.strain.shed_share = 0.75
-    kinds = {"launch": "web", "delete": "web", "health": "/healthz"}
-    fates = site.serve([(n / 100, kinds[kind], kind) for n in range(100) for kind in kinds])
-    refused = [fate for fate in fates if not fate.is_served]
-    assert [(fate.kind, fate.took_s) for fate in refused] == [("launch", 0)] * 75
 
 
 def elect(world, site, election_s):

@@ -4,10 +4,13 @@ from collections import Counter
 from collections.abc import Callable
 
 from simulation.checks import Violation
+from simulation.faults import STUTTERS_S
 from simulation.scenarios.group import CounterGroup
 from simulation.world import Pending, Process, World
 
 FAILURES = 2
+# A slow node begins to refuse calls only after some seconds.
+SICK_FOR_S = 6.0
 MEAN_REQUEST_GAP_S = 0.15
 TIMEOUT_S = 8.0
 RESUME_AFTER_A_KILL_S = 1.0
@@ -38,8 +41,11 @@ class FailoverScenario:
             world.run_for(chance.uniform(0.1, 1.0))
             group.note("FAULT %s %s", failure, victim.name)
             group.tally[failure] += 1
-            FAILURE_KINDS[failure](victim)
+            end_failure = FAILURE_KINDS[failure](victim)
             world.run_for(chance.choice((0.1, 1.0, 4.0)) * chance.uniform(0.5, 1.5))
+            if end_failure:
+                world.run_for(SICK_FOR_S)
+                end_failure()
             group.note("FAULT mend %s", victim.name)
             _mend(victim)
             world.run_for(1.0)
@@ -82,10 +88,11 @@ def _mend(victim: Process) -> None:
     victim.start()
 
 
-FAILURE_KINDS: dict[str, Callable[[Process], None]] = {
+FAILURE_KINDS: dict[str, Callable[[Process], Callable[[], None] | None]] = {
     "kill": Process.kill,
     "reboot": Process.power_off,
     "pause": Process.pause,
+    "stutter": lambda victim: victim.stutter(*STUTTERS_S[0]),
     "isolate": _isolate,
     "empty": _empty,
     "fill_disk": lambda victim: setattr(victim.drive, "full", True),

@@ -2,7 +2,8 @@
 
 Everything that will happen is an entry in one heap, ordered by time and then by the order in which
 it was scheduled, so a run depends on nothing but its seed. A step takes the first entry and lets
-its process run until it has nothing left to do. Computation takes no virtual time.
+its process run until it has nothing left to do. Computation takes no virtual time,
+unless the process has been put on a core (`cores.py`).
 """
 
 import asyncio
@@ -12,6 +13,9 @@ from collections.abc import Callable, Coroutine
 from contextvars import Context
 from heapq import heappop, heappush
 from typing import Any
+
+from simulation.world.cores import Thread
+from skerry.runtime.strain import CoreTime
 
 MAX_CALLBACKS_AT_ONE_INSTANT = 2_000_000
 # Converting between a process's clock and the world's rounds, and a timer must never fire early.
@@ -105,20 +109,25 @@ class Loop(asyncio.AbstractEventLoop):
         self.alive = True
         self.paused = False
         self.after_step: Callable[[], None] | None = None
+        self.thread: Thread | None = None
+        self.core_time = CoreTime()
         self._on_error = on_error
         self._origin_s = origin_s
         self._rate = rate
-        self._ready: deque[Callback] = deque()
+        self.ready: deque[Callback] = deque()
         self._awake = False
         self._tasks: dict[asyncio.Task[Any], None] = {}
 
     def wake(self, callback: Callback) -> None:
         if not self.alive:
             return
-        ready = self._ready
-        ready.append(callback)
-        if self.paused:
-            return
+        self.ready.append(callback)
+        if self.thread:
+            self.thread.wake()
+        elif not self.paused:
+            self.run(self.ready)
+
+    def run(self, ready: deque[Callback]) -> None:
         timeline = self.timeline
         ran = timeline.callbacks_at_this_instant
         self._awake = True
@@ -149,9 +158,9 @@ class Loop(asyncio.AbstractEventLoop):
     def resume(self, timers_first: bool) -> None:
         """A real loop that wakes may see its sockets or its overdue timers first."""
         self.paused = False
-        waiting = sorted(self._ready, key=lambda callback: (callback.due > 0) != timers_first)
-        self._ready.clear()
-        self._ready.extend(waiting)
+        waiting = sorted(self.ready, key=lambda callback: (callback.due > 0) != timers_first)
+        self.ready.clear()
+        self.ready.extend(waiting)
         self.after(0.0, _nothing)
 
     def after(self, delay_s: float, function: Callable[..., object], *args: Any) -> Callback:
@@ -162,7 +171,7 @@ class Loop(asyncio.AbstractEventLoop):
     def die(self) -> None:
         """Stop for good. The caller has already cut the process off from the world."""
         self.alive = False
-        self._ready.clear()
+        self.ready.clear()
         # Left to the garbage collector, the tasks' `finally` blocks would run at an unseeded
         # moment, inside whichever process happened to be running.
         outer = events._get_running_loop()
@@ -173,14 +182,15 @@ class Loop(asyncio.AbstractEventLoop):
         events._set_running_loop(outer)
 
     def time(self) -> float:
-        return self._origin_s + self.timeline.now * self._rate
+        now = self.timeline.now + self.thread.running_s() if self.thread else self.timeline.now
+        return self._origin_s + now * self._rate
 
     def call_soon(  # type: ignore[override]
         self, callback: Callable[..., object], *args: Any, context: Context | None = None
     ) -> Callback:
         handle = Callback(self, callback, args, context)
         if self.alive:
-            self._ready.append(handle)
+            self.ready.append(handle)
             if not self._awake:
                 self._awake = True
                 self.after(0.0, _nothing)
@@ -197,6 +207,8 @@ class Loop(asyncio.AbstractEventLoop):
     ) -> Callback:
         timeline = self.timeline
         handle = Callback(self, callback, args, context)
+        if self.thread:
+            delay += self.thread.running_s() * self._rate
         handle.due = self._origin_s + timeline.now * self._rate + delay
         wait_s = delay / self._rate + ROUNDING_S if delay > 0 else 0.0
         return timeline.push(timeline.now + wait_s, handle)

@@ -18,6 +18,8 @@ from skerry.net.topology import Identity
 LAN_DELAY_S = 0.0001
 RETRANSMIT_S = 0.2
 HANDSHAKE_ROUND_TRIPS = 2
+# Of IP, TCP and TLS.
+HEADER_BYTES = 74
 
 
 @dataclass
@@ -49,6 +51,9 @@ class Internet:
         self.blocked: set[tuple[str, str]] = set()
         self.isolated_sites: set[str] = set()
         self.unpowered: set[str] = set()
+        # What a site's link to the WAN carries each way, in bytes a second, if it is thin.
+        self.thin_sites: dict[str, float] = {}
+        self._free_at: dict[tuple[str, str], float] = {}
         self.ends: dict[End, None] = {}
         self._waiting: list[Callable[[], None]] = []
 
@@ -92,6 +97,21 @@ class Internet:
         if one.site == other.site or not one.site or not other.site:
             return LAN_DELAY_S
         return self.round_trip_s(one.site, other.site) / 2
+
+    def widen(self, site: str) -> None:
+        """What is on its thin link already still takes its time."""
+        self.thin_sites.pop(site, None)
+
+    def queue_s(self, sender: Identity, receiver: Identity, size_bytes: int) -> float:
+        """Puts that many bytes on the thin links between two sites, and says how long they take."""
+        now = through_at = self.timeline.now
+        if sender.site and receiver.site and sender.site != receiver.site:
+            for link in (sender.site, "out"), (receiver.site, "in"):
+                if bytes_per_s := self.thin_sites.get(link[0]):
+                    start_at = max(now, self._free_at.get(link, now))
+                    self._free_at[link] = start_at + (size_bytes + HEADER_BYTES) / bytes_per_s
+                    through_at = max(through_at, self._free_at[link])
+        return through_at - now
 
     def when_changed(self, retry: Callable[[], None]) -> None:
         self._waiting.append(retry)
@@ -177,6 +197,10 @@ class End:
                 other._transmit(None)
             return
         delay_s = self._delay_s * (1 + 0.2 * internet.chance.random())
+        if internet.thin_sites and frame:
+            delay_s += internet.queue_s(self.owner.identity, self.peer, len(frame))
+        if thread := self.owner.loop.thread:
+            delay_s += thread.running_s()
         weather = internet.weather
         if weather.any and frame is not None and (luck := internet.chance.random()) < weather.any:
             late_s = delay_s + internet.chance.random() ** 3 * weather.longest_delay_s

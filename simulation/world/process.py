@@ -5,11 +5,13 @@ import random
 from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
+from simulation.world.cores import Core, Meter, Thread
 from simulation.world.disk import Drive, SimulatedBootMemory, SimulatedDisk
 from simulation.world.loop import Loop
 from simulation.world.network import SimulatedNetwork
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
+from skerry.runtime.strain import Strain
 
 if TYPE_CHECKING:
     from simulation.world.world import World
@@ -141,6 +143,7 @@ class Process:
             return future
 
         self.runtime = _StrictRuntime(_Clock(self), chance, chance.randbytes, offload, crash)
+        self.runtime.strain = Strain(lambda: loop.core_time)
         self.network = SimulatedNetwork(world.internet, self.identity, loop)
         self.disk = SimulatedDisk(self.drive, loop)
         if self.name in world.internet.unpowered:
@@ -169,6 +172,33 @@ class Process:
         if self.paused:
             self.resumed_at = self.world.now
             self.loop.resume(timers_first=self._chance.random() < 0.5)
+
+    def stutter(self, stopped_s: float, running_s: float) -> Callable[[], None]:
+        """Let it run only in snatches, as on a machine that swaps. Returns what ends that."""
+        loop, is_over = self.loop, False
+
+        def step(is_stopping: bool) -> None:
+            if loop.alive and not is_over:
+                (self.pause if is_stopping else self.resume)()
+                self.world.after(stopped_s if is_stopping else running_s, step, not is_stopping)
+
+        def end() -> None:
+            nonlocal is_over
+            is_over = True
+            self.resume()
+
+        step(is_stopping=True)
+        return end
+
+    def run_on(self, core: Core | Meter | None) -> None:
+        """Make its work take time for the rest of this life. A meter gives it a core of its own."""
+        loop = self.loop
+        if loop.thread:
+            loop.thread.leave()
+        if isinstance(core, Meter):
+            core = Core(self.world.timeline, core)
+        loop.thread = core and Thread(core, loop, self.runtime.charges)
+        loop.after(0.0, lambda: None)
 
     def begin(self, work: Coroutine[Any, Any, T]) -> Pending[T]:
         """Start a coroutine inside this process, without letting time pass."""

@@ -3,22 +3,19 @@
 Work takes simulated time here, counted in Python calls, so a run is the same on any machine.
 """
 
-import sys
 from collections import Counter
 from contextlib import contextmanager
-from unittest.mock import patch
 
 import pytest
 
-from benchmarks.busy_loop import BusyLoop
 from simulation.fleet import COMPUTE, Fleet, Layout
 from simulation.world import World
+from simulation.world.cores import CallMeter
 from skerry.runtime.charges import Charges
 from tests.api.route_table import CASES
 from tests.api.things import SITE, Things
 
 CALL_S = 25e-6
-CALLS_A_SAMPLE = 199
 CLIENTS = 16
 MOST_SHARE = 0.9
 FLOOD_S, SETTLED_AFTER_S, PROBE_EVERY_S = 1.6, 1.0, 0.1
@@ -27,29 +24,14 @@ REFUSALS = {(c.path.split("/")[1], c.status): c for c in CASES if c.status >= 40
 FLOODS = [*(case for case in CASES if case.status < 400), *REFUSALS.values()]
 
 
-class CountedLoop(BusyLoop):
-    calls = 0
-
-    @classmethod
-    def meter(cls):
-        return cls.calls * CALL_S
-
-    @classmethod
-    def count(cls, *_):
-        cls.calls += 1
-        if not cls.calls % CALLS_A_SAMPLE:
-            cls.sample()
-
-
 @contextmanager
-def work_taking_time():
-    previous, CountedLoop.is_timed = sys.gettrace(), True
-    sys.settrace(CountedLoop.count)
-    try:
-        yield
-    finally:
-        sys.settrace(previous)
-        CountedLoop.is_timed = False
+def work_taking_time(fleet):
+    nodes = [node for group in fleet.groups for node in fleet.nodes(group)]
+    for node in nodes:
+        node.run_on(CallMeter(CALL_S, fleet.world.random_for(f"samples of {node.name}")))
+    yield
+    for node in nodes:
+        node.run_on(None)
 
 
 @pytest.fixture
@@ -60,17 +42,17 @@ def fleet():
 
 
 @contextmanager
-def counted_fleet(calls=0):
-    CountedLoop.calls = calls
-    with patch("simulation.world.process.Loop", CountedLoop), World(seed=1) as world:
+def counted_fleet(seed=1):
+    with World(seed) as world:
         hosts = {"host_vcpus": 500, "host_ram_mb": 10**6, "host_disk_gb": 10**4}
         fleet = Fleet(world, Layout(sites=2, **hosts)).start()
         fleet.neighbour = fleet.new_tenant("neighbour")
         fleet.watched = {site: fleet.neighbour.boot(site=site) for site in fleet.sites}
-        for group in fleet.groups:
-            for node in fleet.nodes(group):
-                node.loop.charges = node.runtime.charges
         yield fleet
+
+
+def ran_s(node):
+    return node.loop.core_time.ran_s
 
 
 def flood(fleet, case, entries=(SITE, "site-002")):
@@ -96,15 +78,15 @@ def flood(fleet, case, entries=(SITE, "site-002")):
         if world.now < ends_at:
             world.after(PROBE_EVERY_S, probe)
 
-    with work_taking_time():
+    with work_taking_time(fleet):
         for n in range(CLIENTS):
             again(callers[n % len(callers)])
         probe()
         world.run_for(SETTLED_AFTER_S)
-        before_s = {node: node.loop.cpu_s for at in fleet.watched for node in fleet.nodes(at)}
+        before_s = {node: ran_s(node) for at in fleet.watched for node in fleet.nodes(at)}
         world.run_for(span_s := FLOOD_S - SETTLED_AFTER_S)
         assert not all(call.done for call in floods)
-        share = max(node.loop.cpu_s - cpu_s for node, cpu_s in before_s.items()) / span_s
+        share = max(ran_s(node) - cpu_s for node, cpu_s in before_s.items()) / span_s
         world.run_until(lambda: all(call.done for call in floods + probes))
     world.run_for(3)
     return share, probes
@@ -126,11 +108,10 @@ def test_a_flood_of_any_route_leaves_room_for_others_and_causes_no_election(flee
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="the samples can miss a cheap route's requests")
 def test_a_flood_of_a_public_route_leaves_room_wherever_the_samples_fall():
     case = next(case for case in CASES if case.path == "/image/versions")
-    for calls in range(0, CALLS_A_SAMPLE, 4):
-        with counted_fleet(calls) as fleet:
+    for seed in range(50):
+        with counted_fleet(seed) as fleet:
             assert flood(fleet, case)[0] < MOST_SHARE
 
 
@@ -161,7 +142,7 @@ def test_the_index_and_a_far_home_charge_the_project_whose_calls_they_serve(flee
     monkeypatch.setattr(Charges, "charge", note)
     tenant = fleet.tenant.at("site-002")
     server_id = tenant.boot(site=SITE)
-    with work_taking_time():
+    with work_taking_time(fleet):
         for n in range(100):
             tenant.list(f"name=vm|{n}").expect(200)
             tenant.put(f"{COMPUTE}/servers/{server_id}", {"server": {"name": "vm"}}).expect(200)

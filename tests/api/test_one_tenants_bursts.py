@@ -4,23 +4,15 @@ import tracemalloc
 
 import pytest
 
-from benchmarks.busy_loop import BusyLoop
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from simulation.fleet.fleet import PASSWORD
+from simulation.world.cores import Meter
 from skerry.api.gateway import Gateway
 from skerry.runtime import admission
 
 GROUPS = f"{COMPUTE}/os-server-groups"
-
-
-class RenderingLoop(BusyLoop):
-    """Only replies take time, at 50 MB a second."""
-
-    sent_bytes = 0
-
-    @classmethod
-    def meter(cls):
-        return cls.sent_bytes / 50e6
+# Only replies take time.
+RENDERED_BYTES_PER_S = 50e6
 
 
 @pytest.mark.parametrize(
@@ -29,29 +21,28 @@ class RenderingLoop(BusyLoop):
     ids=["from the index", "its own", "from their site"],
 )
 def test_a_burst_of_large_listings_does_not_freeze_their_node(make_fleet, monkeypatch, home, query):
-    finish = Gateway._finish
+    finish, meter = Gateway._finish, Meter()
 
     def count(gateway, visit, response):
-        RenderingLoop.sent_bytes += len(response.body)
+        meter.spent_s += len(response.body) / RENDERED_BYTES_PER_S
         finish(gateway, visit, response)
 
     monkeypatch.setattr(Gateway, "_finish", count)
-    monkeypatch.setattr("simulation.world.process.Loop", RenderingLoop)
     fleet = make_fleet(sites=4, replicas=1)
     metadata = dict.fromkeys(map(str, range(100)), "x" * 255)
     fleet.tenant.launch(site=home, min_count=30, metadata=metadata).expect(202)
     other = fleet.new_tenant("other")
     other.launch(site="site-002", min_count=2, metadata=metadata).expect(202)
     fleet.world.run_for(5)
-    monkeypatch.setattr(RenderingLoop, "is_timed", True)
     tenant = fleet.tenant.at(node := fleet.leader("site-004"))
+    node.run_on(meter)
     calls = [tenant.begin("GET", f"{COMPUTE}/servers/detail?{query}") for _ in range(300)]
     fleet.world.run_until(lambda: any(call.done for call in calls))
     began = fleet.world.now
     assert len(other.at(node).list().expect(200).json["servers"]) == 2
     assert fleet.world.now - began < 1
     fleet.world.run_until(lambda: all(call.done for call in calls))
-    assert node.loop.longest_turn_s < 1
+    assert node.loop.thread.longest_turn_s < 1
     for reply in (call.result().expect(200, 429) for call in calls):
         if reply.status == 200:
             assert reply.headers["skerry-unavailable-sites"] == "0"

@@ -121,8 +121,8 @@ def test_a_page_behind_many_large_ones_is_whole_or_refused(make_fleet, monkeypat
         pages += [fleet.heavy.at(HERE).begin("GET", url) for _ in range(3)]
         pages.append(fleet.tenant.at(HERE).begin("GET", url))
         fleet.world.run_for(0.7)
-    replies = [page.result().expect(200, 503) for page in pages]
-    assert {reply.status for reply in replies} == {200, 503}
+    replies = [page.result().expect(200, 429) for page in pages]
+    assert {reply.status for reply in replies} == {200, 429}
     assert {r.headers["skerry-unavailable-sites"] for r in replies if r.status == 200} == {"0"}
     fleet.world.run_for(60)
     assert every_page(fleet.tenant.at(HERE)) == light

@@ -56,6 +56,10 @@ tests:
       - {series: 'skerry_launch_seconds_bucket{group="b", le="0.6"}', values: 0+100x70}
       - {series: 'skerry_launch_seconds_count{group="a", waited_for_rights="true"}', values: 0+100x70}
       - {series: 'skerry_launch_seconds_count{group="b", waited_for_rights="false"}', values: 0+100x70}
+      - {series: 'skerry_short_of_cpu{group="a"}', values: 1x70}
+      - {series: 'skerry_short_of_cpu{group="b"}', values: 0x60 1 0x10}
+      - {series: 'skerry_pages_shed_total{group="a"}', values: 0+100x70}
+      - {series: 'skerry_pages_shed_total{group="b"}', values: 0+1x70}
       - {series: 'skerry_internal_errors_total{group="a"}', values: 0x60 1x10}
       - {series: 'skerry_internal_errors_total{group="b"}', values: 1x70}
       - {series: 'skerry_audit_entries_lost_total{group="a"}', values: 0+1x70}
@@ -63,7 +67,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 20}]
+        exp_samples: [{labels: "{}", value: 22}]
       - expr: ALERTS{group="b"} or ALERTS{region="b"}
         eval_time: 65m
         exp_samples: []

@@ -219,7 +219,7 @@ def test_one_stall_or_a_short_strain_sheds_nothing(world, group):
 def test_a_starved_member_refuses_most_calls_for_clients_until_it_has_time_again(world, group):
     node = group.nodes["b/3"]
     starve(world, node, 12)
-    calls = [group.begin() for _ in range(20)]
+    calls = [group.begin(members=["b/3"]) for _ in range(20)]
     upkeep = [
         group.caller.begin(group.caller.program.call("b/3", UPKEEP, None, 5)) for _ in range(5)
     ]

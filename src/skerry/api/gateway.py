@@ -1,6 +1,7 @@
 """The way in for every request: route, authenticate, admit, and answer within the deadline."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -32,6 +33,9 @@ from skerry.runtime.workers import Workers
 # A handler that is still running this long after its deadline is cancelled.
 GRACE_S = 1.0
 DEADLINE_STEP_S = 0.05
+# Clients that came back every second would double the calls that a starved node has to refuse.
+LONGEST_RETRY_AFTER_S = 5
+_SHORT_OF_CPU = "This node is overloaded. Nothing was done. Try again shortly, or at another node."
 _PUBLIC, _TOKEN = Access.PUBLIC, Access.TOKEN
 _READS = ("GET", "HEAD")
 
@@ -52,6 +56,7 @@ class Gateway:
         self._runtime = runtime = homes.runtime
         self._tokens, self._now = tokens, runtime.clock.monotonic
         self._random_bits, self._after_sync = runtime.random.getrandbits, homes.replica.after_sync
+        self._strain, self._chance = runtime.strain, runtime.random.random
         digits = f"{self._random_bits(60):015x}"
         # The first half of each request's UUID.
         self._id_stem = f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:]}-8"
@@ -80,6 +85,8 @@ class Gateway:
             try:
                 route, request.params = self.routes.match("GET", request.path)
                 if route.glance:
+                    if (share := self._strain.refused_reads_share) and self._chance() < share:
+                        return self._shed(_Visit(request, respond, began_at, route), share)
                     caller = self._tokens.check(request.headers["x-auth-token"])
                     request.authenticated = caller
                     may = route.access._value_ in caller.roles
@@ -104,13 +111,22 @@ class Gateway:
             if len(request.body) > MAX_BODY_BYTES:
                 raise too_large(request.path)
             route, request.params = self.routes.match(request.method, request.path)
-            visit.route = route
+            visit.route, share = route, self._strain.refused_share
+            if share and not _is_spared(route) and self._chance() < share:
+                return self._shed(visit, share)
             visit.turn = self._admit(request, route, began_at)
         except InDoubt:
             pass
         except Exception as error:
             return self._finish(visit, self._response_to(error, request))
         self._workers.run(self._serve(visit))
+
+    def _shed(self, visit: _Visit, share: float) -> None:
+        """For want of CPU. It reads no token and raises nothing, as either costs as much again."""
+        self._runtime.counts["requests_shed"] += 1
+        response = fault_response(429, _SHORT_OF_CPU, visit.request.path)
+        response.headers["Retry-After"] = f"{math.ceil(share * share * LONGEST_RETRY_AFTER_S)}"
+        self._finish(visit, response)
 
     def _admit(self, request: Request, route: Route, began_at: float) -> Ticket:
         # Each public route queues alone, so that a storm of logins fails no health check.
@@ -128,8 +144,7 @@ class Gateway:
         if request.query and not route.checks_query:
             request.take_only()
         turn = Ticket(project_id, request.method == "DELETE", began_at)
-        # Refusing a health check would only move the load.
-        self._admission.enter(turn, access is _PUBLIC)
+        self._admission.enter(turn)
         return turn
 
     def _answer_glance(
@@ -258,6 +273,12 @@ class Gateway:
                 return
             del self._deadlines[task]
             task.cancel()
+
+
+def _is_spared(route: Route) -> bool:
+    """Refusing a health check would only move the load, and an operator must see the overload."""
+    is_for_operators = route.method == "GET" and route.pattern.startswith("/fleet/")
+    return route.access is _PUBLIC or route.method == "DELETE" or is_for_operators
 
 
 def out_of_time(request: Request) -> SkerryError:

@@ -214,10 +214,16 @@ PUSH: Method[Push, None] = Method("listing.push", Push, None)
 # Its reply shows that the subscriber has worked through every earlier push.
 CONFIRM: Method[None, None] = Method("listing.confirm", None, None)
 PULL: Method[Pull, Part] = Method("listing.pull", Pull, Part, is_bulk=True)
-PAGE: Method[PageRequest, Answer] = Method("listing.page", PageRequest, Answer, may_shed=True)
+PAGE: Method[PageRequest, Answer] = Method(
+    "listing.page", PageRequest, Answer, may_shed=True, is_page=True
+)
 # A page by time of change.
-POLL: Method[PageRequest, Answer] = Method("listing.changes", PageRequest, Answer, may_shed=True)
-SITE_PAGE: Method[PageRequest, SitePage] = Method("listing.site_page", PageRequest, SitePage)
+POLL: Method[PageRequest, Answer] = Method(
+    "listing.changes", PageRequest, Answer, may_shed=True, is_page=True
+)
+SITE_PAGE: Method[PageRequest, SitePage] = Method(
+    "listing.site_page", PageRequest, SitePage, is_page=True
+)
 LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer, may_shed=True)
 # It takes a token and a project. For each site it has one Rendered: some server's id, and a Size.
 USE = Method[tuple[str, str], Answer]("listing.use", tuple[str, str], Answer, may_shed=True)

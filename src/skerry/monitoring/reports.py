@@ -26,6 +26,9 @@ class NodeReport(Struct, frozen=True, omit_defaults=True):
     certificate_seconds_left: float | None = None
     feed_silence_s: float = 0.0
     is_rebuilding_index: bool = False
+    cpu_trouble: str | None = None
+    # The sites whose pages it has lately refused, as its link to them was full.
+    full_links: tuple[str, ...] = ()
 
 
 class Room(Struct, frozen=True):
@@ -116,7 +119,7 @@ class Reporter:
         homes.rpc.serve(GROUP_REPORT, self._group_report, nodes_and_operators)
 
     async def _node_report(self, _peer: Identity, _: None) -> NodeReport:
-        gauges = self._homes.runtime.gauges
+        gauges = (runtime := self._homes.runtime).gauges
         certificate = gauges.get("certificate_seconds_left")
         index_is_ready = gauges.get("listing_index_ready")
         return NodeReport(
@@ -124,6 +127,8 @@ class Reporter:
             certificate() if certificate else None,
             gauges["directory_feed_silence_seconds"](),
             index_is_ready is not None and not index_is_ready(),
+            runtime.strain.trouble(runtime.clock.monotonic()),
+            tuple(self._rpc.sites_behind_full_links()),
         )
 
     async def _group_report(self, peer: Identity, ask: Ask) -> GroupReport:

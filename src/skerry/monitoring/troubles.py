@@ -23,6 +23,8 @@ ADVICE = {
     "no_leader": "Start its stopped nodes. After a power cut, see `skerry group vouch`.",
     "replica": "Start it, or mend its disk or link. If it is lost, see `skerry group replace`.",
     "replica_lag": "Check its disk and its link.",
+    "short_of_cpu": "See what else runs on its machine, and whether it swaps. Give it more cores.",
+    "full_link": "Check whether either site is on a backup link. Clients can ask for fewer rows.",
     "certificate": "Renew `api.certificate`: `skerry rotate status` says how.",
     "directory_feed": "It may not know of new users and revocations. Check its link to the region.",
     "listing_feed": "Other sites list its servers as UNKNOWN. Check its link to the region.",
@@ -88,6 +90,12 @@ def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
             yield Trouble("warning", "directory_feed", group, message)
         if node.is_rebuilding_index:
             yield Trouble("warning", "index", name, "It is rebuilding its listing index.")
+        if node.cpu_trouble:
+            yield Trouble("warning", "short_of_cpu", name, node.cpu_trouble)
+        if sites := node.full_links:
+            named = ", ".join(sites[:3]) + (f" and {len(sites) - 3} more" if sites[3:] else "")
+            message = f"It has refused listings, as its link to {named} is full."
+            yield Trouble("warning", "full_link", name, message)
         yield from _certificate(name, node.certificate_seconds_left)
 
 

@@ -19,6 +19,7 @@ import msgspec
 from skerry.net.link import MAX_FRAME_BYTES, Link
 from skerry.net.link_clock import LinkClock, Seconds, Term
 from skerry.net.packing import Packer, unpack
+from skerry.net.page_window import PageWindow
 from skerry.net.topology import Identity
 from skerry.runtime import Clock
 from skerry.runtime.charges import ticket
@@ -62,6 +63,7 @@ class Method(Generic[Request, Reply]):
     Somebody is waiting for such a call, so `call_group` also treats it as urgent.
     A call that `is_bulk` keeps off the link that carries everything else, if there is another.
     One that `may_detour` goes to a member of the same group through a third, if the store says so.
+    One that `is_page` only reads, and its answer may be held back or refused to spare a full link.
     """
 
     def __init__(
@@ -72,9 +74,10 @@ class Method(Generic[Request, Reply]):
         may_shed: bool = False,
         is_bulk: bool = False,
         may_detour: bool = False,
+        is_page: bool = False,
     ) -> None:
         self.name, self.may_shed, self.is_bulk = name, may_shed, is_bulk
-        self.may_detour = may_detour
+        self.may_detour, self.is_page = may_detour, is_page
         self.decode_request: Callable[[Any], Request] = msgspec.msgpack.Decoder(request).decode
         self.decode_reply: Callable[[Any], Reply] = msgspec.msgpack.Decoder(reply).decode
 
@@ -100,7 +103,17 @@ _decode_seconds = msgspec.msgpack.Decoder(Seconds).decode
 PING, PONG = encode((PROBE, 0, "", None)), encode((ALIVE, 0, "", None))
 # The first probe between two sites, which also says that its sender reads packs. 0.4.0 does not.
 GREETING = encode((PROBE, 0, "", True))
+# The answer to that. It says that a probe's number comes back as a receipt. 0.6.0 gives none.
+WELCOME = encode((ALIVE, 0, "", True))
 MALFORMED = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+
+
+def answer_frame(call_id: int, kind: int, body: Any) -> bytes:
+    frame = encode((kind, call_id, "", body))
+    if len(frame) > MAX_FRAME_BYTES:
+        error = OutcomeUnknown(f"An answer of {len(frame)} bytes is too large to send.")
+        frame = encode((ERROR, call_id, "", PackedError.of(error)))
+    return frame
 
 
 class Call(Generic[Reply]):
@@ -195,6 +208,8 @@ class Channel:
         self.round_trip_s = self._heard_at - link.began_at
         self._probed_at: float | None = None
         self._packer: Packer | None = None
+        # Only between sites.
+        self.pages: PageWindow | None = None
         self.large_frames_at: deque[float] = deque(maxlen=2)
 
     def start(self, is_far: bool = False) -> None:
@@ -234,15 +249,10 @@ class Channel:
                 self._probe_at = now + PATIENCE_S
             self.link.send(encode((MESSAGE, 0, name, body)))
 
-    def answer(self, call_id: int, kind: int, body: Any) -> bytes:
-        frame = encode((kind, call_id, "", body))
-        if len(frame) > MAX_FRAME_BYTES:
-            error = OutcomeUnknown(f"An answer of {len(frame)} bytes is too large to send.")
-            frame = encode((ERROR, call_id, "", PackedError.of(error)))
+    def answer(self, frame: bytes) -> None:
         if self.link.backlog_bytes > 2 * MAX_BACKLOG_BYTES:
             self.close()
         self.send(frame)
-        return frame
 
     def check(self, now: float, excused_s: float) -> None:
         """Probe a link that should have spoken, and close one that is dead or long idle.
@@ -308,6 +318,9 @@ class Channel:
             self._probed_at = now
             self.link.send(PING)
 
+    def _ask_for_receipt(self, number: int) -> None:
+        self.send(encode((PROBE, number, "", None)), may_wait=False)
+
     def _tell_if_due(self, now: float) -> None:
         if now >= self._link_clock.tell_at:
             self.link.send(encode((CLOCK, 0, "", self._link_clock.tell(now))))
@@ -360,9 +373,16 @@ class Channel:
         elif kind == PROBE:
             if frame == GREETING and not self._packer:
                 self._packer = Packer(self.link, self._clock, PACK)
-            self.link.send(PONG)
+                self.link.send(WELCOME)
+            else:
+                self.link.send(encode((ALIVE, envelope.call_id, "", None)))
+        elif kind == ALIVE and envelope.call_id and self.pages:
+            self.pages.take_receipt(envelope.call_id)
         elif kind == ALIVE and self._probed_at is not None:
             self.round_trip_s, self._probed_at = now - self._probed_at, None
+            if frame == WELCOME and not self.pages:
+                ends = self._clock.monotonic, self.send, self._ask_for_receipt
+                self.pages = PageWindow(*ends, self.round_trip_s)
             link_clock.note_trip(self.round_trip_s, now)
             self._tell_if_due(now)
         elif kind == PACK and not is_packed:

@@ -7,6 +7,8 @@ There is one hedge. An attempt that is later than its way's round trip explains 
 the next member, by a way that avoids any carrier that has fallen silent. It is free once the
 attempt is `PATIENCE_S` old. Anything sooner, or a second way to the same member, takes a permit,
 and a late process gets none. A hedge that is answered in good time gives its permit back.
+
+Overloaded ends the call, unless it only says that one member or carrier is slow.
 """
 
 import asyncio
@@ -16,7 +18,8 @@ from typing import Any, Generic, TypeVar
 
 from skerry.net.channel import DOUBT_S, PATIENCE_S, Call
 from skerry.net.retries import KEPT_FOR_FAULTS, PERMITS_A_CALL
-from skerry.net.routes import PASS_ON
+from skerry.net.routes import PASS_ON, Routes
+from skerry.net.slow_members import may_ask_elsewhere, slow_member_in
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.errors import (
@@ -43,15 +46,15 @@ class GroupCall(Generic[Reply]):
         self,
         runtime: Runtime,
         retries: Budget,
+        routes: Routes,
         members: list[str],
         attempt: Callable[[str, float, Collection[str]], Call[Reply]],
-        round_trip_s: Callable[[str], float],
         hedge_after_s: float | None,
     ) -> None:
         """`attempt` is given a member, the time left, and the carriers to shun."""
         self._runtime, self._retries, self._attempt = runtime, retries, attempt
-        self._members, self._untried = members, list(members)
-        self._round_trip_s, self._hedge_after_s = round_trip_s, hedge_after_s
+        self._slow, self._members, self._untried = routes.slow, members, list(members)
+        self._round_trip_s, self._hedge_after_s = routes.round_trip_s, hedge_after_s
         self._now = runtime.clock.monotonic
         self._began_at = self._next_at = self._now()
         self.attempts: dict[Call[Reply], float] = {}
@@ -103,7 +106,7 @@ class GroupCall(Generic[Reply]):
             return math.inf
         if running and self._is_hedge_next:
             free_at = self.attempts[running[-1]] + PATIENCE_S
-            if now < free_at:
+            if now < free_at and not (self._untried and self._untried[0] in self._slow):
                 self._permit(KEPT_FOR_FAULTS if len(self.attempts) == 1 else 0)
             is_stuck = self._shun_silent_carriers(now)
             if now < free_at and not self._has_permit:
@@ -175,7 +178,8 @@ class GroupCall(Generic[Reply]):
         self._may_land |= isinstance(error, OutcomeUnknown)
         self._is_worth_another_round |= isinstance(error, Elsewhere | OutcomeUnknown)
         if isinstance(error, Overloaded):
-            self._untried, self._members, self._next_at = [], [], math.inf
+            if not self._may_go_around(call, error):
+                self._untried, self._members, self._next_at = [], [], math.inf
         elif isinstance(error, Elsewhere) and error.hint in self._untried:
             self._untried.remove(error.hint)
             self._untried.insert(0, error.hint)
@@ -188,6 +192,18 @@ class GroupCall(Generic[Reply]):
             # A group that is leaderless for longer than an election takes may stay so.
             pause_s = min(max(NEXT_ROUND_S, (now - self._began_at - PATIENCE_S) / 4), PATIENCE_S)
             self._next_at += pause_s * self._runtime.random.uniform(0.5, 1.5)
+
+    def _may_go_around(self, call: Call[Reply], error: Overloaded) -> bool:
+        slow = slow_member_in(error)
+        if slow is None or slow not in (call.target, call.next_hop):
+            return False
+        self._slow.add(slow)
+        if not (self._members and may_ask_elsewhere(error, self._runtime)):
+            return False
+        if slow != call.target:
+            self._shun(call, may_try_again=True)
+            return len(self._shunned) == 1
+        return not self._slow.are_most_of(self._members)
 
     def _may_have_landed(self) -> bool:
         return self._may_land or any(call.is_sent for call in self._running)

@@ -15,6 +15,7 @@ import msgspec
 from skerry.net.channel import Method
 from skerry.net.dialer import Dialer, Health
 from skerry.net.mesh import Mesh
+from skerry.net.slow_members import SlowMembers
 from skerry.net.topology import Group, Identity, Topology, group_of
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
@@ -61,6 +62,7 @@ class Routes:
     ) -> None:
         self._clock, self._strain = runtime.clock, runtime.strain
         self._me, self._topology, self._dialer, self._retries = me, topology, dialer, retries
+        self.slow = SlowMembers(runtime)
         self._recent_calls: Counter[str] = Counter()
         self._counting_until = 0.0
         if me.role in ("site", "region"):
@@ -70,6 +72,8 @@ class Routes:
     def reluctance(self, member: str) -> int:
         """Lower for a member that can be reached sooner."""
         health = self._dialer.health(member)
+        if health < Health.OVERDUE and member in self.slow:
+            return 2 + Health.OVERDUE
         if health is Health.SOUND or member == self._me.name:
             return 0
         if health is Health.UNLINKED and (site := self.far_site_of(member)):
@@ -86,6 +90,7 @@ class Routes:
             return door
         relays = self._mesh.relays_in(site.region)
         relays = [name for name in relays if name not in shunned] or relays
+        relays = [name for name in relays if name not in self.slow] or relays
         relay = min(relays, key=dialer.health, default=member)
         if relay not in shunned and dialer.health(relay) is Health.SOUND:
             return relay

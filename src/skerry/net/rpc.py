@@ -98,6 +98,7 @@ class Rpc(Server):
         # The member through which another of this group is reached just now, if not directly.
         self.carrier_for: Callable[[str], str | None] = lambda _: None
         if any_node(self.identity):
+            runtime.charges.is_short_handed = self._lacks_a_member
             self.serve(GO_AROUND, self._carry_call_around, self.own_group)
             self.serve(COME_AROUND, self._serve_carried, self.own_group)
             self.receive(GO_AROUND, self._carry_message_around, self.own_group)
@@ -232,9 +233,7 @@ class Rpc(Server):
 
         last = self._last_answered.get((group, method.name), "") if members is None else ""
         order = self._order(group, last, members)
-        call = GroupCall(
-            self.runtime, self._retries, order, attempt, self._routes.round_trip_s, hedge_after_s
-        )
+        call = GroupCall(self.runtime, self._retries, self._routes, order, attempt, hedge_after_s)
         try:
             self._last_answered[group, method.name], reply = await call.run(
                 group, timeout_s, has_effects
@@ -252,9 +251,7 @@ class Rpc(Server):
 
         order = self._order(group, first)
         after_s = HEDGE_URGENT_POST_AFTER_S if is_urgent else HEDGE_AFTER_S
-        call = GroupCall(
-            self.runtime, self._retries, order, attempt, self._routes.round_trip_s, after_s
-        )
+        call = GroupCall(self.runtime, self._retries, self._routes, order, attempt, after_s)
         try:
             await call.run(group, DELIVER_WITHIN_S, has_effects=False)
         except (OutcomeUnknown, Unavailable):
@@ -293,6 +290,10 @@ class Rpc(Server):
             nearest = sorted(everyone, key=lambda m: (m.name != self.name, m.site != self.site))
             self._members[group] = [member.name for member in nearest]
         return self._members[group]
+
+    def _lacks_a_member(self) -> bool:
+        others = (name for name in self.topology.names_in(self.group) if name != self.name)
+        return any(self._dialer.health(name) is not Health.SOUND for name in others)
 
     def _own_region(self, peer: Identity) -> bool:
         return regions(peer) and group_of(peer.name) == self.topology.group(self.site).region

@@ -13,12 +13,16 @@ from skerry.net.channel import (
     CALL,
     ERROR,
     MALFORMED,
+    PONG,
     REPLY,
     Call,
     Channel,
     Envelope,
     Method,
+    answer_frame,
 )
+from skerry.net.page_window import UNCOUNTED_BYTES, PageWindow
+from skerry.net.slow_members import SLOW
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.net.twins import Twins
 from skerry.runtime import Runtime
@@ -41,6 +45,7 @@ Reply = TypeVar("Reply")
 Allow = Callable[[Identity], bool]
 
 MAX_CALLS_PER_CONNECTION = 8192
+FULL_LINK_SHOWS_FOR_S = 30.0
 
 
 class _Handler(NamedTuple):
@@ -63,6 +68,13 @@ class Server:
         self._calls: dict[str, _Handler] = {}
         self._messages: dict[str, _Handler] = {}
         self._twins = Twins()
+        # When a page for each site was last refused.
+        self._full_at: dict[str, float] = {}
+        runtime.gauges["refused_share"] = lambda: runtime.strain.refused_share
+        runtime.gauges["crowding"] = lambda: runtime.strain.crowding
+        runtime.counts["pages_shed"] = 0  # An alert on its rate needs it from the start.
+        now = runtime.clock.monotonic
+        runtime.gauges["short_of_cpu"] = lambda: runtime.strain.trouble(now()) is not None
         self.admission, self._paced = Admission(runtime), runtime.charges.paced
         self._workers = Workers(lambda work: runtime.spawn(work, "serve calls"))
 
@@ -157,12 +169,42 @@ class Server:
         try:
             self._admit(channel, deadline)
             caller = self._caller(channel.peer, envelope.origin)
+            handler = self._calls.get(envelope.method)
+            if channel.pages and handler and handler.method.is_page:
+                return await self._serve_page(channel, channel.pages, envelope, caller)
             reply = await self._answer(caller, envelope.method, envelope.body)
-            self._twins.answer(channel, envelope, REPLY, reply)
+            self._twins.answer(channel, envelope, answer_frame(envelope.call_id, REPLY, reply))
         except SkerryError as error:
-            self._twins.answer(channel, envelope, ERROR, PackedError.of(error.with_traceback(None)))
+            self._refuse(channel, envelope, error.with_traceback(None))
         finally:
             channel.serving -= 1
+
+    async def _serve_page(
+        self, channel: Channel, window: PageWindow, envelope: Envelope, caller: Identity
+    ) -> None:
+        project_id = envelope.payer[0] if envelope.payer else ""
+        refuse = partial(self._refuse_page, channel, envelope)
+        if window.turns_away(project_id):
+            return refuse()
+        reply = await self._answer(caller, envelope.method, envelope.body)
+        if len(frame := answer_frame(envelope.call_id, REPLY, reply)) <= UNCOUNTED_BYTES:
+            return self._twins.answer(channel, envelope, frame)
+        self._twins.answer_second(channel, envelope, frame if window.has_room_to_spare else PONG)
+        window.offer(frame, project_id, refuse)
+
+    def _refuse_page(self, channel: Channel, envelope: Envelope) -> None:
+        """Either end's link may be the thin one, so the caller may ask another member."""
+        self.runtime.counts["pages_shed"] += 1
+        self._full_at[channel.peer.site] = self.runtime.clock.monotonic()
+        message = (
+            f"The link from {self.name} to {channel.peer.site} is full of other pages. "
+            "Try again shortly, or ask for fewer servers."
+        )
+        self._refuse(channel, envelope, Overloaded(message, **{SLOW: self.name}))
+
+    def sites_behind_full_links(self) -> list[str]:
+        since = self.runtime.clock.monotonic() - FULL_LINK_SHOWS_FOR_S
+        return sorted(site for site, at in self._full_at.items() if at > since)
 
     def _serve_promptly(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
         """In a context of its own, which costs less than putting the caller's back."""
@@ -185,9 +227,13 @@ class Server:
     def _send_reply(self, channel: Channel, envelope: Envelope, reply: asyncio.Future[Any]) -> None:
         channel.serving -= 1
         if (error := reply.exception()) is None:
-            return self._twins.answer(channel, envelope, REPLY, reply.result())
-        failure = self._for_caller(error, envelope.method)
-        self._twins.answer(channel, envelope, ERROR, PackedError.of(failure))
+            frame = answer_frame(envelope.call_id, REPLY, reply.result())
+            return self._twins.answer(channel, envelope, frame)
+        self._refuse(channel, envelope, self._for_caller(error, envelope.method))
+
+    def _refuse(self, channel: Channel, envelope: Envelope, error: SkerryError) -> None:
+        frame = answer_frame(envelope.call_id, ERROR, PackedError.of(error))
+        self._twins.answer(channel, envelope, frame)
 
     def _admit(self, channel: Channel, deadline: float) -> None:
         if deadline != math.inf and self.runtime.clock.monotonic() >= deadline:
@@ -202,13 +248,15 @@ class Server:
         handler, turn = self._handler(peer, name), ticket.get()
         if not (turn and (handler.method.may_shed or self._is_paced_stranger(peer, turn))):
             return await self._run(handler, peer, _request_in(body, handler.method))
-        self.admission.enter(turn, is_spared=True)  # A strained node has shed its share by now.
+        self.admission.enter(turn)
         try:
             if turn.granted:
                 await turn.granted
             return await self._run(handler, peer, _request_in(body, handler.method))
         except Overloaded as error:
             self.admission.leave(turn, error)
+            if self.runtime.strain.late_s and turn.project_id not in self._paced:
+                error.details[SLOW] = self.name
             raise
         finally:
             self.admission.leave(turn)
@@ -228,9 +276,13 @@ class Server:
         return handler
 
     def _shed_some(self, peer: Identity) -> None:
-        if peer.role == "site" and self.runtime.strain.should_shed():
+        """A member of this group has nobody else to ask, and a delete frees more than it costs."""
+        strain, turn = self.runtime.strain, ticket.get()
+        is_spared = peer.role != "site" or self.own_group(peer) or (turn and turn.is_delete)
+        if not is_spared and self.runtime.random.random() < strain.shed_share:
             self.runtime.counts["calls_shed"] += 1
-            raise Overloaded(f"{self.name} is overloaded. Nothing was done. Try again shortly.")
+            message = f"{self.name} is overloaded. Nothing was done. Try again shortly."
+            raise Overloaded(message, **{SLOW: self.name})
 
     async def _run(self, handler: _Handler, peer: Identity, request: Any) -> Any:
         try:

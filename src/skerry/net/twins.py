@@ -6,8 +6,6 @@ calls that are safe to repeat are sent so, and a caller believes the refusal of 
 only when it has come on both links. So forgetting a call here costs work, never a right answer.
 """
 
-from typing import Any
-
 from skerry.net.channel import PONG, Channel, Envelope
 
 MAX_UNPAIRED = 1024
@@ -34,9 +32,13 @@ class Twins:
             unpaired[key] = channel
         return True
 
-    def answer(self, channel: Channel, envelope: Envelope, kind: int, body: Any) -> None:
-        frame = channel.answer(envelope.call_id, kind, body)
-        if not envelope.twin or (key := (channel.peer.name, envelope.twin)) not in self._unpaired:
+    def answer(self, channel: Channel, envelope: Envelope, frame: bytes) -> None:
+        channel.answer(frame)
+        if envelope.twin:
+            self.answer_second(channel, envelope, frame)
+
+    def answer_second(self, channel: Channel, envelope: Envelope, frame: bytes) -> None:
+        if (key := (channel.peer.name, envelope.twin)) not in self._unpaired:
             return
         if len(frame) > MAX_TWIN_ANSWER_BYTES:
             frame = PONG  # The other link is owed a sign of life.

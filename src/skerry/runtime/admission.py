@@ -62,7 +62,7 @@ class Admission:
         # Given a timeout, it makes one round trip through the queues behind this process.
         self.mark: Callable[[float], Awaitable[object]] = lambda _: asyncio.sleep(0)
         self._runtime, self._now = runtime, runtime.clock.monotonic
-        self._strain, self._charges = runtime.strain, runtime.charges
+        self._charges = runtime.charges
         self._paced, self._seen = runtime.charges.paced, runtime.charges.seen
         self._running: dict[Ticket, None] = {}
         self._running_of: dict[str, int] = {}
@@ -80,13 +80,10 @@ class Admission:
         """Whether a read that costs less than its turn would may go without one."""
         if project_id not in self._seen:
             self._charges.see(project_id)
-        return not (project_id in self._paced or self._strain.shed_share)
+        return project_id not in self._paced
 
-    def enter(self, ticket: Ticket, is_spared: bool = False) -> None:
-        """A node that is short of CPU refuses a share of requests at once, but no spared one."""
-        strain, project_id = self._strain, ticket.project_id
-        if strain.shed_share and not (is_spared or ticket.is_delete) and strain.should_shed():
-            raise self._shed_one(ticket)
+    def enter(self, ticket: Ticket) -> None:
+        project_id = ticket.project_id
         if project_id not in self._seen:
             self._charges.see(project_id)
         queue = self._waiting.get(project_id)

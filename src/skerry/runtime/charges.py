@@ -22,6 +22,8 @@ REVIEW_EVERY_S = 0.025
 SHARE_MEMORY_S, COST_MEMORY_S = 0.2, 1.0
 # Shares of the core. A process has room below the first, and for a lone project below the second.
 ROOM_SHARED, ROOM_ALONE = 0.7, 0.95
+# Nobody is then paced for long, and projects share a full core by taking turns.
+ROOM_SHORT_HANDED = 1.0
 # A project is never held below this share of the core, nor below this share of all projects' use.
 LEAST_SHARE, FAIR_SHARE = 0.1, 0.4
 # A project is alone once no other has been seen for this long.
@@ -65,6 +67,8 @@ class Charges:
         self._latest_seen: list[tuple[str, float]] = []
         self._now, self._counts, self._reviewed_at = now, counts, now()
         self._busy = 0.0
+        # While its group lacks a member, it needs its spare room for that member's clients.
+        self.is_short_handed: Callable[[], bool] = lambda: False
         self._leader: str | None = None
         self._catches_up_until = -math.inf
         self._shares: dict[str, float] = {}
@@ -143,7 +147,8 @@ class Charges:
         """All the room that the rest of the process's work leaves."""
         own = self._shares.get(project_id, 0.0)
         is_alone = all(name == project_id for name, _ in self._latest_seen)
-        room = (ROOM_ALONE if is_alone else ROOM_SHARED) - (self._busy - own)
+        most = ROOM_SHORT_HANDED if self.is_short_handed() else ROOM_SHARED
+        room = max(most, ROOM_ALONE * is_alone) - (self._busy - own)
         return max(room, LEAST_SHARE, (everybodys - own) * FAIR_SHARE / (1 - FAIR_SHARE))
 
 

@@ -16,7 +16,7 @@ from typing import Any, Protocol, TypeVar
 from skerry.native import SteadyClock
 from skerry.runtime.charges import Charges
 from skerry.runtime.long_work import LongWork
-from skerry.runtime.strain import Strain
+from skerry.runtime.strain import Strain, kernels_core_time
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -99,4 +99,5 @@ def _exit(error: BaseException) -> None:
 
 
 def real_runtime() -> Runtime:
-    return Runtime(SystemClock(), Random(), secrets.token_bytes, _in_thread, _exit)
+    strain = Strain(kernels_core_time())
+    return Runtime(SystemClock(), Random(), secrets.token_bytes, _in_thread, _exit, strain=strain)

@@ -1,17 +1,28 @@
-"""How late this process runs, and so how much of its clients' work it should refuse.
+"""Whether this process is short of CPU, and so how much of its clients' work it should refuse.
 
-A process that is short of CPU has its queues in the kernel, where it cannot see them. What it can
-see is that its timers are late. One stall says nothing, so it goes by the median of several
-timers, which it sets often only while they are late (see journal/design/collapse.md).
+Its queues are then in the kernel, where it cannot see them. It goes by two signs in their place.
+
+A *slow* process has late timers. One stall says nothing, so it goes by the median of several
+timers, which it sets often only while they are late. It also turns other nodes' calls away.
+
+A *crowded* one spends much of its time waiting for a core, and little of it running. Its timers may
+still be on time, but the kernel shares cores equally, so busier processes may be starving beside
+it. Once it knows of a slow one, it takes on less new work, which leaves that one room. It gives up
+the dear work first, and reads that its own site can answer last (journal/design/short-of-cpu.md).
 """
 
 import asyncio
+import math
+import os
+import weakref
 from collections import deque
 from collections.abc import Callable
+from itertools import count
+from typing import NamedTuple
 
 LATE_S = 0.05
 LOOK_EVERY_S = 0.1
-SAMPLES = 5
+SAMPLES, STALLS = 5, 3
 # A call waits about five times for some process to run, so past these it would take seconds.
 SHED_FROM_S = 0.1
 SHED_MOST_AT_S = 0.4
@@ -19,47 +30,121 @@ MOST_SHED = 0.9
 # A shorter strain may be a burst, which is served in full.
 STANDING_S = 2.0
 
+# Waiting this many times as long as it runs is ordinary sharing of a machine.
+FAIR_WAIT = 10
+# Shares of its time that it waits beyond that. Refusals of dear work rise from the first to the
+# second, and those of cheap reads from the second to the third.
+CROWDED, VERY_CROWDED, MOST_CROWDED = 0.1, 0.3, 0.8
+# Making room ends the refusals that showed the need for it, so they are remembered for long.
+MAKE_ROOM_FOR_S = 60.0
+MOST_REFUSED = 0.97
+CROWDING_MEMORY_S = 2.0
+# Stops that keep in step with its sleeps would never show, so now and then it wakes in between.
+LOOK_BETWEEN_EVERY, LOOK_BETWEEN_AFTER_S = 4, 0.55
+SCHEDULERS_TOTALS = "/proc/thread-self/schedstat"
+
+
+class CoreTime(NamedTuple):
+    """Totals for the thread of the event loop."""
+
+    ran_s: float = 0.0
+    # While it was ready to run, and no core was free.
+    waited_s: float = 0.0
+
 
 class Strain:
-    def __init__(self) -> None:
-        self.late_s = 0.0
+    def __init__(self, core_time: Callable[[], CoreTime] = CoreTime) -> None:
+        self.late_s = self.crowding = 0.0
+        # Of other nodes' calls for their clients, which only a slow process refuses.
         self.shed_share = 0.0
+        # Of its own clients' new work.
+        self.refused_share = self.refused_reads_share = 0.0
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
-        self._owed = self._strained_for_s = 0.0
+        self._strained_for_s = 0.0
+        self._makes_room_until = -math.inf
+        # When each of the latest late timers was due, and how late it was.
+        self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
+        self._core_time, self._sleeps = core_time, count()
+        self._looked: tuple[float, CoreTime] | None = None
 
     @property
     def was_late_lately(self) -> bool:
-        return any(self._samples)
+        """If so, it does nothing that only saves time, and does not blame others for a delay."""
+        return self.crowding > CROWDED or any(self._samples)
 
-    def should_shed(self) -> bool:
-        """True for `shed_share` of those who ask."""
-        self._owed += self.shed_share
-        if self._owed < 1:
-            return False
-        self._owed -= 1
-        return True
+    def trouble(self, now: float) -> str | None:
+        """In an operator's words, if it is short of CPU."""
+        if self.refused_share:
+            return f"It is short of CPU, and refuses {self.refused_share:.0%} of new work."
+        # One that runs well between long stops refuses nothing.
+        if len(self._stalls) == STALLS:
+            usual_s = sorted(late_s for _, late_s in self._stalls)[STALLS // 2]
+            if STALLS * usual_s > (now - self._stalls[0][0]) / 2:
+                return f"It is short of CPU, and keeps stopping for {usual_s:.1f} s."
+        return None
+
+    def note_slow_process(self, now: float) -> None:
+        self._makes_room_until = now + MAKE_ROOM_FOR_S
 
     async def sleep(self, now: Callable[[], float], duration_s: float) -> float:
         """Somebody must keep calling this. Returns how much of the time was lost to lateness."""
         ends_at, lost_s = now() + duration_s, 0.0
+        looks_between = not next(self._sleeps) % LOOK_BETWEEN_EVERY
         while (left_s := ends_at - now()) > 0:
-            nap_s = LOOK_EVERY_S if self.was_late_lately else left_s
+            is_watchful = looks_between or self.was_late_lately
+            nap_s = min(left_s, LOOK_BETWEEN_AFTER_S) if is_watchful else left_s
+            nap_s = LOOK_EVERY_S if any(self._samples) else nap_s
             due = now() + nap_s
             await asyncio.sleep(nap_s)
             late_s = now() - due
-            self._note(late_s if late_s > LATE_S else 0.0)
+            self._note_lateness(late_s if late_s > LATE_S else 0.0)
+            self._note_crowding(now())
+            if late_s > SHED_MOST_AT_S:
+                self._stalls.append((due, late_s))
             lost_s += self._samples[-1]
             if nap_s >= left_s:
                 break
         return lost_s
 
-    def _note(self, late_s: float) -> None:
+    def _note_lateness(self, late_s: float) -> None:
         self._samples.append(late_s)
         self.late_s = sorted(self._samples)[SAMPLES // 2]
         if self.late_s:
             self._strained_for_s += LOOK_EVERY_S + late_s
-        elif not self.was_late_lately:
+        elif not any(self._samples):
             self._strained_for_s = 0.0
-        excess = (self.late_s - SHED_FROM_S) / (SHED_MOST_AT_S - SHED_FROM_S)
-        is_shedding = excess > 0 and self._strained_for_s > STANDING_S
-        self.shed_share = MOST_SHED * min(excess, 1.0) if is_shedding else 0.0
+        share = MOST_SHED * _how_far(self.late_s, SHED_FROM_S, SHED_MOST_AT_S)
+        self.shed_share = share if self._strained_for_s > STANDING_S else 0.0
+
+    def _note_crowding(self, now: float) -> None:
+        before, self._looked = self._looked, (now, total := self._core_time())
+        if before and (span_s := now - before[0]) > 0:
+            ran_s, waited_s = total.ran_s - before[1].ran_s, total.waited_s - before[1].waited_s
+            latest = _how_far(waited_s - FAIR_WAIT * ran_s, 0.0, span_s)
+            self.crowding += (latest - self.crowding) * -math.expm1(-span_s / CROWDING_MEMORY_S)
+        # Several late timers would take seconds, in which a crowded process falls far behind.
+        if self.shed_share or (self.crowding > CROWDED and self._samples[-1] > 2 * SHED_FROM_S):
+            self.note_slow_process(now)
+        most = MOST_REFUSED if now < self._makes_room_until else 0.0
+        dear = most * _how_far(self.crowding, CROWDED, VERY_CROWDED)
+        reads = most * _how_far(self.crowding, VERY_CROWDED, MOST_CROWDED)
+        self.refused_share = max(self.shed_share, dear)
+        self.refused_reads_share = max(self.shed_share, reads)
+
+
+def _how_far(value: float, start: float, end: float) -> float:
+    return min(max((value - start) / (end - start), 0.0), 1.0)
+
+
+def kernels_core_time() -> Callable[[], CoreTime]:
+    """Of this thread. A kernel without CONFIG_SCHED_INFO does not say, so only lateness shows."""
+    if not os.path.exists(SCHEDULERS_TOTALS):
+        return CoreTime
+    descriptor = os.open(SCHEDULERS_TOTALS, os.O_RDONLY)
+
+    def read() -> CoreTime:
+        ran_ns, waited_ns, _ = os.pread(descriptor, 100, 0).split()
+        return CoreTime(int(ran_ns) / 1e9, int(waited_ns) / 1e9)
+
+    weakref.finalize(read, os.close, descriptor)
+    return read

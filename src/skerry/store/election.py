@@ -58,13 +58,17 @@ class ElectionTimer:
     def is_election_overdue(self, now: float) -> bool:
         return now - self._heard_at > 2 * self._timing.election_s[1]
 
-    def has_expired(self, now: float) -> bool:
+    def has_expired(self, now: float, is_short_of_cpu: bool) -> bool:
         late_s, heartbeat_s = now - self.deadline, self._timing.heartbeat_s
         if late_s > (heartbeat_s if self._excuses else LATE_TICK_S) and self._excuses < MAX_EXCUSES:
             # This process was not running, so the leader's messages may be waiting in a socket.
             # If that goes on, the machine is short of time, and the leader's may be too.
             self.deadline = now + (min(2 * late_s, MAX_STRAIN_S) if self._excuses else heartbeat_s)
             self._excuses += 1
+        is_patient = is_short_of_cpu and not self._has_lost_leader
+        if is_patient and self.deadline <= now < self._heard_at + self._timeout_s + MAX_STRAIN_S:
+            # It would lead no better, and an election would add to everybody's work.
+            self.deadline = now + heartbeat_s
         return now >= self.deadline
 
     def await_votes(self, now: float, is_pre_vote: bool) -> None:

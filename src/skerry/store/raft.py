@@ -136,7 +136,7 @@ class Raft:
             elif self.is_starved and not self.leadership.successor:
                 self._escape_starvation(self.leadership, now)
             return
-        if self._timer.has_expired(now):
+        if self._timer.has_expired(now, self.is_late):
             self._set_leader(None)
             self._campaign(now, is_pre_vote=True)
         if self.recovery and now >= self.recovery.deadline:

@@ -36,3 +36,25 @@ def test_a_site_that_waits_for_the_operator_names_the_command(fleet):
         node.start()
     fleet.world.run_for(10)
     assert "vouch" in fleet.anonymous.at(nodes[0]).get("/healthz").expect(503).json["cause"]
+
+
+def test_a_slow_node_is_not_healthy_unless_its_whole_site_is_as_slow(fleet):
+    slow, *others = fleet.nodes("site-001")
+    client, ends = fleet.anonymous.at(slow), [slow.stutter(0.33, 0.04)]
+    fleet.world.run_for(8)
+    assert "short of CPU" in client.get("/healthz").expect(503).json["cause"]
+    ends += [node.stutter(0.33, 0.04) for node in others]
+    fleet.world.run_for(8)
+    client.get("/healthz").expect(200)
+    for end in ends:
+        end()
+    fleet.world.run_for(2)
+    client.get("/healthz").expect(200)
+
+
+def test_one_long_pause_leaves_a_node_healthy_once_it_has_woken(fleet):
+    (node := fleet.followers("site-001")[0]).pause()
+    fleet.world.run_for(20)
+    node.resume()
+    fleet.world.run_for(2)
+    fleet.anonymous.at(node).get("/healthz").expect(200)

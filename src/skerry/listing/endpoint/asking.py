@@ -34,9 +34,16 @@ from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
 from skerry.models.servers import Server
 from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
+from skerry.net.slow_members import may_ask_elsewhere
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errands import TIMEOUT_S, time_left
-from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unauthenticated, Unavailable
+from skerry.runtime.errors import (
+    Forbidden,
+    OutcomeUnknown,
+    Overloaded,
+    Unauthenticated,
+    Unavailable,
+)
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -86,6 +93,8 @@ class _Inquiry:
     best: _Asked | None = None
     regions: list[asyncio.Task[None]] = field(default_factory=list)
     was_kept_waiting: bool = False
+    # Of a region that had no index node with room. It stands unless another region answers.
+    refusal: Overloaded | None = None
 
     @property
     def is_settled(self) -> bool:
@@ -200,6 +209,8 @@ class Indexes:
             if silent and patience.insists and not inquiry.is_usable:
                 await self._wait(inquiry, silent, last_at)
                 inquiry.was_kept_waiting = not all(task.done() for task in silent)
+            if inquiry.refusal and not inquiry.is_usable:
+                raise inquiry.refusal
             return inquiry.best
         finally:
             for task in tasks:
@@ -232,6 +243,11 @@ class Indexes:
             except NO_ANSWER as error:
                 if error.details.get("by_clock"):
                     raise
+                return
+            except Overloaded as error:
+                if inquiry.refusal or not may_ask_elsewhere(error, self._rpc.runtime):
+                    raise
+                inquiry.refusal = error
                 return
             finally:
                 self._waiting_on[first] -= 1

@@ -1,0 +1,71 @@
+"""Every node of a fleet shares one core with other programs, which never rest."""
+
+import pytest
+
+from simulation.fleet import COMPUTE
+from simulation.world.cores import Core, Meter
+from skerry.runtime import strain
+from tests.overload.loads import refused, share, steadily, took_s
+
+HERE, THERE = "site-001", "site-002"
+CALLBACK_S, OTHER_PROGRAMS = 0.0001, 50
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    fleet = make_fleet(hosts=20)
+    fleet.web = fleet.new_tenant("web", instances=-1, cores=-1, ram=-1).at(fleet.leader(HERE))
+    fleet.paths = {site: f"{COMPUTE}/servers/{fleet.web.boot(site=site)}" for site in fleet.sites}
+    fleet.everybody = [node for group in fleet.groups for node in fleet.nodes(group)]
+    fleet.core = Core(fleet.world.timeline, Meter(CALLBACK_S))
+    fleet.core.runnable += OTHER_PROGRAMS
+    for node in fleet.everybody:
+        node.run_on(fleet.core)
+    return fleet
+
+
+def load(fleet, seconds):
+    world, client = fleet.world, fleet.web
+    launches = steadily(world, 2, seconds, lambda _: client.begin_launch(1, HERE))
+    reads = steadily(world, 4, seconds, lambda _: client.begin("GET", fleet.paths[HERE]))
+    steadily(world, 1, seconds, lambda _: client.begin("GET", fleet.paths[THERE]))
+    world.run_for(seconds)
+    return launches, reads
+
+
+def test_a_crowded_node_refuses_nothing_while_it_knows_of_no_slow_one(fleet):
+    launches, reads = load(fleet, 20)
+    assert fleet.leader(HERE).runtime.strain.crowding > strain.VERY_CROWDED
+    assert not refused(launches + reads)
+
+
+def test_it_makes_room_for_a_slow_one_by_refusing_dear_work_first(fleet):
+    ends = [node.stutter(0.5, 0.09) for node in fleet.nodes(THERE)]
+    load(fleet, 10)
+    for end in ends:
+        end()
+    launches, reads = load(fleet, 30)
+    assert share(launches, 429) > 0.6 and share(reads, 200) > 0.8
+    assert took_s(refused(launches), 50) < 0.1
+    for call in launches:
+        if call.result().expect(202, 429).status == 202:
+            fleet.web.wait_for(call.result().id, "ACTIVE", within_s=5)
+
+    fleet.core.runnable -= OTHER_PROGRAMS
+    fleet.world.run_for(5)
+    assert not any(map(refused, load(fleet, 10)))
+
+
+def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one(fleet):
+    fleet.core.runnable += 4 * OTHER_PROGRAMS
+    fleet.world.run_for(10)
+    (leader := fleet.leader(HERE)).pause()
+    fleet.world.run_for(2.5)
+    leader.resume()
+    fleet.world.run_for(5)
+    assert fleet.leader(HERE) is leader
+    others = fleet.followers(HERE)
+    leader.kill()
+    fleet.world.run_for(1)
+    assert leader.name not in [node.program.homes.leader for node in others]
+    assert fleet.leader(HERE) in others
