@@ -43,7 +43,12 @@ a report or a [fence](fencing.md).
 | The agent says whether the image, flavor or disk is at fault | Chosen. Such a failure costs the server one of three tries, and the host nothing. |
 
 A host's own fault costs the server a quarter of a try. With no cost at all, a fault that no agent recognises would
-walk through a whole site. A failing host is ranked last and never barred, so a wrong count cannot refuse a launch.
+walk through a whole site.
+
+At first a failing host was only ranked last, so that a wrong count could never refuse a launch. The first chaos run with
+a broken host showed the flaw: at a nearly full site, only that host has room for a large flavor, and 7 of 4,008 servers
+got 202 and then failed. A resting host is now barred while any host is sound. Its first failures, and a trial, can still
+end in ERROR at a site that has no other room.
 
 The cap of eight unfinished boots is a rank too. A hard cap would refuse a batch of 100 at a site of three hosts. It is
 counted in memory, as a stored count would add a row to every boot's report.

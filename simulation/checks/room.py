@@ -18,7 +18,7 @@ class Room:
         """For a launch that is in no server group."""
         slots: Counter[str] = Counter()
         for name, host in self._before.items():
-            if self._records.hosts.get(name) is host and host.takes_guests:
+            if self._records.hosts.get(name) is host and host.takes_guests and not host.is_failing:
                 free = host.free
                 slots[host.site] += max(
                     0, min(free.vcpus // shape.vcpus, free.ram_mb // shape.ram_mb)

@@ -61,13 +61,32 @@ def test_a_failing_host_rests_and_is_taken_back_after_a_trial(breaking):
     assert [breaking.host(name).failed_boots for name in BROKEN] == [FAILING_AT + 1, 0, 0]
 
 
-def test_a_failing_host_is_still_used_when_no_other_has_room(site):
+def test_a_launch_that_only_a_failing_host_has_room_for_goes_to_another_site(make_site):
+    site = make_site(sites=2)
     site.misbehave(boot_fails_on=(HOST_1,))
+    site.tenant.launch(1, site.name, min_count=16).expect(202)
+    site.world.run_for(1)
+    site.tenant.launch(1, site.name).expect(409)
+    assert site.host_of(site.tenant.boot()).startswith("site-002")
+    site.world.run_for(LONGEST_REST_S)
+    site.tenant.launch(1, site.name, min_count=2).expect(409)
+
+    site.misbehave()
+    site.agent.kill()
+    site.agent.start()
+    site.world.run_for(1)
+    site.tenant.launch(1, site.name, min_count=16).expect(202)
+    site.world.run_for(1)
+    assert statuses(site) == {"ACTIVE": 32}
+
+
+def test_a_site_whose_hosts_have_all_failed_still_takes_launches(site):
+    site.misbehave(boot_fails_on=("*",))
     site.tenant.launch(min_count=8).expect(202)
     site.world.run_for(1)
-    assert site.host(HOST_1).failed_boots >= FAILING_AT
+    assert site.host(HOST_1).is_failing and site.host(HOST_2).is_failing
     site.misbehave()
-    assert site.cores_that_fit() == 24
+    site.tenant.boot()
 
 
 def test_a_drain_passes_over_broken_hosts(breaking):

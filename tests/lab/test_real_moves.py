@@ -110,6 +110,21 @@ def test_a_cut_site_boots_its_whole_reserve_from_one_hosts_image_or_a_staged_one
     hosts.wait_for(waiting, "ACTIVE")
 
 
+def test_an_affinity_groups_guests_leave_together_with_their_disks(make_hosts):
+    hosts = make_hosts()
+    send, group = hosts.tenant.at(SITE).send, {"name": "pair", "policy": "affinity"}
+    made = send("POST", "/compute/v2.1/os-server-groups", {"server_group": group}).expect(200)
+    server = {"name": "vm", "flavorRef": "42", "imageRef": BOOTABLE_IMAGE, "networks": "none"}
+    body = {"server": server, "os:scheduler_hints": {"group": made.json["server_group"]["id"]}}
+    ids = [send("POST", SERVERS, body).expect(202).json["server"]["id"] for _ in range(2)]
+    for server_id in ids:
+        hosts.wait_for(server_id, "ACTIVE", "boot 1")
+    assert sorted(hosts.desk.run("host", "drain", FIRST)["moved"]) == sorted(ids)
+    for server_id in ids:
+        hosts.wait_for(server_id, "ACTIVE", "boot 2")
+        assert (hosts.running_on(server_id), hosts.disks(FIRST)) == ([SECOND], [])
+
+
 def test_a_drain_empties_a_host_and_a_file_survives_that_and_a_reverted_resize(make_hosts):
     hosts = make_hosts()
     server_id, found = hosts.boot_with_file()

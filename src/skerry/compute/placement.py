@@ -85,8 +85,8 @@ class Scheduler:
     that has too little room. So only a refusal reads every host. For plain launches a window yields
     a round of hosts. That is a hint: each host in it is read again before use.
 
-    A host that is lost gets a guest only if that is bound to it. One that fails its boots comes
-    after every other, but for a trial now and then.
+    A host that is lost gets a guest only if that is bound to it. One that has failed a boot comes
+    after every other, but for a trial now and then, and one that keeps failing gets only those.
     """
 
     def __init__(self, site: str, standing: Standing | None = None) -> None:
@@ -172,6 +172,9 @@ class Scheduler:
             elif roomy:
                 packs = members is None and self._is_tight(hosts)
                 best_first = self._best_first(roomy, need, members, packs)
+                failing = {host.name for host in roomy if host.is_failing}
+                if failing and not need.named_host and self._spares_failing_hosts(reader, need):
+                    best_first = _each_once(failing, best_first)
                 planned += islice(best_first, max_count - len(planned))
                 if len(planned) == max_count:
                     break
@@ -256,7 +259,15 @@ class Scheduler:
                     fails = host.failed_boots and standing.handicap(host, 0, may_try)[0]
                     (failing if fails else sound).append(host)
             yield sound
+        if failing and not is_bound and self._spares_failing_hosts(reader, need):
+            failing = [host for host in failing if not standing.is_resting(host)]
         yield failing
+
+    def _spares_failing_hosts(self, reader: Reader, need: Need) -> bool:
+        """A refusal is better than an ERROR, as the launch can then go to another site. But one
+        that has been accepted loses nothing by trying, and if all fail, the hosts may be sound."""
+        hosts = reader.query(Host)
+        return not need.avoid and any(h.takes_guests and not h.failed_boots for h in hosts)
 
     def _windows(
         self, reader: Reader, need: Need, members: Members | None, size: int
@@ -319,6 +330,14 @@ def _as_far_as_it_pins(reader: Reader, host: Host, flavor: ServerFlavor, most: i
 def _fitting(free: Shape, shape: Shape) -> int:
     pairs = zip(astuple(free), astuple(shape), strict=True)
     return min(int(room // each) for room, each in pairs if each)
+
+
+def _each_once(limited: set[str], names: Iterator[str]) -> Iterator[str]:
+    used: set[str] = set()
+    for name in names:
+        if name not in used:
+            used |= limited & {name}
+            yield name
 
 
 def _is_together(need: Need) -> bool:

@@ -70,7 +70,7 @@ class Standing:
         """For one more boot. A host that failed its last one may be tried with one at a time."""
         boots = len(self.booting.get(host.name, ())) + planned
         if failures := host.failed_boots:
-            if boots or not may_try or self._is_resting(host):
+            if boots or not may_try or self.is_resting(host):
                 return failures, boots
         elif not self._contacts.get(host.name, self._not_yet_heard).is_attached:
             return 0, boots + 1
@@ -83,8 +83,11 @@ class Standing:
         elif host.failed_boots:
             tx.put(host, failed_boots=0, boot_error=None)
 
-    def _is_resting(self, host: Host) -> bool:
+    def is_resting(self, host: Host) -> bool:
+        """Or on trial."""
         if not host.is_failing:
             return False
+        if self.booting.get(host.name):
+            return True
         rest_s = min(FIRST_REST_S * 2.0 ** min(host.failed_boots - FAILING_AT, 16), LONGEST_REST_S)
         return self._now() < self._failed_at.get(host.name, -math.inf) + rest_s

@@ -16,6 +16,7 @@ from skerry.api.services import Services
 from skerry.compute.affinity import serve_pins
 from skerry.compute.attachments.ports.serving import serve_ports
 from skerry.compute.canvass import serve_region_room
+from skerry.compute.fencing.neighbours import serve_knocks
 from skerry.compute.key_claims import serve_key_claims
 from skerry.compute.key_life import KeyLife
 from skerry.compute.outlines import serve_outlines
@@ -114,6 +115,7 @@ async def start_node(
         deposits = Deposits(homes, is_fleet_upgraded=ticks.has_begun)
         serve_pins(homes, tokens, deposits)
         serve_region_room(homes)
+        serve_knocks(homes)
         serve_key_claims(homes, deposits)
         PlanHome(homes, tokens, deposits)
         KeyLife(homes)

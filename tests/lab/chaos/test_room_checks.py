@@ -5,8 +5,8 @@ import pytest
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.room import check_room
 from skerry.lab.chaos.checks.verdict import check_part
-from skerry.lab.chaos.history import NO_SITE, Host, Part
-from tests.lab.chaos.stories import Story
+from skerry.lab.chaos.history import NO_SITE, Episode, Host, Part
+from tests.lab.chaos.stories import Story, row
 
 
 @pytest.fixture
@@ -64,3 +64,19 @@ def test_a_cut_is_no_excuse_but_a_dead_agent_is(story, name, how, caught):
 
 def test_a_site_with_guests_from_before_the_run_is_not_judged(story):
     assert not is_caught(story, shared={"site-2"})
+
+
+@pytest.mark.parametrize(("count", "caught"), [(1, True), (2, False)])
+def test_a_lone_hosts_death_excuses_only_its_own_room(story, count, caught):
+    story.out("site-2/agent-2", "kill", 4, 6)
+    assert is_caught(story, min_count=count, max_count=count) == caught
+
+
+@pytest.mark.parametrize(("cores", "caught"), [(1, True), (4, False)])
+def test_a_launch_may_fail_only_if_no_host_but_a_broken_one_had_room(story, cores, caught):
+    story.launch(2, "failed", cores=cores, home=2)
+    story.show(3, row("failed", "ERROR", cores=cores, site=2), site=2, home=2)
+    assert "linearizability" in story.broken
+    story.run.episodes.append(Episode("broken_host", "site-2", 1, 4))
+    assert "linearizability" not in story.broken
+    assert is_caught(story, home=0) == caught

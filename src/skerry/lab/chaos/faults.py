@@ -94,7 +94,21 @@ class Faults:
         return self._nodes(site)
 
     async def late_agent(self, site: int) -> list[str]:
-        agent = [f"{self._run.sites[site].name}/agent"]
+        return await self._silence([f"{self._run.sites[site].name}/agent"])
+
+    async def dead_host(self, site: int) -> list[str]:
+        """Like `broken_host`, it does nothing in a lab that has no lone hosts."""
+        lone = self._levers.lone_agents(self._run.sites[site].name)
+        return await self._silence([self.random.choice(lone)]) if lone else self._nodes(site)
+
+    async def broken_host(self, site: int) -> list[str]:
+        if not (lone := self._levers.lone_agents(self._run.sites[site].name)):
+            return self._nodes(site)
+        async with self._levers.failing_boots(agent := self.random.choice(lone)):
+            await self._wait(LONG_S)
+        return [agent]
+
+    async def _silence(self, agent: list[str]) -> list[str]:
         levers = self._levers
         stop, go = (levers.kill, levers.start) if self._coin() else (levers.pause, levers.resume)
         await stop(agent)
@@ -246,6 +260,8 @@ LOCAL = (
     "empty_disk",
     "forgetful_majority",
     "late_agent",
+    "dead_host",
+    "broken_host",
 )
 WORKERS = ("kill_workers",)
 WIDE = (

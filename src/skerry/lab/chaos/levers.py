@@ -36,6 +36,25 @@ class Levers:
         groups = json.loads(self._lab.folder.fleet_map.read_bytes())
         return [m["name"] for group in groups for m in group["members"] if m.get("keeps_index")]
 
+    def lone_agents(self, site: str) -> list[str]:
+        names = (agent["name"] for agent in self._lab.cluster["agents"])
+        return [name for name in names if name.startswith(f"{site}/agent-")]
+
+    @contextlib.asynccontextmanager
+    async def failing_boots(self, agent: str) -> AsyncIterator[None]:
+        """The agent counts as out only while it restarts, so its failures excuse nothing."""
+
+        async def restart(is_failing: bool) -> None:
+            self._begin([agent], "kill")
+            await asyncio.to_thread(self._lab.set_boots_failing, agent, is_failing)
+            self._end([agent])
+
+        try:
+            await restart(True)
+            yield
+        finally:
+            await restart(False)
+
     async def everything_at(self, site: str) -> list[str]:
         return [process.name for process in await asyncio.to_thread(self._lab.processes, site)]
 

@@ -10,7 +10,7 @@ from skerry.lab.chaos.history import Change, Row
 
 
 class State(NamedTuple):
-    phase: str  # unborn, building, active, stopped, resized or gone
+    phase: str  # unborn, building, active, stopped, resized, failed or gone
     task: str = ""  # An action, or "move" for an admin's.
     cores: int = 0
     other_cores: int = 0  # The size on the other side of a resize.
@@ -45,6 +45,7 @@ _PHASE_STATUS = {
     "active": "ACTIVE",
     "stopped": "SHUTOFF",
     "resized": "VERIFY_RESIZE",
+    "failed": "ERROR",
 }
 _TASK_STATUS = {
     "reboot": "REBOOT",
@@ -100,6 +101,13 @@ def by_itself(state: State, admin_moves: bool) -> Iterator[State]:
             yield GONE
     if admin_moves:
         yield from _moves(state)
+
+
+def by_failing(state: State) -> State:
+    """How a launch or a resize ends if no host carries it out."""
+    if state.task == "launch":
+        return state._replace(task="", phase="failed")
+    return state._replace(task="", other_cores=0, returns_to="")
 
 
 def _moves(state: State) -> Iterator[State]:

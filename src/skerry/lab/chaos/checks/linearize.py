@@ -7,7 +7,7 @@ effect. A refused one is left out, so any effect of it has no explanation. A row
 read that began that much earlier.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from functools import partial
 from typing import NamedTuple, TypeGuard
 
@@ -41,14 +41,14 @@ class _Step(NamedTuple):
 
 
 class _Search:
-    def __init__(self, admin_moves: bool) -> None:
+    def __init__(self, admin_moves: bool, may_fail: Container[str]) -> None:
         self.possible: set[Possibility] = {(UNBORN, 0)}
         self._writes: dict[int, Callable[[State], State | None]] = {}
         self._reads: dict[int, Callable[[State], bool]] = {}
         # The changes that have had their 504, and for each write those that had when it began.
         self._abandoned = 0
         self._ends_chance_of: dict[int, int] = {}
-        self._admin_moves = admin_moves
+        self._admin_moves, self._may_fail = admin_moves, may_fail
 
     def begin(self, bit: int, step: _Step) -> None:
         if read := step.read:
@@ -77,6 +77,8 @@ class _Search:
     def _next(self, state: State, done: int) -> Iterator[Possibility]:
         for following in lifecycle.by_itself(state, self._admin_moves):
             yield self._with_reads(following, done)
+        if state.task in self._may_fail:
+            yield self._with_reads(lifecycle.by_failing(state), done)
         for bit, write in self._writes.items():
             if not done & bit and (changed := write(state)):
                 yield self._with_reads(changed, done | bit | self._ends_chance_of[bit])
@@ -89,7 +91,10 @@ class _Search:
         return state, done
 
 
-def linearize(server: Server, admin_moves: bool, findings: Findings) -> list[Holding]:
+def linearize(
+    server: Server, admin_moves: bool, findings: Findings, may_fail: Container[str] = ()
+) -> list[Holding]:
+    """`may_fail` has the tasks that may have met a broken host."""
     steps = list(_steps(server))
     moments = [(step.begins, False, number) for number, step in enumerate(steps)]
     moments += [(step.ends, True, n) for n, step in enumerate(steps) if step.ends != NEVER]
@@ -99,7 +104,7 @@ def linearize(server: Server, admin_moves: bool, findings: Findings) -> list[Hol
     findings.counts["changes acknowledged after a 504 for their VM"] += sum(
         change.is_done and change.sent > first_504_at for change in server.changes
     )
-    search, held = _Search(admin_moves), 0
+    search, held = _Search(admin_moves, may_fail), 0
     holdings: list[Holding] = []
     findings.checked["linearizability"] += 1
     findings.checked["durability"] += sum(s.write is not None and s.ends != NEVER for s in steps)

@@ -2,6 +2,7 @@
 
 The calls of every tenant give the most that a site can have held. Those cores are then laid over
 its hosts in the way that spoils the most slots, so whatever room is left was certainly there.
+A launch that ended in ERROR beside a broken host is judged likewise, by the sound hosts' room.
 """
 
 import math
@@ -10,6 +11,8 @@ from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from skerry.lab.bench.accounts import DISK_GB_PER_CORE
 from skerry.lab.bench.traces import Amount
 from skerry.lab.bench.workload import RAM_MB_PER_CORE
@@ -17,7 +20,7 @@ from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.quota import Total
 from skerry.lab.chaos.checks.servers import Server, describe
 from skerry.lab.chaos.checks.service import HEAL_S, Spans
-from skerry.lab.chaos.history import NO_SITE, Event, Launch, Run, Site
+from skerry.lab.chaos.history import NO_SITE, Call, Event, Launch, Run, Site
 
 # The site, the cores, and the times between which they may have been claimed.
 Stay = tuple[int, int, float, float]
@@ -27,16 +30,37 @@ Stay = tuple[int, int, float, float]
 class Occupancy:
     stays: list[Stay] = field(default_factory=list)
     refused: list[Launch] = field(default_factory=list)
+    # Each as a launch of one server, which lasts until that was seen in ERROR.
+    failed: list[Launch] = field(default_factory=list)
 
     def take(self, run: Run, servers: Iterable[Server], events: list[Event]) -> None:
         if not run.knows_faults or run.admin_moves:
             return  # It is not known which hosts were in service.
-        self.stays += [stay for server in servers for stay in _stays(server)]
+        for server in servers:
+            self.stays += _stays(server)
+            if seen := [at for row, _, at in server.sightings if row and row.status == "ERROR"]:
+                self.failed.append(replace(server.launch, home=server.site, answered=min(seen)))
         self.refused += [e for e in events if isinstance(e, Launch) and run.found_no_room(e)]
 
     def merge(self, other: "Occupancy") -> None:
         self.stays += other.stays
         self.refused += other.refused
+        self.failed += other.failed
+
+
+def beside_broken_host(run: Run, server: Server) -> set[str]:
+    """Which of "launch" and "resize" it was asked for while a host of its site was broken."""
+    site = run.sites[server.site].name
+    broken = Spans(
+        (each.began - HEAL_S, each.ended)
+        for each in run.episodes
+        if (each.kind, each.target) == ("broken_host", site)
+    )
+    calls: dict[str, Iterable[Call]] = {
+        "launch": server.attempts,
+        "resize": (change for change in server.changes if change.cores),
+    }
+    return {task for task, asked in calls.items() if any(map(broken.touch, asked))}
 
 
 def check_room(run: Run, held: Occupancy, shared: Container[str], findings: Findings) -> None:
@@ -49,6 +73,12 @@ def check_room(run: Run, held: Occupancy, shared: Container[str], findings: Find
         for number, site in enumerate(run.sites)
         if site.name not in shared
     }
+    for launch in held.failed:
+        findings.counts["launches that only a broken host had room for"] += 1
+        if launch.home in rooms and rooms[launch.home].slots_during(launch, broken=1) > 0:
+            findings.violation(
+                "no room", f"a sound host had room, yet ERROR ended {describe(launch)}"
+            )
     for launch in held.refused:
         findings.checked["no room"] += 1
         for number in rooms if launch.home == NO_SITE else rooms.keys() & {launch.home}:
@@ -79,10 +109,10 @@ class _Room:
         self._unheard = Spans(spans.pop("", ()))
         self._lone_unheard = [Spans(each) for each in spans.values()]
 
-    def slots_during(self, launch: Launch) -> int:
+    def slots_during(self, launch: Launch, broken: int = 0) -> int:
         if self._unheard.touch(launch):
             return 0
-        lost = sum(each.touch(launch) for each in self._lone_unheard)
+        lost = max(broken, sum(each.touch(launch) for each in self._lone_unheard))
         cores, sizes = _as_cores(launch), sorted(self._sizes, reverse=True)[lost:]
         claimed = self._came.until(launch.answered).cores - self._went.before(launch.sent).cores
         slots = sum(size // cores for size in sizes)

@@ -23,7 +23,7 @@ from skerry.lab.chaos.checks.hosts import Guest, Guests, check_census
 from skerry.lab.chaos.checks.linearize import linearize
 from skerry.lab.chaos.checks.quota import Limits, MostHeld, check_excess, check_refusals
 from skerry.lab.chaos.checks.reads import Reads
-from skerry.lab.chaos.checks.room import Occupancy, check_room
+from skerry.lab.chaos.checks.room import Occupancy, beside_broken_host, check_room
 from skerry.lab.chaos.checks.servers import Server, gather_servers
 from skerry.lab.chaos.checks.service import Service, check_resumption
 from skerry.lab.chaos.history import (
@@ -169,7 +169,10 @@ def check_part(run: Run, part: Part) -> PartResult:
         by_tenant[server.tenant].append(server)
     for tenant in sorted({*limits, *by_tenant}):
         own, own_limits = by_tenant[tenant], Limits(limits[tenant])
-        holdings = {server: linearize(server, run.admin_moves, findings) for server in own}
+        holdings = {
+            server: linearize(server, run.admin_moves, findings, beside_broken_host(run, server))
+            for server in own
+        }
         reserves = run.reserves.get(tenant, {})
         check_excess(holdings, own_limits, reserves, findings)
         most_held = MostHeld(own, reserves)
