@@ -94,6 +94,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A restart left waiting requests unanswered](restart-left-requests-unanswered.md)
 - [A restarted node of a cut site refused a poll of its own zone](cut-site-refuses-own-poll.md)
 - [A restore began below an earlier loss, and so did not count as one](restore-below-a-shown-loss.md)
+- [A restore brought back every server that was deleted since its backup](restore-undid-deletes.md)
 - [A restore did not wait for a revoked host](restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](restore-discards-a-group-that-came-back.md)
 - [A restore reused the numbers of instructions](restore-reuses-numbers.md)
@@ -104,6 +105,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A restored region minted under an old limit as the site with the new one returned](recount-ends-before-take-back.md)
 - [A restored region undid what only a silent site held](restore-undoes-what-a-silent-site-holds.md)
 - [A restored region undid what other groups still held](restore-undoes-what-others-hold.md)
+- [A restored site blamed a host that had not had time to reconnect](restored-site-blamed-its-hosts.md)
 - [A restored site removed a host that it had not heard](unheard-host-removed.md)
 - [A restored site trusted the fences in its backup](restore-trusts-old-fences.md)
 - [A revert returned the disk, and then said that it had failed](revert-took-effect-and-denied-it.md)
@@ -144,6 +146,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [After a restore, any action could grow a guest unchecked](restored-guest-grows.md)
 - [After a rotation, a key no longer told two passwords apart](keyed-password-after-rotation.md)
 - [An accepted loss skipped a restore's steps](accepted-loss-skips-restore-steps.md)
+- [An admin's lists of hosts left unreachable sites out](host-lists-omit-silent-sites.md)
 - [An affinity batch tried one host, and an empty group ignored where a launch entered](affinity-launches.md)
 - [An affinity group that a restore left on two hosts could not be joined](restore-splits-a-group.md)
 - [An agent that was upgraded before its site put healthy servers in ERROR](agent-ahead-of-its-site.md)
