@@ -1,4 +1,4 @@
-"""Runs Tempest's compute API tests, unmodified, and holds the result to tempest_gaps.toml.
+"""Runs Tempest's compute or network tests, unmodified, and holds the result to tempest_gaps.toml.
 
 Nothing is excluded. The run fails if a test fails that no gap explains, or if a test passes that
 a gap claims cannot, so the list of gaps stays exact.
@@ -25,8 +25,9 @@ CORE = (
     r"^tempest\.api\.compute\.(flavors|keypairs|limits|test_quotas|servers\.test_("
     r"delete_server|list_server|multiple_create|server_(group|metadata|tags)|servers))"
 )
+NETWORK = r"^tempest\.api\.network\."
 MARKS = {"success": ".", "skip": "s", "exists": ""}
-LEAST_PASSES = {EVERYTHING: 250, CORE: 120}
+LEAST_PASSES = {EVERYTHING: 250, CORE: 120, NETWORK: 70}
 
 
 def configure(lab: three_sites.Lab, workspace: Path) -> None:
@@ -45,6 +46,10 @@ def configure(lab: three_sites.Lab, workspace: Path) -> None:
                 "admin_username": auth["username"],
                 "admin_password": auth["password"],
                 "admin_project_name": auth["project_name"],
+            },
+            "network": {"public_network_id": admin.network.find_network("public").id},
+            "network-feature-enabled": {
+                "api_extensions": ",".join(each.alias for each in admin.network.extensions())
             },
             "compute": {
                 "flavor_ref": flavors[0].id,
@@ -127,10 +132,11 @@ def judge(outcomes: dict[str, dict], least_passes: int) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--core", action="store_true", help="only the part that CI runs")
+    parser.add_argument("--network", action="store_true", help="the network API's tests instead")
     parser.add_argument("--only", metavar="REGEX", help="only the tests whose names match")
     parser.add_argument("--workers", type=int, default=6)
     options = parser.parse_args()
-    pattern = options.only or (CORE if options.core else EVERYTHING)
+    pattern = options.only or (NETWORK if options.network else CORE if options.core else EVERYTHING)
     with three_sites.running() as lab:
         workspace = lab.directory.parent
         configure(lab, workspace)

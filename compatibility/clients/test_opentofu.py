@@ -53,6 +53,24 @@ def test_a_server_is_created_resized_and_destroyed_with_no_drift(lab, tofu, two_
     assert compute.find_server(server_id) is None
 
 
+def test_a_cluster_on_its_own_network_is_applied_and_destroyed_with_no_drift(
+    lab, tofu, tmp_path, two_flavors
+):
+    plan, cloud = tmp_path / "shop.tf", lab.connect("demo", "site-001")
+    head = plan.read_text().partition("resource ")[0]
+    plan.write_text(head + Path(__file__).with_name("cluster.tf").read_text())
+    run = partial(tofu, flavor=two_flavors[0].name)
+    run("apply", "-auto-approve")
+    run("plan", "-detailed-exitcode", exits=NO_CHANGES)
+    state = {name: out["value"] for name, out in json.loads(run("output", "-json")).items()}
+    server = cloud.compute.get_server(state["id"])
+    fixed, floating = server.addresses["cluster"]
+    assert fixed["addr"].startswith("192.168.10.") and floating["addr"] == state["address"]
+    assert server.availability_zone == "site-002"
+    run("destroy", "-auto-approve")
+    assert cloud.network.find_network("cluster") is None and not list(cloud.network.ips())
+
+
 @pytest.mark.parametrize("user", ["demo", "admin"])
 def test_a_server_outlasts_its_flavor(lab, tofu, tmp_path, two_flavors, user):
     admin, plan = lab.connect("admin", "site-001").compute, tmp_path / "shop.tf"

@@ -1,5 +1,6 @@
 """The requests that are counted: every route, and the uses of a route that take another path."""
 
+import re
 from collections.abc import Callable
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client, Reply
@@ -7,11 +8,15 @@ from simulation.fleet.fleet import PASSWORD
 from simulation.world import Pending
 from tests.api.route_table import CASES, Case
 from tests.api.things import NETWORK, SITE, Things
+from tests.networks.neutron import Neutron, in_groups, on
 from tests.quota.probes import idle_cores, remove
 from tests.waits.stage import Stage, Trial, Work
 
 Prepare = Callable[[Stage], Trial]
 _STATES = ("stopped", "paused", "suspended", "resized")
+_OF_NETWORKS = re.compile(
+    r"{own_(network|subnet|router|port|floatingip|security)|{second_port|floating_network_id"
+)
 SITUATIONS: dict[str, Prepare] = {}
 
 
@@ -23,12 +28,19 @@ def routes(stage: Stage) -> dict[str, Callable[[str], Prepare]]:
     """Makes all that the routes act on. Each then takes the site at which it enters."""
     fleet = stage.fleet
     things = {state: Things(fleet, fleet.tenant, state or "plain") for state in ("", *_STATES)}
+    # Another tenant has the networks, so that the rest are counted for one that has none.
+    builder = fleet.new_tenant("builder")
+    built = {is_routed: Things(fleet, builder, "built") for is_routed in (False, True)}
     callers = {"anyone": fleet.anonymous, "admin": fleet.admin}
 
     def route(case: Case) -> Callable[[str], Prepare]:
         own = things[next((state for state in _STATES if f"{{{state}}}" in case.path), "")]
+        if is_built := _OF_NETWORKS.search(text := f"{case.path} {case.body}"):
+            own = built["{interface}" in text]
         request = case.method, *own.fill([case.path, case.body, case.headers])
-        caller = callers.get(case.role, fleet.tenant).using(case.microversion)
+        caller = callers.get(case.role, builder if is_built else fleet.tenant).using(
+            case.microversion
+        )
         return lambda entry: (
             lambda _: asking(
                 stage, caller.at(entry), case.status, lambda client: client.begin(*request)
@@ -248,3 +260,18 @@ def _(stage: Stage) -> Trial:
 def _(stage: Stage) -> Trial:
     nobody = stage.fleet.anonymous.at(stage.entry)
     return asking(stage, nobody, 201, lambda c: c.begin_login("admin", PASSWORD, "admin"))
+
+
+@situation("a site's first launch with a security group of the project's own")
+def _(stage: Stage) -> Trial:
+    tenant = tenant_with_servers(stage, stage.entry)
+    Neutron(tenant).make("security_group", name="web"), stage.settle()
+    return asking(stage, tenant, 202, launching(site=stage.entry, **in_groups("web")))
+
+
+@situation("a launch on a network of the project's own")
+def _(stage: Stage) -> Trial:
+    tenant = tenant_with_servers(stage, stage.entry)
+    network = Neutron(tenant).network(site=stage.entry)
+    stage.settle()
+    return asking(stage, tenant, 202, launching(**on(network)))

@@ -6,7 +6,7 @@ from skerry.api.network.selection import Row, owned_by
 from skerry.api.services import Services
 from skerry.mapper import Homes
 from skerry.models.filters import GATEWAY_MAC
-from skerry.models.plans import Interface, Plan, Router, Subnet
+from skerry.models.plans import Interface, Plan, Subnet
 from skerry.models.ports import Port
 from skerry.models.servers import Server, site_number_of
 from skerry.net.topology import Group, Topology
@@ -106,10 +106,9 @@ def interface_row(homes: Homes, project_id: str, plan: Plan, interface: Interfac
         mac=GATEWAY_MAC,
         has_security=False,
     )
-    is_on = edits.required(plan, Router, interface.router_id).is_up
     device = {"device_id": interface.router_id, "device_owner": "network:router_interface"}
     labels = groups.item_row(project_id, interface)
-    return port_row(homes, project_id, port, "", is_on) | device | labels
+    return port_row(homes, project_id, port, "", True) | device | labels
 
 
 def times_of(stored_id: str, updated_at: int) -> Row:

@@ -64,7 +64,7 @@ def add_routes(routes: Routes, services: Services) -> None:
             add("PUT", _path_of(kind) + "/{id}", update)
 
     routes.add("GET", "/network", _list_versions, Access.PUBLIC)
-    routes.add("GET", ROOT, _list_versions, Access.PUBLIC)
+    routes.add("GET", ROOT, _list_resources, Access.PUBLIC)
     groups, walks = security_groups, Walks(services)
     add_reads("security_group", groups.group_rows)
     add_writes("security_group", groups.create_group, groups.update_group, groups.delete_group)
@@ -113,8 +113,23 @@ def _path_of(kind: str) -> str:
 
 
 async def _list_versions(request: Request) -> Response:
-    link = {"rel": "self", "href": f"{request.base_url}{ROOT}/"}
-    return json_response({"versions": [{"id": "v2.0", "status": "CURRENT", "links": [link]}]})
+    return json_response(_versions(request))
+
+
+async def _list_resources(request: Request) -> Response:
+    rows = [
+        {"name": kind, "collection": f"{kind}s", "links": _links(request, _path_of(kind))}
+        for kind in ("network", "subnet", "port")
+    ]
+    return json_response(_versions(request) | {"resources": rows})
+
+
+def _versions(request: Request) -> Row:
+    return {"versions": [{"id": "v2.0", "status": "CURRENT", "links": _links(request, "/")}]}
+
+
+def _links(request: Request, path: str) -> list[Row]:
+    return [{"rel": "self", "href": request.base_url + ROOT + path}]
 
 
 async def _refuse(feature: str, services: Services, request: Request) -> Response:

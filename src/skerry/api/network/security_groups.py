@@ -201,7 +201,7 @@ def _labels(body: _NewGroup | _GroupChanges) -> dict[str, Any]:
 
 def _port_number(sent: int | None) -> int | None:
     if sent is not None and not 0 <= sent <= 65_535:
-        raise Invalid("Invalid value for port: it must be from 0 to 65535.")
+        raise Invalid(f"Invalid value for port {sent}: it must be from 0 to 65535.")
     return sent
 
 
