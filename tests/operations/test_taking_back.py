@@ -8,6 +8,7 @@ from simulation.fleet.fleet import PASSWORD
 from skerry.directory import log
 from skerry.models.directory import Project
 from skerry.node.config import NodeConfig, load_config
+from skerry.runtime.errors import Unavailable
 from tests.lab.waiting import eventually
 from tests.operations.simulated import by_restore, either_way
 from tests.operations.test_confirmed_changes import (
@@ -89,7 +90,8 @@ def test_the_operator_trusts_a_real_site_that_alone_has_a_change(make_desk, tmp_
     file = desk.run("group", "backup", REGION, "--to", tmp_path / "backups")["files"][REGION]
     lab.kill(*others)
     there.send("POST", PROJECTS, {"project": {"name": "late"}}).expect(504)
-    eventually(lambda: has_it(there))
+    with pytest.raises(Unavailable, match=f"a change that {REGION} has not confirmed"):
+        has_it(there)
     lab.kill(*region)
     for name in region:
         shutil.rmtree(load_config(desk.folder.config(name), NodeConfig).data_dir)
