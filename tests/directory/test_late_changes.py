@@ -8,6 +8,7 @@ import pytest
 from experiments.listing.stand_ins import Wan
 from simulation.fleet import COMPUTE
 from simulation.world.network import End
+from skerry.api import bulky_changes
 from skerry.directory.log import PREVIEW_BYTES_A_TENANT
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import READ_LOG
@@ -44,12 +45,18 @@ def register_images(tenant, number):
             pending.result().expect(201)
 
 
+@pytest.fixture
+def unpaced(monkeypatch):
+    """Builds the backlog that many projects, or one at many sites, still can."""
+    monkeypatch.setattr(bulky_changes, "UNCOUNTED_BYTES", 1 << 30)
+
+
 def local(fleet, group):
     return fleet.leader(group).program.homes.local
 
 
 @pytest.mark.slow
-def test_no_ending_waits_behind_a_tenants_images(wide, monkeypatch):
+def test_no_ending_waits_behind_a_tenants_images(wide, unpaced, monkeypatch):
     bulky, *leavers = tenants_of(wide, "region-01", 5)
     disabled, deleted, revoked, demoted = leavers
     wide.world.run_for(3)
@@ -72,7 +79,7 @@ def test_no_ending_waits_behind_a_tenants_images(wide, monkeypatch):
 
 
 @pytest.mark.slow
-def test_no_key_pair_waits_behind_a_tenants_images(wide, monkeypatch):
+def test_no_key_pair_waits_behind_a_tenants_images(wide, unpaced, monkeypatch):
     bulky, owner = tenants_of(wide, "region-01", 2)
     path = f"{COMPUTE}/os-keypairs"
     owner.post(path, {"keypair": {"name": "old"}}).expect(201)
@@ -86,7 +93,6 @@ def test_no_key_pair_waits_behind_a_tenants_images(wide, monkeypatch):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="More is taken than a link carries")
 def test_a_tenants_own_burst_of_images_shows_everywhere_in_time(wide, monkeypatch):
     (bulky,) = tenants_of(wide, "region-01", 1)
     wide.world.run_for(3)

@@ -10,11 +10,18 @@ import pytest
 from experiments.listing.stand_ins import Wan
 from simulation.fleet import COMPUTE
 from simulation.world.network import End
+from skerry.api import bulky_changes
 from skerry.listing import BOUND_MS
 from skerry.listing.streams import upstream
 
 SITE, READERS = "site-003", ("site-002", "site-005", "site-006")
 SERVERS = 300
+
+
+@pytest.fixture(autouse=True)
+def unpaced(monkeypatch):
+    """A burst that enters at many nodes is this sharp, although each of them paces it."""
+    monkeypatch.setattr(bulky_changes, "UNCOUNTED_BYTES", 1 << 30)
 
 
 @pytest.fixture

@@ -10,7 +10,6 @@ fleet = test_bursts.fleet
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="A burst of rows that do not compress puts its own past the bound")
 def test_a_burst_is_paced_so_that_its_own_rows_stay_within_the_bound(fleet):
     chance, ideographs = random.Random(1), [chr(code) for code in range(0x20000, 0x2A000)]
     for _ in range(200):

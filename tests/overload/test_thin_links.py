@@ -11,7 +11,10 @@ BYTES_PER_S = 250e3
 
 @pytest.fixture
 def fleet(make_fleet):
-    fleet = make_fleet(sites=4)
+    return with_a_large_page(make_fleet(sites=4))
+
+
+def with_a_large_page(fleet):
     text = fleet.world.random_for("metadata").randbytes
     fleet.tenant.boot(site=FAR, metadata={str(n): text(100).hex() for n in range(72)})
     fleet.watched = f"{COMPUTE}/servers/{fleet.tenant.boot(site=THIN)}"

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from skerry.api.bulky_changes import UNCOUNTED_BYTES, BulkyChanges
 from skerry.api.errors import error_response, fault_response, too_large
 from skerry.api.messages import MAX_BODY_BYTES, Request, Respond, Response
 from skerry.api.recorder import Recorder, asker_of
@@ -70,6 +71,7 @@ class Gateway:
         self._admission = homes.rpc.admission
         if not homes.is_worker:
             self._admission.mark = homes.sync
+        self._bulky_changes = BulkyChanges(runtime)
         self._recorder = Recorder(runtime, tokens, monitoring)
         self._workers = Workers(lambda work: runtime.spawn(work, "serve requests"))
 
@@ -178,6 +180,8 @@ class Gateway:
             ticket.set(visit.turn)
             if visit.turn.granted:
                 await visit.turn.granted
+            if len(request.body) > UNCOUNTED_BYTES and (caller := request.authenticated):
+                await self._bulky_changes.pace(caller.project_id, route.pattern, request.body)
             if request.method not in _READS and not self._standing.acceptance.is_current():
                 await self._standing.acceptance.require()
             if route.access is not _PUBLIC:
