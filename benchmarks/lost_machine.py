@@ -9,8 +9,7 @@ or a call failed.
 """
 
 import argparse
-import os
-import signal
+import asyncio
 import sys
 import threading
 import time
@@ -23,11 +22,11 @@ from skerry.lab.bench import calls, run
 from skerry.lab.bench.figures import Figures
 from skerry.lab.control import Lab
 from skerry.lab.status import lab_status
+from skerry.lab.stutter import stutter
 from skerry.net.topology import group_of
 
 BEFORE_S, AFTER_S = 5, 5
 FIRST_S = 6
-STOPPED_S, RUNNING_S = 0.33, 0.04
 SHOWN = (
     calls.OWN_SITE_LAUNCH,
     calls.WAITED_FOR_RIGHTS,
@@ -59,12 +58,7 @@ def killed(lab, victims, seconds):
 
 
 def slow(lab, victims, seconds):
-    pids = [process.pid for process in lab.processes(*victims)]
-    for _ in range(round(seconds / (STOPPED_S + RUNNING_S))):
-        for order, then_s in (signal.SIGSTOP, STOPPED_S), (signal.SIGCONT, RUNNING_S):
-            for pid in pids:
-                os.kill(pid, order)
-            time.sleep(then_s)
+    asyncio.run(stutter([process.pid for process in lab.processes(*victims)], seconds))
 
 
 FAULTS = {fault.__name__: fault for fault in (frozen, killed, slow)}

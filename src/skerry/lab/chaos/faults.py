@@ -66,6 +66,11 @@ class Faults:
         await self._levers.resume(nodes)
         return self._nodes(site)
 
+    async def slow_node(self, site: int) -> list[str]:
+        leader, followers = await self._roles(site)
+        await self._levers.slow(leader if self._coin() else followers[0], LONG_S[1])
+        return self._nodes(site)
+
     async def old_disk(self, site: int) -> list[str]:
         return await self._spoil_disk(self._nodes(site), is_old=True)
 
@@ -187,6 +192,10 @@ class Faults:
         nodes, region = self._levers.index_nodes(), self._any_region()
         return await self._lose(nodes if self._coin() else [n for n in nodes if n in region], site)
 
+    async def slow_index(self, _site: int) -> list[str]:
+        await self._levers.slow(node := self.random.choice(self._levers.index_nodes()), LONG_S[1])
+        return [node]
+
     async def pause_region_leader(self, site: int) -> list[str]:
         region = self.random.choice(list(self._run.regions))
         leader = [await self._levers.leader(region)]
@@ -256,6 +265,7 @@ LOCAL = (
     "pause_leader",
     "kill_minority",
     "pause_minority",
+    "slow_node",
     "old_disk",
     "empty_disk",
     "forgetful_majority",
@@ -272,6 +282,7 @@ WIDE = (
     "power_cut",
     "lose_region",
     "lose_indexes",
+    "slow_index",
     "pause_region_leader",
     "spoil_region_disk",
 )

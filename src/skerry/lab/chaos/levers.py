@@ -18,6 +18,7 @@ from skerry.lab.chaos.history import Outage, workers_name
 from skerry.lab.control import Lab
 from skerry.lab.crowd import crowd
 from skerry.lab.status import lab_status, leader_of, workers_of
+from skerry.lab.stutter import stutter
 from skerry.runtime.errors import SkerryError, Unavailable
 
 MEND_WITHIN_S = 60.0
@@ -113,6 +114,14 @@ class Levers:
     async def resume(self, names: Sequence[str]) -> None:
         await asyncio.to_thread(self._lab.resume, *names)
         self._end(names)
+
+    async def slow(self, name: str, seconds: float) -> None:
+        """It counts as paused, so it excuses only the calls that entered at it."""
+        (process,) = await asyncio.to_thread(self._lab.processes, name)
+        self._lab.require_alive([process])
+        self._begin([name], "pause")
+        await stutter([process.pid] if process.pid else [], seconds)
+        self._end([name])
 
     @contextlib.asynccontextmanager
     async def cut(self, sites: Sequence[str]) -> AsyncIterator[None]:

@@ -113,6 +113,7 @@ class Lent(_Message):
     is_served: bool
     # Whether the node may answer from its copy of the directory.
     has_standing: bool
+    is_short_handed: bool
 
 
 class Answer(_Message):

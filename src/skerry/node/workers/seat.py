@@ -127,7 +127,8 @@ class Seat:
         standing = self._node.tokens.copy.standing
         has_standing = standing.is_level() and standing.acceptance.is_current()
         state = replica.leader, replica.is_stuck, replica.is_served, has_standing
-        self.line.send(messages.Lent(number, piece, packed, *state))
+        is_short_handed = self._runtime.charges.is_short_handed()
+        self.line.send(messages.Lent(number, piece, packed, *state, is_short_handed))
 
     async def _answer(self, asked: messages.Question) -> None:
         asker = asked.asker if isinstance(asked, messages.Write) else None

@@ -71,6 +71,8 @@ class Worker:
             cpu_s,
             end,
         )
+        self._is_short_handed = False
+        runtime.charges.is_short_handed = lambda: self._is_short_handed
         self._line = line = Line(runtime.clock, pipe, PACE_S)
         self._replica = BorrowedReplica(runtime.clock, line)
         self._questions = Questions(runtime.clock, line)
@@ -186,6 +188,7 @@ class Worker:
             for message in _decode(frame):
                 if isinstance(message, messages.Lent):
                     self._runtime.charges.note_leader(message.leader)
+                    self._is_short_handed = message.is_short_handed
                     self._replica.take(message)
                 elif isinstance(message, messages.Answer):
                     self._questions.take(message)
