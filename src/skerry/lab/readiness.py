@@ -8,6 +8,8 @@ import asyncio
 import time
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from skerry.lab.catalog import add_catalog
@@ -17,12 +19,14 @@ from skerry.lab.creation import Progress
 from skerry.lab.plan import Plan
 from skerry.lab.real_guests import image_source
 from skerry.monitoring.health import health_of
+from skerry.monitoring.reports import Ask, ask_group
 from skerry.node.operator import operate
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
 
 T = TypeVar("T")
 
 PATIENCE_S = 90.0
+RECOVER_WITHIN_S = 10.0
 RETRY_EVERY_S = 0.1
 REPORT_EVERY_S = 3.0
 CHECKS_AT_ONCE = 16
@@ -86,6 +90,8 @@ def wait_until_serving(
         wait.until(
             "the directory and listings", lambda: _check_apis(admin, demo, apis, expected, listed)
         )
+    if not is_new and only is None:
+        asyncio.run(_let_regions_recover(lab))
     lab.folder.seeded.touch()
 
 
@@ -133,6 +139,18 @@ async def _check_replicas(lab: Lab, waiting: list[str]) -> None:
     if waiting:
         first = healths[waiting[0]]
         raise Unavailable(f"{len(waiting)} to go; {waiting[0]}: {first.detail or first.health}")
+
+
+async def _let_regions_recover(lab: Lab) -> None:
+    """After a reboot they refuse changes for a moment. One that awaits a cut site is left to it."""
+    async with operate(lab.folder.fleet) as operator:
+        homes = operator.homes
+        with suppress(TimeoutError, SkerryError):
+            async with asyncio.timeout(RECOVER_WITHIN_S):
+                for region in homes.topology.regions():
+                    ask = partial(ask_group, homes, region.name, Ask(None), RECOVER_WITHIN_S)
+                    while (await ask()).awaited:
+                        await asyncio.sleep(RETRY_EVERY_S)
 
 
 def _check_agents(lab: Lab, names: list[str]) -> None:
