@@ -37,6 +37,7 @@ SHORT_WAIT_S = 0.05
 STANDING_S = 1.0
 # Most requests end sooner than this, and then no marker is needed.
 MARK_AFTER_S = 0.005
+MARK_WHILE_PACING_S = SHORT_WAIT_S / 2
 # A marker that takes this long has met an election or a stalled leader, not a queue.
 STALL_S = 0.25
 _FLOOD = "is_flood"
@@ -126,7 +127,9 @@ class Admission:
     async def _mark_while_busy(self) -> None:
         while self._waiting:
             ahead = list(self._running)
-            await asyncio.sleep(MARK_AFTER_S)
+            # Those that wait only for their pace have a timer, and nobody pays for this work.
+            is_pacing = self._has_timer and all(map(self._paced.__contains__, self._waiting))
+            await asyncio.sleep(MARK_WHILE_PACING_S if is_pacing else MARK_AFTER_S)
             if any(ticket in self._running for ticket in ahead):
                 await self._pass_marker()
             else:
