@@ -28,7 +28,8 @@ DEPOSITS = Resource(
 )
 RETRY_S = 0.25
 OTHERS_AFTER_S = 1.0
-FIRST_TRY_S = 3.0
+# The directory waits this long. Ledgers that are found later each begin a new era.
+FIRST_TRY_S = 2.0
 
 
 @dataclass(frozen=True)
