@@ -417,6 +417,7 @@ CASES = [
     _image("member", 204, "DELETE", "/tags/tag"),
     _image("member", 204, "POST", "/actions/deactivate"),
     _image("member", 204, "POST", "/actions/reactivate"),
+    _image("reader", 200, "GET", "/tasks"),
     _image("reader", 204, "GET", "/file"),
     *(
         Case(role, status, method, "/fleet/v1/images/{staged_image}/sites" + site, stranger=404)

@@ -25,6 +25,13 @@ def test_an_image_boots_elsewhere_while_the_site_that_took_it_is_cut(fleet):
     tenant.boot(site=other, imageRef=image_id)
 
 
+def test_a_site_that_is_cut_is_not_chosen_to_keep_an_image(fleet):
+    further = settled(fleet, uploaded(fleet.tenant, b"first"))
+    fleet.cut(*set(fleet.sites) - {"site-001", further})
+    fleet.world.run_for(10)
+    assert settled(fleet, uploaded(fleet.tenant, b"second")) != further
+
+
 def test_a_cut_site_boots_an_image_that_is_staged_there_and_no_other(fleet):
     staged, unstaged = uploaded(fleet.tenant), uploaded(fleet.tenant, b"other")
     tenant = fleet.tenant.at(site := settled(fleet, staged))

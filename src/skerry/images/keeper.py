@@ -50,7 +50,11 @@ class Keeper:
         homes.watch(Image, lambda _: self._has_news.set())
         homes.topology.watch(lambda _: self._has_news.set())
         homes.while_leading(self._note_leadership)
+        self._runtime.gauges["image_files_lacking"] = self._count_lacking
         self._runtime.spawn(self._run(), "keep images")
+
+    def _count_lacking(self) -> int:
+        return sum(not self._shelf.is_whole(name) for name in self._copies)
 
     async def _note_leadership(self) -> None:
         self._has_news.set()

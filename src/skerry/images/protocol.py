@@ -44,6 +44,7 @@ PROGRESS = Method[str, tuple[bool, list[ImageFile]]](
 READ_OWN = Method[Range, bytes]("images.read_own", Range, bytes, is_bulk=True)
 HAS_BLOCK = Method[Range, bool]("images.has_block", Range, bool)
 IS_WHOLE = Method[FileName, bool]("images.is_whole", FileName, bool)
+HAS_ROOM = Method[int, bool]("images.has_room", int, bool)
 # From wherever the fleet has it, for the node's own site. It gives at least one block.
 READ = Method[Range, bytes]("images.read", Range, bytes)
 

@@ -3,23 +3,26 @@
 It ends an upload that the record says is at that site, and it replaces a keeper that has retired.
 """
 
+from contextlib import suppress
 from functools import partial
 
 import msgspec
 
 from skerry.directory import image_rules, log
 from skerry.directory.home import require_restored
+from skerry.directory.nearby import first_answer
 from skerry.directory.placement import home_of
 from skerry.images.intake import REPLACED
-from skerry.images.protocol import site_nodes
+from skerry.images.protocol import HAS_ROOM, site_nodes
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile, Ticket, stem_of
 from skerry.net.topology import Topology
-from skerry.runtime.errors import Conflict, Invalid, PackedError, TooLarge
+from skerry.runtime.errors import Conflict, Invalid, PackedError, TooLarge, Unavailable
 
 # One site may be cut or lost, and the image still boots everywhere else.
 KEEPING_SITES = 2
+SPARES_ASKED, SPARE_WITHIN_S = 4, 2.0
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):
@@ -27,6 +30,8 @@ class Ending(msgspec.Struct, frozen=True, array_like=True):
     ticket: Ticket
     # None if the upload has failed.
     file: ImageFile | None
+    # The nearest other site that has just answered, and has room. Empty if none did.
+    spare: str = ""
 
 
 # A file that is refused ends its upload too, so that refusal is a result.
@@ -42,9 +47,22 @@ async def require_upgraded(homes: Homes, image_or_project_id: str) -> None:
 
 async def end_upload(homes: Homes, image: Image, file: ImageFile | None) -> None:
     assert image.upload is not None
-    ending = Ending(image.id, image.upload.ticket, file)
+    ending = Ending(image.id, image.upload.ticket, file, await _spare(homes, file) if file else "")
     if refusal := await homes.write(home_of(homes.topology, image.id).name, _END, ending):
         raise refusal.unpack()
+
+
+async def _spare(homes: Homes, file: ImageFile) -> str:
+    async def ask(site: str) -> str:
+        if not await homes.rpc.call_group(site, HAS_ROOM, file.size, SPARE_WITHIN_S):
+            raise Unavailable(f"{site} has no room.")
+        return site
+
+    others = (site for site in homes.topology.served_sites() if site.name != homes.site)
+    nearest = homes.topology.nearest(homes.site, others)[:SPARES_ASKED]
+    with suppress(Unavailable):
+        return await first_answer([partial(ask, site.name) for site in nearest], SPARE_WITHIN_S)
+    return ""
 
 
 async def choose_keepers(homes: Homes, image: Image) -> None:
@@ -75,7 +93,8 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
         return None
     ended = replace(image, upload=None, updated_at=tx.now_ms)
     if file and stem_of(file.name) == image.upload_stem:
-        stored = replace(ended, file=file, awaits_data=False, keepers=(upload.site,))
+        spares = [site.name for site in homes.topology.sites() if site.name == ending.spare]
+        stored = replace(ended, file=file, awaits_data=False, keepers=(upload.site, *spares))
         try:
             image_rules.check_growth(tx, homes.topology, image, stored)
         except (TooLarge, Conflict) as error:

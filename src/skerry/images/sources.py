@@ -11,6 +11,7 @@ from skerry.directory.nearby import first_answer
 from skerry.images.protocol import (
     CALL_TIMEOUT_S,
     HAS_BLOCK,
+    HAS_ROOM,
     IS_WHOLE,
     READ,
     READ_OWN,
@@ -42,6 +43,7 @@ class Sources:
         homes.rpc.serve(READ, self._read, within(homes.site))
         homes.rpc.serve(READ_OWN, self._read_own, site_nodes)
         homes.rpc.serve(HAS_BLOCK, self._has_block, site_nodes)
+        homes.rpc.serve(HAS_ROOM, self._has_room, site_nodes)
         homes.rpc.serve(IS_WHOLE, self._is_whole, site_nodes)
 
     def sites_for(self, image: Image) -> list[str]:
@@ -125,3 +127,6 @@ class Sources:
     async def _is_whole(self, _: Identity, name: str) -> bool:
         self._shelf.require_open()
         return self._shelf.is_whole(name)
+
+    async def _has_room(self, _: Identity, size: int) -> bool:
+        return size <= self._shelf.room_bytes()

@@ -9,6 +9,7 @@ RIGHTS = {
     # Any site may have to boot any image.
     "images.read_own": PEER | SITES,
     "images.has_block": PEER | SITES,
+    "images.has_room": PEER | SITES,
     "images.is_whole": PEER | SITES,
     # A site ends only an upload that its image's record places there.
     "images.end_upload": SITES,

@@ -41,6 +41,7 @@ class ImageRoutes:
             ("POST", f"{one}/actions/reactivate", self._reactivate, Access.MEMBER),
             ("PUT", f"{one}/stage", _no_import, Access.MEMBER),
             ("POST", f"{one}/import", _no_import, Access.MEMBER),
+            ("GET", f"{one}/tasks", self._list_tasks, Access.READER),
             ("GET", f"{one}/members", self._list_members, Access.READER),
             ("POST", f"{one}/members", _no_members, Access.MEMBER),
         ):
@@ -105,6 +106,12 @@ class ImageRoutes:
     async def _reactivate(self, request: Request) -> Response:
         await self._update(request, partial(_with_status, "active"))
         return Response(204)
+
+    async def _list_tasks(self, request: Request) -> Response:
+        """Only an import has one."""
+        request.take_only()
+        await self._images.get(request.caller, request.params["id"])
+        return json_response({"tasks": []})
 
     async def _list_members(self, request: Request) -> Response:
         request.take_only()

@@ -67,9 +67,11 @@ class Endpoint:
         return answer
 
     async def _call(self, method: str, path: str, token: str, body: Any, extra: str) -> Answer:
-        payload = b"" if body is None else msgspec.json.encode(body)
+        payload, kind = body or b"", "octet-stream"
+        if not (body is None or isinstance(body, bytes)):
+            payload, kind = msgspec.json.encode(body), "json"
         if payload:
-            extra += f"Content-Type: application/json\r\nContent-Length: {len(payload)}\r\n"
+            extra += f"Content-Type: application/{kind}\r\nContent-Length: {len(payload)}\r\n"
         head = f"{method} {path} HTTP/1.1\r\n{self._headers}X-Auth-Token: {token}\r\n{extra}\r\n"
         has_turn = False
         try:

@@ -211,6 +211,7 @@ class _Recording:
         watching = asyncio.gather(
             self._witness.take_censuses(Random(plan.seed)),
             self._witness.revoke_tokens() if plan.faults else asyncio.sleep(0),
+            self._witness.uploader.upload_and_read() if plan.faults else asyncio.sleep(0),
             self._note_idle_cpu(began),
         )
         if action:

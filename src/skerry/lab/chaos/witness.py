@@ -13,6 +13,7 @@ from skerry.lab.chaos.habits import MAX_UNKNOWN_CHANGES, Habits
 from skerry.lab.chaos.history import NO_SITE, Tally
 from skerry.lab.chaos.recorder import LARGEST_PAGE, Account, Order, Recorder, Vm
 from skerry.lab.chaos.revoker import revoke_tokens
+from skerry.lab.chaos.uploader import Uploader
 
 CENSUS_EVERY_S = 0.5
 DELETE_WITHIN_S = 5.0
@@ -33,6 +34,7 @@ class Witness:
         self._account = await open_account(
             self._fleet, self._access, self._recorder, FIRST_OWN_TENANT - 1, PLENTY, PLENTY
         )
+        self.uploader = Uploader(self._fleet, self._account, self._recorder, self._habits)
         await for_each(range(len(self._fleet.sites)), self.settle_in, LANES)
         return self._account
 
@@ -98,6 +100,7 @@ class Witness:
         await revoke_tokens(self._fleet, self._access, self._account, self._recorder, self._habits)
 
     async def leave(self) -> None:
+        await self.uploader.read_all_and_delete()
         await self.ending.audit([self._account])
         await self.ending.empty([self._account])
 
