@@ -111,11 +111,14 @@ groups:
           summary: "{{ $labels.group }} has a BMC that fails its check."
           action: That host would not be fenced. `skerry doctor` says why.
       - alert: SkerrySiteNearlyFull
-        expr: max by (group) (skerry_used_vcpus / skerry_capacity_vcpus) > 0.9
+        expr: |
+          max by (group) (skerry_used_vcpus / skerry_capacity_vcpus) > 0.9
+            or max by (group) (skerry_used_ram_bytes / skerry_capacity_ram_bytes) > 0.9
+            or max by (group) (skerry_used_disk_bytes / skerry_capacity_disk_bytes) > 0.9
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Over 90% of the cores at {{ $labels.group }} are claimed."
+          summary: "Over 90% of the cores, memory or disk at {{ $labels.group }} are claimed."
           action: Add hosts, or raise the site's overcommit ratio.
       - alert: SkerryRequestsFailing
         expr: |

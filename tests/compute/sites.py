@@ -46,6 +46,14 @@ class Site:
     def misbehave(self, **faults: Any) -> None:
         self.hypervisor.faults = Faults(**faults)
 
+    def mend(self) -> list[str]:
+        """Also tells the site so. Returns the hosts that it had found failing."""
+        self.misbehave()
+        failing = [host.name for host in self.store.query(Host) if host.is_failing]
+        for name in failing:
+            self.change(name, disabled=False)
+        return failing
+
     def switch_off(self, host: str) -> None:
         """It keeps its guests, and reads as up for 15 s more."""
         self._set_hosts(off=[*self._switched_off, *self._specs(host)])

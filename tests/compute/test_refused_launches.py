@@ -92,6 +92,7 @@ def test_new_members_of_an_affinity_group_try_three_hosts_together(make_site, fa
     ((status, host),) = ends
     assert (status, host in failing) == ("ERROR" if "*" in failing else "ACTIVE", False)
     assert cores_used(site.tenant) == 4 and not site.store.query(WaitingBoot).all()
+    assert tuple(site.mend()) == ((HOST_1, HOST_2, HOST_3) if "*" in failing else failing)
     site.assert_books_balance()
 
 

@@ -105,6 +105,7 @@ def run_storm(site, seed):
         storm.check()
     site.misbehave()
     site.world.run_until(lambda: not any(server.task for server in site.store.query(Server)), 90)
+    site.mend()
     assert site.findings() == []
 
     for server_id in storm.servers:
