@@ -292,7 +292,7 @@ class Collection:
         unheard = (name for name, at in self.lateness.compared_at.items() if at == -math.inf)
         if now - self._awake_since < 2 * SILENT_S and not all(map(self._rpc.is_down, unheard)):
             return True
-        return (followed.site.number, EVERY_PROJECT) in self.lateness.owed(EVERY_PROJECT)
+        return self.lateness.is_owed(followed.site.number)
 
     def _must_stand_in(self, followed: FollowedSite, now: float, slack_s: float) -> bool:
         number = followed.site.number

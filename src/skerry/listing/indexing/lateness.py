@@ -212,6 +212,9 @@ class Lateness:
         wanted = (k for k in self._offers if project is None or k[1] in (EVERY_PROJECT, project))
         return list(filter(self._owed_s, wanted))
 
+    def is_owed(self, site: int) -> bool:
+        return bool(self._owed_s((site, EVERY_PROJECT)))
+
     def forget_met_offers(self) -> None:
         self._offers = {key: self._offers[key] for key in self.owed(None)}
 
