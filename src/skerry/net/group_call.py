@@ -18,7 +18,7 @@ from typing import Any, Generic, TypeVar
 
 from skerry.net.channel import DOUBT_S, PATIENCE_S, Call
 from skerry.net.retries import KEPT_FOR_FAULTS, PERMITS_A_CALL
-from skerry.net.routes import PASS_ON, Routes
+from skerry.net.routes import THROUGH_DOORS, Routes
 from skerry.net.slow_members import may_ask_elsewhere, slow_member_in
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
@@ -183,7 +183,7 @@ class GroupCall(Generic[Reply]):
         elif isinstance(error, Elsewhere) and error.hint in self._untried:
             self._untried.remove(error.hint)
             self._untried.insert(0, error.hint)
-        elif call.name == PASS_ON.name or (call.is_carried and not call.is_sent):
+        elif call.name in THROUGH_DOORS or (call.is_carried and not call.is_sent):
             self._shun(call, may_try_again=True)
         if not self._untried and self._is_worth_another_round:
             busy = [other.target for other in self._running]

@@ -2,9 +2,9 @@
 
 Everything here follows from the fleet map, so both ends of a link agree without being told. Two
 sites are joined at one node of each, its door to the other. Every node of a site is also joined to
-all members of its region, to the nearest index nodes, and to one member of each other region. Only
-sites of nearby regions are joined, so a site has about as many links in a fleet of any size (see
-journal/design/one-way-across.md).
+all members of its region, to the nearest index nodes, and to one member of each near region. Only
+sites of nearby regions are joined, and far regions are joined at a door of each region. So a site
+has about as many links in a fleet of any size (see journal/design/one-way-across.md).
 """
 
 from collections import Counter
@@ -14,6 +14,9 @@ from skerry.net.topology import Group, Topology, group_of
 
 # For a site, both to other sites and to regions. It joins every pair in a fleet of 330 sites.
 MAX_PEERS = 400
+# For a site's node. Fewer would spare links, but put a hop into most far calls of a fleet of 1,000
+# sites (journal/design/flat-costs.md).
+MAX_LINKED_REGIONS = 50
 
 
 class Mesh:
@@ -32,6 +35,13 @@ class Mesh:
         if site.region not in self._joined_regions or not site.members:
             return "", ""
         return _door(self._home, site), _door(site, self._home)
+
+    def region_doors_to(self, region_name: str) -> tuple[str, str]:
+        """This region's door and a far one's. Both are empty if that region is near."""
+        own, far = map(self._topology.find, (self._home.region, region_name))
+        if not (own and far) or region_name in self._linked_regions:
+            return "", ""
+        return _door(own, far), _door(far, own)
 
     def relays_in(self, region_name: str) -> list[str]:
         """That region's members, beginning with this node's own. Keepers of the index come last."""
@@ -54,12 +64,17 @@ class Mesh:
         topology, home = self._topology, self._home
         if home.kind == "region":
             sites = [site for site in topology.sites() if site.region == home.name]
-            return [member.name for site in sites for member in site.members]
-        sites = [site for site in topology.sites() if site is not home]
+            far = (self.region_doors_to(region.name) for region in topology.regions())
+            return [
+                *(member.name for site in sites for member in site.members),
+                *(theirs for ours, theirs in far if ours == self._name and theirs),
+            ]
+        joined, near = self._joined_regions, self._linked_regions - {home.region}
+        sites = [site for site in topology.sites() if site.region in joined and site is not home]
         sites.sort(key=lambda site: topology.distance_ms(home.name, site.name))
         doors = [(site.region == home.region, *self.doors_to(site)) for site in sites]
-        regions = [region.name for region in topology.regions() if region.name != home.region]
-        unjoined = [region for region in regions if region not in self._joined_regions]
+        regions = [region.name for region in topology.regions() if region.name in near]
+        unjoined = [region for region in regions if region not in joined]
         return [
             *(name for name in topology.names_in(home.name) if name != self._name),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and is_near),
@@ -74,9 +89,21 @@ class Mesh:
     @cached_property
     def _nearest_index(self) -> list[str]:
         topology, own = self._topology, self._home.region
-        regions = topology.nearest(own, topology.regions()) if topology.find(own) else []
+        regions = map(topology.group, topology.regions_around(own))
         keepers = ([m.name for m in region.members if m.keeps_index] for region in regions)
         return next(filter(None, keepers), [])
+
+    @cached_property
+    def _linked_regions(self) -> set[str]:
+        """Two regions are near if each is among the other's nearest."""
+        topology, own, regions = self._topology, self._home.region, self._topology.regions()
+        if len(regions) <= MAX_LINKED_REGIONS or not topology.find(own):
+            return {region.name for region in regions}
+
+        def nearest_to(origin: str) -> list[str]:
+            return topology.regions_around(origin)[:MAX_LINKED_REGIONS]
+
+        return {name for name in nearest_to(own) if own in nearest_to(name)}
 
     @cached_property
     def _joined_regions(self) -> set[str]:
@@ -86,17 +113,19 @@ class Mesh:
         sizes = Counter(site.region for site in sites)
         nodes_a_site = sum(len(site.members) for site in sites) / max(1, len(sites))
         # A link to a region has two ends that only this site pays for.
-        most = MAX_PEERS - 2 * nodes_a_site * len(regions)
+        most = MAX_PEERS - 2 * nodes_a_site * min(len(regions), MAX_LINKED_REGIONS)
 
         def within_reach_of(origin: str) -> set[str]:
             found, count = {origin}, 0
-            for region in topology.nearest(origin, regions) if topology.find(origin) else ():
-                if (count := count + sizes[region.name]) <= most:
-                    found.add(region.name)
+            for region in topology.regions_around(origin):
+                if (count := count + sizes[region]) > most:
+                    break
+                found.add(region)
             return found
 
         return {name for name in within_reach_of(own) if own in within_reach_of(name)}
 
 
-def _door(site: Group, toward: Group) -> str:
-    return site.members[toward.number % len(site.members)].name if site.members else ""
+def _door(group: Group, toward: Group) -> str:
+    members = [member for member in group.members if not member.keeps_index] or group.members
+    return members[toward.number % len(members)].name if members else ""

@@ -1,7 +1,8 @@
 """Chooses the way to a member: a link of this node's own, or one other node that has one.
 
 That carrier is this site's door to the member's site, which costs a hop inside the site, or else a
-member of the target's region. A call waits for a handshake only if neither is answering.
+member of the target's region. To a far region, it is this region's door, which passes the call to
+that region's. A call waits for a handshake only if none of those is answering.
 """
 
 import math
@@ -45,6 +46,12 @@ class Delivered(msgspec.Struct, array_like=True, gc=False):
 PASS_ON: Method[Relayed, msgspec.Raw] = Method("pass_on", Relayed, msgspec.Raw)
 RELAY: Method[Relayed, msgspec.Raw] = Method("relay", Relayed, msgspec.Raw, may_shed=True)
 DELIVER: Method[Delivered, msgspec.Raw] = Method("deliver", Delivered, msgspec.Raw)
+# To this region's door, from that to the far region's, and from there to another member.
+SEND_FAR: Method[Relayed, msgspec.Raw] = Method("send_far", Relayed, msgspec.Raw, may_shed=True)
+FromAfar = tuple[Identity, Relayed]
+FROM_AFAR = Method[FromAfar, msgspec.Raw]("from_afar", FromAfar, msgspec.Raw)
+DELIVER_IN_REGION = Method[Delivered, msgspec.Raw]("deliver_in_region", Delivered, msgspec.Raw)
+THROUGH_DOORS = PASS_ON.name, SEND_FAR.name, FROM_AFAR.name
 # Around a broken link inside a group: to the third member, and from it. Also as messages.
 GO_AROUND: Method[Relayed, Any] = Method("go_around", Relayed, msgspec.Raw)
 COME_AROUND: Method[Delivered, Any] = Method("come_around", Delivered, msgspec.Raw)
@@ -78,16 +85,26 @@ class Routes:
             return 0
         if health is Health.UNLINKED and (site := self.far_site_of(member)):
             return 1 if self._door_to(site, member) else 2
+        if health is Health.UNLINKED and self._me.role in ("site", "region"):
+            return 2 + (self.region_doors_to(member)[1] != member)
         return 2 + health
 
     def next_hop(self, member: str, shunned: Container[str]) -> str:
         """`shunned` names carriers that have failed this call, or that it may be stuck in."""
         dialer = self._dialer
-        if member in dialer.open or not (site := self.far_site_of(member)):
+        if member in dialer.open or self._me.role not in ("site", "region"):
             return member
-        self.note_detour(member)
-        if (door := self._door_to(site, member)) and door not in shunned:
+        site, door = self.far_site_of(member), self.region_doors_to(member)[0]
+        if site or door:
+            self.note_detour(member)
+        if site and (own_door := self._door_to(site, member)) and own_door not in shunned:
+            return own_door
+        # This node is itself the door, so the far region's carries it.
+        door = self.region_doors_to(member)[1] if door == self._me.name else door
+        if door and door not in shunned and dialer.health(door) is Health.SOUND:
             return door
+        if site is None:
+            return member
         relays = self._mesh.relays_in(site.region)
         relays = [name for name in relays if name not in shunned] or relays
         relays = [name for name in relays if name not in self.slow] or relays
@@ -114,6 +131,10 @@ class Routes:
             if relay in links:
                 return links[relay][0].round_trip_s + WITHIN_REGION_S
         return math.inf
+
+    def region_doors_to(self, member: str) -> tuple[str, str]:
+        group = self._topology.find(group_of(member))
+        return self._mesh.region_doors_to(group.region) if group else ("", "")
 
     def note_detour(self, member: str) -> None:
         if (now := self._clock.monotonic()) > self._counting_until:

@@ -12,6 +12,7 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from skerry.net.channel import (
     Call,
@@ -27,10 +28,14 @@ from skerry.net.retries import retry_budget
 from skerry.net.routes import (
     COME_AROUND,
     DELIVER,
+    DELIVER_IN_REGION,
+    FROM_AFAR,
     GO_AROUND,
     PASS_ON,
     RELAY,
+    SEND_FAR,
     Delivered,
+    FromAfar,
     Relayed,
     Routes,
     unread,
@@ -112,6 +117,9 @@ class Rpc(Server):
             self.serve(DELIVER, self._deliver, self._own_region)
         elif self.identity.role == "region":
             self.serve(RELAY, self._relay, lambda peer: peer.role == "site")
+            self.serve(SEND_FAR, self._send_far, self._in_region)
+            self.serve(DELIVER_IN_REGION, self._deliver, self.own_group)
+            self.serve(FROM_AFAR, self._take_from_afar, regions)
 
     async def listen(self, address: str) -> None:
         await self.network.listen(address, self._dialer.adopt)
@@ -324,6 +332,11 @@ class Rpc(Server):
             carrier = GO_AROUND if around else PASS_ON if is_neighbour else RELAY
             call.name, call.next_hop = carrier.name, hop
             call.request = Relayed(member, method.name, Raw(encode(request)), timeout_s, is_urgent)
+            ours, theirs = self._routes.region_doors_to(member)
+            if hop == ours:
+                call.name = SEND_FAR.name
+            elif (self.name, hop) == (ours, theirs):
+                call.name, call.request = FROM_AFAR.name, (self.identity, call.request)
         self._dialer.call(call)
         return call
 
@@ -356,7 +369,35 @@ class Rpc(Server):
 
     async def _relay(self, peer: Identity, call: Relayed) -> Raw:
         self.runtime.counts["calls_relayed"] += 1
-        return await self._carry(call, DELIVER, Delivered(peer, call.method, call.body))
+        method = DELIVER_IN_REGION if call.target.startswith(self._group_prefix) else DELIVER
+        return await self._carry(call, method, Delivered(peer, call.method, call.body))
+
+    async def _send_far(self, peer: Identity, call: Relayed) -> Raw:
+        """Only over a link that is sound, so that the caller can soon try another way."""
+        door = self._routes.region_doors_to(call.target)[1]
+        if call.target in self.topology.names_in(group_of(door)) and self.is_connected(call.target):
+            door = call.target
+        if not door or self._dialer.health(door) is not Health.SOUND:
+            raise Unavailable(f"{self.name} has no sound link to the region of {call.target}.")
+        self.runtime.counts["calls_relayed"] += 1
+        return await self._carry(replace(call, target=door), FROM_AFAR, (peer, call))
+
+    async def _take_from_afar(self, door: Identity, carried: FromAfar) -> Any:
+        origin, call = self._admitted(carried[0]), carried[1]
+        if self._region_of(origin.name) != group_of(door.name) or not any_node(origin):
+            raise Forbidden("A region's door may speak only for nodes of that region.")
+        if call.target == self.name:
+            return await self._answer(origin, call.method, call.body)
+        if self._region_of(call.target) != self.group:
+            raise Unavailable(f"{call.target[:100]} is not in {self.group}.")
+        return await self._relay(origin, call)
+
+    def _region_of(self, member: str) -> str:
+        group = self.topology.find(group_of(member))
+        return group.region if group else ""
+
+    def _in_region(self, peer: Identity) -> bool:
+        return any_node(peer) and self._region_of(peer.name) == self.group
 
     def _pass_on(self, neighbour: Identity, call: Relayed) -> asyncio.Future[Raw]:
         """Only over a link of this node's own, so that no call can go in circles."""
@@ -368,8 +409,10 @@ class Rpc(Server):
 
     async def _deliver(self, _hub: Identity, call: Delivered) -> Any:
         origin = call.origin
-        if origin.role != "site" or origin.site == self.site:
-            raise Forbidden("A region may only pass on a call from a node of another site.")
+        is_far = any_node(origin) and self._routes.region_doors_to(origin.name)[0]
+        is_between_sites = origin.role == self.identity.role == "site" and origin.site != self.site
+        if not (is_far or is_between_sites):
+            raise Forbidden("A region may only pass on a call from another site, or a far region.")
         return await self._answer(self._admitted(origin), call.method, call.body)
 
     async def _carry_call_around(self, peer: Identity, call: Relayed) -> Raw:

@@ -105,6 +105,7 @@ class Topology:
         self._groups = {group.name: group for group in groups}
         self._listeners: list[Callable[[Any], None]] = []
         self._has_opened: dict[str, bool] = {}
+        self._regions_around: dict[str, list[str]] = {}
         self._reindex()
 
     def put(self, *groups: Group, has_opened: Mapping[str, bool] | None = None) -> None:
@@ -122,6 +123,8 @@ class Topology:
             self._has_opened[name] = has or self._has_opened.get(name, False)
             if self.may_have_served(site) != had_served:
                 changed[name] = site
+        if any(group.kind == "region" for group in changed.values()):
+            self._regions_around = {}
         if changed:
             self._reindex()
             for listener in self._listeners:
@@ -199,6 +202,13 @@ class Topology:
         """Those groups, the origin's own region first and then by distance."""
         region = self.group(origin).region
         return sorted(groups, key=lambda g: (g.region != region, self.distance_ms(origin, g.name)))
+
+    def regions_around(self, region: str) -> list[str]:
+        """The names of the regions, the nearest first. None if that one is not known yet."""
+        if region not in self._regions_around:
+            regions = self.nearest(region, self._regions) if self.find(region) else ()
+            self._regions_around[region] = [each.name for each in regions]
+        return self._regions_around[region]
 
     def served_around(self, origin: str) -> list[str]:
         """The names of the served sites, the nearest first."""

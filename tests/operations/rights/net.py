@@ -13,4 +13,8 @@ RIGHTS = {
     "go_around": PEER,
     "come_around": PEER,
     "deliver": OWN_REGION,
+    "deliver_in_region": PEER,
+    # And the nodes of the region's own sites.
+    "send_far": PEER,
+    "from_afar": REGIONS,
 }

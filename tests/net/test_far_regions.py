@@ -1,0 +1,91 @@
+"""In a large fleet, a call to a far region goes through the doors of the two regions."""
+
+import pytest
+from msgspec import Raw
+
+from skerry.net import mesh
+from skerry.net.channel import encode
+from skerry.net.routes import FROM_AFAR, Relayed
+from skerry.net.rpc import HEDGE_AFTER_S, Rpc, any_node
+from skerry.net.topology import Group, Identity, Member, Topology
+from skerry.runtime.errors import Forbidden
+from tests.net.test_routes import WHO
+
+# By a site, its region. Each region's door to the other is its first.
+PLACES = {"a": "r", "b": "s"}
+NAMES = [*(f"{site}/1" for site in PLACES), *(f"{r}/{n}" for r in PLACES.values() for n in (1, 2))]
+
+
+@pytest.fixture(autouse=True)
+def every_region_is_far(monkeypatch):
+    monkeypatch.setattr(mesh, "MAX_LINKED_REGIONS", 1)
+    monkeypatch.setattr(mesh, "MAX_PEERS", 0)
+
+
+@pytest.fixture
+def nodes(world):
+    groups = []
+    for number, (site, region) in enumerate(PLACES.items(), start=1):
+        for name, kind in ((site, "site"), (region, "region")):
+            members = tuple(Member(n, site, n, n) for n in NAMES if n[0] == name)
+            groups.append(Group(name, kind, 2 * number, region, members))
+
+    async def who(peer, _):
+        return peer.name
+
+    async def main(process):
+        rpc = Rpc(process.runtime, process.network, Topology(groups))
+        rpc.serve(WHO, who, any_node)
+        await rpc.listen(process.name)
+        return rpc
+
+    identities = [Identity(g.kind, m.site, m.name) for g in groups for m in g.members]
+    nodes = {identity.name: world.add(identity, main).start() for identity in identities}
+    world.run_for(10)
+    for region in PLACES.values():
+        ask(nodes, f"{region}/1", f"{region}/2")  # Replication keeps this link in a real region.
+    return nodes
+
+
+def ask(nodes, caller, target):
+    rpc = nodes[caller].program
+    return nodes[caller].run(rpc.call_group(target[0], WHO, None, 8, HEDGE_AFTER_S, [target]))
+
+
+def far_links(nodes):
+    near, far = ([n for n in NAMES if n[0] in pair] for pair in PLACES.items())
+    return {(a, b) for a in near for b in far if nodes[a].program.is_connected(b)}
+
+
+@pytest.mark.parametrize("caller", ["a/1", "r/1", "r/2"])
+@pytest.mark.parametrize("target", ["b/1", "s/1", "s/2"])
+def test_the_target_sees_the_caller_and_only_the_doors_are_linked(nodes, caller, target):
+    assert ask(nodes, caller, target) == caller
+    assert far_links(nodes) == {("r/1", "s/1")}
+
+
+@pytest.mark.parametrize("door", ["r/1", "s/1"])
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize(("caller", "target"), [("a/1", "b/1"), ("a/1", "s/2"), ("r/2", "b/1")])
+def test_a_call_goes_around_a_lost_door(world, nodes, door, fault, caller, target):
+    getattr(nodes[door], fault)()
+    for _ in range(3):
+        began_at = world.now
+        assert ask(nodes, caller, target) == caller
+        assert world.now - began_at < 2.5
+
+
+@pytest.mark.parametrize("origin", [Identity("site", "b", "b/1"), Identity("operator", "", "a/1")])
+def test_a_door_speaks_only_for_its_own_region(nodes, origin):
+    call = origin, Relayed("s/1", WHO.name, Raw(encode(None)), 1)
+    with pytest.raises(Forbidden):
+        nodes["r/1"].run(nodes["r/1"].program.call("s/1", FROM_AFAR, call, 1))
+
+
+def test_a_fleet_launches_and_lists_across_far_regions(make_fleet):
+    fleet = make_fleet(sites=9, regions=3, replicas=1)
+    fleet.world.run_for(20)
+    tenant = fleet.new_tenant("far", instances=3).at("site-001")
+    made = {tenant.boot(site=site) for site in ("site-002", "site-005", "site-009")}
+    tenant.launch(site="site-006").expect(403)
+    assert {row["id"] for row in tenant.list().expect(200).json["servers"]} == made
