@@ -70,7 +70,9 @@ class Log:
             return
         try:
             if self._end and not self.is_full:
-                await disk.write_synced(self._name, self._end, frame := b"".join(_packed(value)))
+                # With the start of the next, by which a damaged value is told from a torn one.
+                frame = b"".join(_packed(value))
+                await disk.write_synced(self._name, self._end, frame + zstandard.FRAME_HEADER)
                 self._end += len(frame)
             else:
                 await disk.replace(self._name, [frame := b"".join(_packed(whole()))])

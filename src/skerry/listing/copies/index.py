@@ -59,6 +59,8 @@ class Index:
         self.changes = 0
         # With the project and the site of each server that is new to it.
         self.on_new_row: Callable[[bytes, int], None] | None = None
+        # Of the copy that is being changed.
+        self.state_before = Mark(0, -math.inf)
         self._now, self._keeps_recent_graves = clock.monotonic, keeps_recent_graves
 
     def __len__(self) -> int:
@@ -113,7 +115,8 @@ class Index:
                 return Fit.APPLIED
         elif not version.is_behind(update):
             return Fit.OUTDATED
-        now, was = self._now(), copy.oldest_in(update)
+        now = self._now()
+        was = self.state_before = copy.oldest_in(update)
         if copy.lacks_graves_for(update, was.revision) or not self.install(copy, update):
             return Fit.GAP
         if held is None:

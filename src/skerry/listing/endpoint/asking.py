@@ -306,7 +306,7 @@ class Indexes:
             topology.distance_ms(self._rpc.site, member.site) if member and is_known else math.inf
         )
 
-    def _forget_lines(self, _changed: Group) -> None:
+    def _forget_lines(self, _changed: list[Group]) -> None:
         self._lines = None
 
     def _read_lines(self) -> list[tuple[str, list[str]]]:

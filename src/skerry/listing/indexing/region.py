@@ -12,7 +12,7 @@ from skerry.listing.access import check_query, require_reader
 from skerry.listing.copies import use
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.renderings import Renderings, Styles
-from skerry.listing.copies.search import Searcher, Sought
+from skerry.listing.copies.search import Found, Searcher, Sought
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, site_in
 from skerry.listing.indexing.collection import Collection
@@ -213,10 +213,10 @@ class RegionListing:
             self._runtime.counts["listing_pages_withheld"] += 1
             nothing = self._codec.pack_servers([])
             return Answer(self._rpc.name, True, NO_AGES, nothing, True, is_outdated=True), standing
-        is_secure = await self._tenancies.secure(query.project)
+        await self._tenancies.file.save(query.project)
         # Nobody else hears of what is listed on the far side of a cut, either.
-        if not (is_secure or request.wants_row_ages or news or peer.site == self._rpc.site):
-            raise Unavailable(f"{self._rpc.name} reaches no other node of its region.")
+        if not (request.wants_row_ages or news or peer.site == self._rpc.site):
+            found = await self._without_unshared(query.project, found, standing)
         standing.watermarks.pop(request.without_site, None)
         self._runtime.counts["listing_pages_served"] += 1
         dated = rows.sites_of(found.rows) if request.wants_row_ages else set()
@@ -229,6 +229,26 @@ class RegionListing:
         if answer.digest is None or answer.digest != request.held_digest:
             self._fill(answer, found.rows, request)
         return answer, standing
+
+    async def _without_unshared(self, project: bytes, found: Found, standing: _Standing) -> Found:
+        """A site is given as it was before the project came, until another node knows of that."""
+        if not (unshared := self._tenancies.unshared(project)):
+            return found
+        left = [r for r in found.rows if (rows.project_of(r), rows.site_of(r)) not in unshared]
+        oldest = min(before.as_of for before in unshared.values())
+        if oldest < self._clock.monotonic() - DOUBTED_S or not (
+            found.is_all or len(left) == len(found.rows)
+        ):
+            if await self._tenancies.await_sharing(project):
+                return found
+            raise Unavailable(f"{self._rpc.name} reaches no other node of its region.")
+        for (_, site), before in unshared.items():
+            standing.lagging.add(site)
+            if site in standing.watermarks:
+                standing.watermarks[site] = min(standing.watermarks[site], before.as_of)
+            if site in standing.revisions:
+                standing.revisions[site] = min(standing.revisions[site], before.revision)
+        return found._replace(rows=left)
 
     def _fill(self, answer: Answer, found: list[rows.Row], request: PageRequest) -> None:
         def pack(some: list[rows.Row]) -> bytes:

@@ -15,6 +15,7 @@ from contextlib import suppress
 from itertools import islice
 
 from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.copies.site_copy import Mark
 from skerry.listing.endpoint.merge import UNKNOWN_AGE_S
 from skerry.listing.indexing.tenant_file import ADD_TENANTS, TENANTS, TenantFile, packed
 from skerry.listing.neighbours import ask_each
@@ -28,6 +29,8 @@ from skerry.runtime.errors import Elsewhere, SkerryError
 # Each node of the region is asked this often whether it has restarted, and may have lost its file.
 REPEAT_S = 60.0
 PROJECTS_PER_CALL = 500
+# Each site takes a call to every node of every region with an index.
+MAX_GATHERED_AT_ONCE = 32
 
 
 class Tenancies:
@@ -38,32 +41,30 @@ class Tenancies:
         self._gathered_at: dict[int, float] = {}
         # By another node of the region, the projects with pairs that it has yet to be sent.
         self._unsent: dict[str, dict[bytes, None]] = {}
-        # The projects with a pair that no other node has saved.
-        self._unshared: set[bytes] = set()
+        # The pairs that no other node has saved, each with its site's state before it came.
+        self._unshared: dict[bytes, dict[int, Mark]] = {}
         self._is_wanted, self._shared = asyncio.Event(), asyncio.Condition()
         intake.index.on_new_row = self._add
         self.file.gathered, self.file.prune = self._gathered, self._prune
 
-    async def secure(self, project: bytes) -> bool:
-        """Before the project is listed. False if no other node has saved its pairs."""
+    def unshared(self, project: bytes) -> dict[tuple[bytes, int], Mark]:
+        projects = [project] if project else self._unshared
+        return {(p, n): at for p in projects for n, at in self._unshared.get(p, {}).items()}
 
-        def is_shared() -> bool:
-            return not (self._unsent and (project in self._unshared or awaited & self._unshared))
-
-        awaited = set() if project else set(self._unshared)
-        if not is_shared():
-            self._is_wanted.set()
-            self._is_wanted.clear()
-        await self.file.save(project)
-        if not is_shared() and not all(map(self._rpc.is_down, self._unsent)):
+    async def await_sharing(self, project: bytes) -> bool:
+        awaited = self.unshared(project).keys()
+        if not all(map(self._rpc.is_down, self._unsent)) or not self._unsent:
             with suppress(TimeoutError):
-                async with asyncio.timeout(2 * ROUND_S), self._shared:
-                    await self._shared.wait_for(is_shared)
-        return is_shared()
+                async with asyncio.timeout(SILENT_S), self._shared:
+                    await self._shared.wait_for(lambda: awaited.isdisjoint(self.unshared(project)))
+                    return True
+        return False
 
     def _add(self, project: bytes, site: int) -> None:
-        if self.file.add(project, 1 << site):
-            self._unshared.add(project)
+        if self.file.add(project, 1 << site) and self._rpc.topology.names_in(self._rpc.group)[1:]:
+            self._unshared.setdefault(project, {})[site] = self._index.state_before
+            self._is_wanted.set()
+            self._is_wanted.clear()
             for unsent in self._unsent.values():
                 unsent[project] = None
 
@@ -121,7 +122,7 @@ class Tenancies:
             for project, sites in pairs.items():
                 if sites == self.file.pairs.get(project, 0):
                     del unsent[project]
-                    self._unshared.discard(project)
+                    self._unshared.pop(project, None)
             told_at, told_whole = self._now(), told_whole | whole
             if reply != run:
                 unsent.update(dict.fromkeys(filter(None, self.file.pairs)))
@@ -136,7 +137,10 @@ class Tenancies:
             await self._gather()
 
     async def _gather(self) -> None:
-        await asyncio.gather(*map(self._gather_site, self.blind_spots()))
+        sites = [site for site in self.blind_spots() if not self._lateness.is_owed(site)]
+        if len(sites) > MAX_GATHERED_AT_ONCE:
+            sites = self._rpc.runtime.random.sample(sites, MAX_GATHERED_AT_ONCE)
+        await asyncio.gather(*map(self._gather_site, sites))
 
     async def _gather_site(self, site: int) -> None:
         """From every region with an index, or from one index that has done so."""
@@ -144,8 +148,6 @@ class Tenancies:
 
         async def has_enough(region: Group) -> bool:
             members = [member for member in region.members if member.token_keys]
-            if not any(member.keeps_index for member in members):
-                return True
             asked = (ask_each(self._rpc, [m.name], TENANTS, site, SILENT_S) for m in members)
             files = [list(filter(None, replies)) for replies in await asyncio.gather(*asked)]
             found.extend(each for file in files for each in file)
@@ -155,7 +157,7 @@ class Tenancies:
             is_spare = len(lacked) == 1 and (len(members) > 1 or lacked[0].site == silent)
             return is_spare or not any(member.keeps_index for member in lacked)
 
-        are_enough = await asyncio.gather(*map(has_enough, self._rpc.topology.regions()))
+        are_enough = await asyncio.gather(*map(has_enough, self._rpc.topology.index_regions()))
         if (found and all(are_enough)) or any(is_whole for _, is_whole in found):
             for projects, _ in found:
                 for project in projects:
