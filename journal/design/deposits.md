@@ -53,6 +53,9 @@ named by hash slot and another region may open them.
 Asking every site is still there, for when the copies are lost: after a power cut of the whole fleet, or before an upgrade from 0.6.0 has ended. Every disk in reach may then
 have gone back, and only the silent site could say so. Its 9 s of quiet are now counted from when the replica learnt of the loss, and not from its election.
 
+The directory's own search still waits for every other region, so changes of projects and limits do. It also waited out a 3 s call to the cut site, which made a real lab refuse one
+change of a limit after its region was back. Its first round now ends 1.25 s after the latest answer.
+
 ## Checks, and what they found
 
 `verification/recovery/deposits.pml` checks the copies, with deposed leaders, a region that runs on after its restore, a trustee's blackout and changes of the set. Each of five rules breaks it

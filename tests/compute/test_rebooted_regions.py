@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.directory.log import is_restoring
 from tests.recovery.lost_deposits import deposits  # noqa: F401
 
 REGION = "region-01"
@@ -36,3 +37,17 @@ def test_a_rebooted_region_waits_for_no_site_that_a_project_never_used(make_flee
         node.start()
     fleet.world.run_for(60)
     fleet.tenant.launch(1, key="after").expect(202)
+
+
+def test_its_directory_does_not_wait_out_a_call_to_a_cut_site(make_fleet):
+    fleet = make_fleet(sites=8, regions=2)
+    fleet.world.run_for(3)
+    fleet.cut("site-008")
+    for node in fleet.nodes(REGION):
+        node.power_off()
+    for node in fleet.nodes(REGION):
+        node.start()
+    store = fleet.leader(REGION).program.homes.local
+    assert is_restoring(store)
+    fleet.world.run_for(2.5)
+    assert not is_restoring(store)

@@ -21,6 +21,7 @@ from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.giving_back import CopyAsLog
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.migration import Gaps, has_outlived_old_endpoints, stranded_sites
+from skerry.directory.nearby import abandon
 from skerry.directory.procedures import POSITION, may_read
 from skerry.directory.standing import DIRECTORY
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
@@ -32,6 +33,8 @@ from skerry.runtime.errors import SkerryError
 
 SITE_PATIENCE_S = 8.0
 """With no other region to ask. It is longer than a site needs to elect a leader."""
+STRAGGLERS_S = 1.25
+"""The first round ends this long after the latest answer, as a cut site would use its timeout."""
 RETRY_S = 1.0
 GROUPS_AT_ONCE = 64
 
@@ -137,10 +140,14 @@ class Search:
     async def run(self) -> None:
         homes, clock = self._homes, self._homes.runtime.clock
         patient_until = clock.monotonic() + SITE_PATIENCE_S
+        patience_s: float | None = STRAGGLERS_S
         while True:
             search = search_of(homes.local)
             others, sites = self._asked(search)
-            await asyncio.gather(*map(self._take_from_region, others), *map(self._locate, sites))
+            await asyncio.gather(
+                *map(self._take_from_region, others), self._locate_all(sites, patience_s)
+            )
+            patience_s = None
             doubted = await self._take_from_sites(sites, search)
             silent = {g.name for g in (*others, *sites)} - self._taken - {*doubted}
             is_due = bool(others) or clock.monotonic() >= patient_until
@@ -186,6 +193,18 @@ class Search:
         """Every log, as the others' records may hold names that are settled here."""
         if region.name not in self._taken:
             await self._take(region.name, self._topology.regions())
+
+    async def _locate_all(self, sites: list[Group], patience_s: float | None) -> None:
+        asked = [asyncio.ensure_future(self._locate(site)) for site in sites]
+        try:
+            while waiting := [each for each in asked if not each.done()]:
+                done, _ = await asyncio.wait(
+                    waiting, timeout=patience_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                if not [each.result() for each in done]:
+                    return
+        finally:
+            abandon(asked)
 
     async def _locate(self, site: Group) -> None:
         homes, name, origin = self._homes, site.name, self._region.number
