@@ -80,6 +80,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [One interface for what a server holds](design/attachments.md)
 - [Real guests](design/real-guests.md)
 - [Keeping guests apart](design/isolation.md)
+- [Tenants' networks](design/tenant-networks.md)
 - [A site believes one agent for each host](design/host-identity.md)
 - [Placing around dead and failing hosts](design/sick-hosts.md)
 - [Fencing with nobody on site](design/fencing.md)

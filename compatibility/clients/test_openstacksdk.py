@@ -16,7 +16,7 @@ def test_a_tenants_day_through_the_cloud_layer(lab):
         security_groups=["default"],
         wait=True,
     )
-    assert server.private_v4 == server.addresses["site-003"][0]["addr"]
+    assert server.public_v4 == server.addresses["site-003"][0]["addr"]
     assert [group["name"] for group in cloud.list_server_security_groups(server)] == ["default"]
     cloud.set_server_metadata("app", {"tier": "1"})
     assert cloud.get_server("app", detailed=True).metadata == {"名前": "値", "tier": "1"}
@@ -73,7 +73,7 @@ def test_a_servers_interface_leads_to_its_port_and_its_host_to_a_provider(lab):
     cloud = lab.connect("admin", "site-001")
     server = cloud.create_server("wired", "cirros", "c1", network="site-003", wait=True)
     (nic,) = cloud.compute.server_interfaces(server)
-    (port,) = cloud.network.ports(fixed_ips=f"ip_address={server.private_v4}")
+    (port,) = cloud.network.ports(fixed_ips=f"ip_address={server.public_v4}")
     assert (nic.port_id, nic.mac_addr) == (port.id, port.mac_address)
     provider = cloud.placement.find_resource_provider(server.compute_host, ignore_missing=False)
     inventories = cloud.placement.resource_provider_inventories(provider)

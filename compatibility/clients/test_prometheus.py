@@ -47,7 +47,7 @@ def test_it_finds_a_server_at_another_site(lab, discover, wait_until_listed):
     found = {
         t["__meta_openstack_instance_id"]: t["__address__"] for t in discover("demo", "instance")
     }
-    assert found[server.id] == f"{server.private_v4}:80"
+    assert found[server.id] == f"{server.public_v4}:80"
     cloud.delete_server(server.id, wait=True)
 
 

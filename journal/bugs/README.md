@@ -70,6 +70,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
 - [A pending limit blamed healthy sites](pending-limit-blames-healthy-sites.md)
+- [A plan of networks was lost together with its deposits](plan-lost-with-its-deposits.md)
 - [A planted bug did not always strike](planted-deadline-bug-missed.md)
 - [A poll lost a change for good](polls-lose-changes.md)
 - [A rebooted region waited for a site that its projects never used](rebooted-region-waits-for-a-cut-site.md)

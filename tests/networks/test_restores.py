@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from simulation.knobs import deposits_lost
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
@@ -76,6 +77,16 @@ def test_ports_and_addresses_that_changed_hands_stay_with_their_new_holders(site
     assert state_of(neutron) == before
 
 
+def test_a_restore_brings_back_no_port_of_a_subnet_that_has_gone(site, neutron):
+    network = neutron.network(site=FAR)
+    port = neutron.port(network)
+    backup = back_up(site)
+    neutron.delete("port", port).expect(204)
+    neutron.delete("subnet", network["subnet"]).expect(204)
+    go_back(site, backup)
+    assert neutron.listed("port") == []
+
+
 def test_nothing_is_deleted_or_given_out_while_a_host_may_yet_bring_a_port_back(site, neutron):
     network = neutron.network(site=FAR)
     backup = back_up(site)
@@ -110,3 +121,29 @@ def test_a_restored_region_keeps_every_confirmed_change_and_waits_for_no_cut_sit
     neutron.delete("security_group", web).expect(409)
     neutron.post("port", network_id=neutron.named("network", "site-003")["id"]).expect(409)
     neutron.allow(web, **SSH).expect(201)
+
+
+def test_without_its_deposits_a_region_takes_the_latest_plan_that_a_site_has(fleet, neutron):
+    region = SimpleNamespace(fleet=fleet, name=fleet.regions[0])
+    backup = back_up(region)
+    network = neutron.network(site=FAR)
+    neutron.port(network)
+    fleet.cut(FAR)
+    neutron.make("security_group", name="unheard of")
+    with deposits_lost():
+        restore(region, backup)
+        fleet.heal()
+        fleet.world.run_for(60)
+    assert neutron.show("network", network)["subnets"] == [network["subnet"]["id"]]
+    neutron.delete("network", network).expect(409)
+
+
+@pytest.mark.xfail(strict=True, reason="Only the region and its trustees had the plan")
+def test_without_its_deposits_a_region_keeps_a_plan_that_no_site_has(fleet, neutron):
+    region = SimpleNamespace(fleet=fleet, name=fleet.regions[0])
+    backup = back_up(region)
+    router = neutron.make("router")
+    with deposits_lost():
+        restore(region, backup)
+        fleet.world.run_for(60)
+    neutron.get("router", router).expect(200)

@@ -52,6 +52,37 @@ def test_launches_that_race_for_a_new_network_agree_on_its_one_site(fleet, neutr
     assert list(zones) == neutron.show("network", network)["availability_zones"]
 
 
+def test_only_a_hint_or_a_port_keeps_a_network_at_a_site(fleet, neutron):
+    tenant, network = fleet.tenant, neutron.network()
+    tenant.launch(site="site-002", flavorRef="none", **on(network)).expect(400)
+    server_id = tenant.boot(site=FAR, **on(network))
+    assert FAR.encode() in tenant.launch(site="site-002", **on(network)).expect(400).body
+    neutron.destroy(server_id)
+    fleet.cut(FAR)
+    tenant.launch(site="site-002", **on(network)).expect(503)
+    fleet.heal()
+    fleet.world.run_for(10)
+    tenant.boot(site="site-002", **on(network))
+    tenant.launch(site="site-002", **on(neutron.network(site=FAR))).expect(400)
+
+
+def test_a_launch_that_races_a_networks_move_never_puts_it_at_two_sites(fleet, neutron):
+    winners = set()
+    for lead_ms in range(0, 600, 20):
+        network = neutron.network(f"net-{lead_ms}")
+        neutron.destroy(fleet.tenant.boot(site=FAR, **on(network)))
+        fleet.world.run_for(3)
+        moving = fleet.tenant.begin_launch(site="site-002", **on(network))
+        fleet.world.run_for(lead_ms / 1000)
+        replies = {FAR: fleet.tenant.at(FAR).launch(**on(network)), "site-002": moving.result()}
+        made = [reply.id for reply in replies.values() if reply.status == 202]
+        (zone,) = {fleet.tenant.show(each).server["OS-EXT-AZ:availability_zone"] for each in made}
+        winners.add(zone)
+        for server_id in made:
+            neutron.destroy(server_id)
+    assert winners == {FAR, "site-002"}
+
+
 def test_a_routers_networks_share_a_site(fleet, neutron):
     first, second = neutron.network(), neutron.network("second", "192.168.2.0/24")
     router = neutron.router(first, second)

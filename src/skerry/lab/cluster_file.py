@@ -80,7 +80,6 @@ def write_clouds_file(folder: Folder, plan: Plan) -> None:
             "      project_domain_id: default",
             "    identity_api_version: 3",
             # Or openstacksdk asks for each listed server's ports, to find its floating address.
-            "    floating_ip_source: none",
             *([f"    cacert: {json.dumps(cacert)}"] if cacert else []),
         ]
     write_private(folder.clouds, "\n".join([*lines, ""]).encode())

@@ -170,6 +170,8 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     # Whether a site has ever been ready to store ports or floating addresses of the project.
     has_ports: bool = False
     digest: bytes = b""
+    # Of the plans before it, the latest first. A site's copy may lag.
+    earlier_digests: tuple[bytes, ...] = ()
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])

@@ -331,8 +331,14 @@ def _take(turn: int, standing: Standing, tx: Transaction) -> None:
         tx.put(share)
     if plan := standing.plan:
         tx.put(PlanCopy(project_id=project_id, plan=plan))
-        for item in old.plan.items.values() if old else ():
-            now = plan.items.get(item.id)
-            is_renamed = isinstance(item, Group | Network) and not (now and now.name == item.name)
-            if is_renamed and tx.query(Use).where(project_id=project_id, item_id=item.id).first():
-                shares.look_again(tx, project_id, item.id)
+        uses = tx.query(Use).where(project_id=project_id)
+        for item_id in _changed(old.plan, plan) if old else ():
+            if uses.where(item_id=item_id).first():
+                shares.look_again(tx, project_id, item_id)
+
+
+def _changed(old: Plan, new: Plan) -> list[str]:
+    """What has been withdrawn or renamed."""
+    named = (*old.all(Group), *old.all(Network))
+    renamed = (item.id for item in named if new.items.get(item.id, item).name != item.name)
+    return [*edits.withdrawn(old, new), *renamed]

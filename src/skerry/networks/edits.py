@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from skerry.models.directory import Text
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
 from skerry.models.plans import (
     DEFAULT_LIMITS,
@@ -33,7 +34,7 @@ MAX_PLAN_BYTES = 512 << 10
 _LABELS = ("name", "description", "tags")
 _EDITABLE: dict[type[Item], tuple[str, ...]] = {
     Group: _LABELS,
-    Network: (*_LABELS, "is_up", "has_security", "site"),
+    Network: (*_LABELS, "is_up", "has_security"),
     Subnet: (*_LABELS, "gateway", "pools", "name_servers", "routes", "has_dhcp"),
     Router: (*_LABELS, "is_up", "has_gateway", "has_snat"),
     Interface: _LABELS,
@@ -48,6 +49,9 @@ class Edit(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # New values of fields, by their item's id. With `old_tags`, it must still have those.
     patch: Annotated[dict[str, dict[str, Any]], _FEW] = {}
     remove: Annotated[tuple[str, ...], _FEW] = ()
+    # By network: the site that it was seen to have, if any, and the one that it is to have instead.
+    # One that has neither by now stays where it is.
+    place: Annotated[dict[str, tuple[Text, Text]], _FEW] = {}
     limits: Limits = {}
     # The default group and its first rules, for an edit of it. A plan that has it ignores them.
     defaults: Annotated[tuple[Group | GroupRule, ...], _FEW] = ()
@@ -85,6 +89,9 @@ def edited(before: Plan, edit: Edit, now_ms: int) -> Plan:
         _put(plan, replace(item, created_at=now_ms, updated_at=now_ms))
     for item_id, fields in edit.patch.items():
         _put(plan, replace(_patched(required(plan, Item, item_id), fields), updated_at=now_ms))
+    for network_id, (seen_at, site) in edit.place.items():
+        if required(plan, Network, network_id).site == seen_at:
+            _move(plan, network_id, site)
     for item_id in edit.remove:
         _remove(plan, required(plan, Item, item_id))
     _check_room(before, plan)
@@ -93,8 +100,9 @@ def edited(before: Plan, edit: Edit, now_ms: int) -> Plan:
 
 def withdrawn(before: Plan, after: Plan) -> dict[str, str | None]:
     """What servers and ports could use, and now cannot, each with its site. None is any site."""
-    kept = _usable(after)
-    return {item_id: site for item_id, site in _usable(before).items() if item_id not in kept}
+    kept = usable(after)
+    placed = {item_id: site for item_id, site in usable(before).items() if site != ""}
+    return {item_id: site for item_id, site in placed.items() if kept.get(item_id, "") != site}
 
 
 def counts_in(plan: Plan) -> Counter[str]:
@@ -109,8 +117,8 @@ def gateway_use(subnet: Subnet) -> str:
     return f"{subnet.id} {subnet.gateway}"
 
 
-def _usable(plan: Plan) -> dict[str, str | None]:
-    """Only a floating address uses a router, for its gateway, or an interface."""
+def usable(plan: Plan) -> dict[str, str | None]:
+    """Each with its site. Only a floating address uses an interface, or a router's gateway."""
     sites = {network.id: network.site for network in plan.all(Network)}
     found: dict[str, str | None] = {**sites}
     found |= {group.id: None for group in plan.all(Group) if group.id != DEFAULT_GROUP}
@@ -154,8 +162,6 @@ def _patched(item: Any, fields: dict[str, Any]) -> AnyItem:
         raise tags_changed()
     if fixed := sorted(fields.keys() - _EDITABLE.get(type(item), ())):
         raise Invalid(f"A {item.noun()}'s {fixed[0][:60]} cannot change. Nothing was done.")
-    if isinstance(item, Network) and item.site:
-        fields = fields | {"site": item.site}
     try:
         patched: AnyItem = msgspec.convert(msgspec.to_builtins(item) | fields, type(item))
     except msgspec.ValidationError as error:
@@ -176,9 +182,7 @@ def _put(plan: Plan, item: AnyItem) -> None:
         case Interface():
             _check_interface(plan, item)
     plan.items[item.id] = item
-    if isinstance(item, Network):
-        _share_site(plan, item.id)
-    elif isinstance(item, Interface):
+    if isinstance(item, Interface):
         _share_site(plan, required(plan, Subnet, item.subnet_id).network_id)
 
 
@@ -226,6 +230,13 @@ def _check_apart(subnet: Subnet, others: list[Subnet], relation: str) -> None:
     for other in others:
         if other.id != subnet.id and network.overlaps(subnets.parse_cidr(other.cidr)):
             raise Invalid(f"{subnet.cidr} overlaps with another subnet {relation}, {other.cidr}.")
+
+
+def _move(plan: Plan, network_id: str, site: str) -> None:
+    for network in plan.networks_with(network_id):
+        if network.is_hinted:
+            raise Conflict(f"Network {network.id} was made for {network.site}. Nothing was done.")
+        plan.items[network.id] = replace(network, site=site)
 
 
 def _share_site(plan: Plan, network_id: str) -> None:

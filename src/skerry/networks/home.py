@@ -29,13 +29,14 @@ from skerry.net.topology import Identity
 from skerry.networks import edits, ids, protocol
 from skerry.networks.allowances import allowance_of, highest, with_more
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
-from skerry.networks.recovery import PLANS, digest_of, recover_plans
+from skerry.networks.recovery import PLANS, digest_of, digests_in, recover_plans
 from skerry.recovery import DEPOSITS, Deposits
 from skerry.runtime.errors import Elsewhere, Forbidden, Invalid, SkerryError, Unavailable
 
 # Longer than any request, so that its endpoint has given the deletion up.
 REOPEN_AFTER_S = 12.0
 RETRY_S = 1.0
+DIGESTS_KEPT = 16
 FIRST_GRANT = 8
 # Beyond its need, a site is granted at most this share of what is free.
 SPARE_SHARE = 1 / 16
@@ -175,6 +176,8 @@ class PlanHome:
         return plan
 
     def _names_of(self, reader: Reader, project_id: str, plan: Plan) -> NetworkNames:
+        digest, old = digest_of(plan), reader.get(NetworkNames, project_id)
+        earlier = (each for each in digests_in(old) if each != digest)
         return NetworkNames(
             sequence=plan.version,
             project_id=project_id,
@@ -183,7 +186,8 @@ class PlanHome:
             networks={network.id: network.site for network in plan.all(Network)},
             has_routers=any(plan.all(Router)),
             limits=plan.limits,
-            digest=digest_of(plan),
+            digest=digest,
+            earlier_digests=tuple(earlier)[:DIGESTS_KEPT],
             has_ports=any(join.has_ports for join in self._joins(reader, project_id)),
         )
 

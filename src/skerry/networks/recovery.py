@@ -1,10 +1,11 @@
 """Plans and joins are deposited. If those copies are lost too, a restored region asks every site.
 
-A site's plan is taken only if it has the digest that the directory has, so none can forge a rule.
+A site's plan is taken only if the directory has its digest, so none can forge a rule.
 """
 
 import hashlib
 from collections.abc import AsyncIterator
+from itertools import takewhile
 
 import msgspec
 
@@ -32,6 +33,11 @@ SHARES_AT_ONCE = 100
 
 def digest_of(plan: Plan) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode(replace(plan, version=0))).digest()[:16]
+
+
+def digests_in(names: NetworkNames | None) -> tuple[bytes, ...]:
+    """The latest first."""
+    return (names.digest, *names.earlier_digests) if names else ()
 
 
 def serve_shares(homes: Homes) -> None:
@@ -79,6 +85,8 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
         granted=highest(known.granted, said.granted),
         returned=highest(known.returned, said.returned),
     )
-    if plan and (names := tx.get(NetworkNames, project_id)) and names.digest == digest_of(plan):
+    own = digest_of((tx.get(StoredPlan, project_id) or StoredPlan(project_id=project_id)).plan)
+    later = takewhile(lambda digest: digest != own, digests_in(tx.get(NetworkNames, project_id)))
+    if plan and digest_of(plan) in later:
         since = min(plan.closing.values(), default=None)
         tx.put(StoredPlan(project_id=project_id, plan=plan, closes_since=since))

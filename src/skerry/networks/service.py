@@ -49,7 +49,7 @@ class Networks:
 
     async def latest_names(self, project_id: str) -> NetworkNames:
         """Before any answer that something does not exist."""
-        await self._copy.catch_up(home_of(self._homes.topology, project_id))
+        await self._catch_up(project_id)
         return self.names(project_id)
 
     async def plan(self, caller: Caller, project_id: str) -> Plan:
@@ -76,7 +76,7 @@ class Networks:
         may_see = caller.is_admin or prefix == ids.prefix_of(caller.project_id)
         for is_level in (False, True) if may_see and UUID_ID.fullmatch(item_id) else ():
             if is_level:
-                await self._copy.catch_up(home_of(self._homes.topology, item_id))
+                await self._catch_up(item_id)
             for names in self._homes.local.query(NetworkNames).where(id_prefix=prefix).all():
                 if caller.has("reader", owner := names.project_id):
                     plan = await self.plan(caller, owner)
@@ -119,7 +119,10 @@ class Networks:
                         await self._homes.write(region, protocol.REOPEN, inquiry, LAST_TRY_S)
                 raise
         digest = digest_of(outcome.plan)
-        await confirm(lambda names: names is not None and names.digest == digest)
+        await self._in_time(
+            confirm(lambda names: names is not None and names.digest == digest),
+            OutcomeUnknown(f"{region} has stored the change, but did not confirm it in time."),
+        )
         return self._keep(project_id, outcome.plan)
 
     async def set_limits(self, caller: Caller, project_id: str, limits: Limits) -> Plan:
@@ -175,6 +178,18 @@ class Networks:
                 )
         if silent := [site for site, answer in answers.items() if answer]:
             raise Unavailable(f"Cannot ask {some_of(silent)} if it is in use. Nothing was done.")
+
+    async def _catch_up(self, some_id: str) -> None:
+        home = home_of(self._homes.topology, some_id)
+        late = Unavailable(f"{home.name} did not answer in time. Try again.")
+        await self._in_time(self._copy.catch_up(home), late)
+
+    async def _in_time(self, step: Awaitable[None], late: SkerryError) -> None:
+        """The directory's waits have limits of their own, whatever the request has spent."""
+        try:
+            await asyncio.wait_for(step, time_left(self._clock) + LAST_TRY_S)
+        except TimeoutError:
+            raise late from None
 
     def _require_time(self) -> float:
         if (left_s := time_left(self._clock) - LAST_TRY_S) <= 0:

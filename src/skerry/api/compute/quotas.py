@@ -20,6 +20,8 @@ from skerry.quota.usage import Limits, shown
 from skerry.runtime.errors import Invalid, Unavailable
 
 UNLIMITED = -1
+# OpenTofu sends 0 for each of these that a plan does not give.
+_NEUTRONS = ("floating_ips", "security_groups", "security_group_rules")
 _SETTABLE = {"instances": "instances", "cores": "cores", "ram": "ram_mb"}
 
 
@@ -166,7 +168,7 @@ def _changes(sent: dict[str, Numeral | bool], fixed: dict[str, int]) -> dict[str
         limit = number(str(value), name, least=UNLIMITED)
         if name in _SETTABLE:
             changes[_SETTABLE[name]] = limit
-        elif limit != fixed.get(name):
+        elif limit != fixed.get(name) and not (limit == 0 and name in fixed.keys() & _NEUTRONS):
             raise Invalid(
                 f"Only {', '.join(_SETTABLE)} can be set, not {name}. Nothing was changed."
             )
@@ -240,9 +242,7 @@ def _fixed_limits(call: Call, networks_before: int = 36) -> dict[str, int]:
     if call.version < networks_before:
         # As beside Neutron, which has the true limits.
         limits |= {"fixed_ips": UNLIMITED}
-        limits |= dict.fromkeys(
-            ("floating_ips", "security_groups", "security_group_rules"), UNLIMITED
-        )
+        limits |= dict.fromkeys(_NEUTRONS, UNLIMITED)
     if call.version < 57:
         files = ("injected_files", "injected_file_content_bytes", "injected_file_path_bytes")
         limits |= dict.fromkeys(files, 0)

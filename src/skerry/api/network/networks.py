@@ -149,6 +149,6 @@ def _fleet_row(labels: Item, sites: list[Group]) -> Row:
     return (
         _row("", Plan(), Network(id=labels.id))
         | item_row("", labels)
-        | {"provider:network_type": "flat", "provider:physical_network": "site", "mtu": 1500}
+        | {"provider:network_type": "flat", "provider:physical_network": "site", "mtu": None}
         | {"availability_zones": [site.name for site in sites]}
     )

@@ -24,7 +24,7 @@ from skerry.networks import edits
 from skerry.networks.edits import Edit
 from skerry.networks.home import require_upgraded
 from skerry.networks.ids import EXTERNAL_NETWORK
-from skerry.runtime.errors import Forbidden, Invalid, NotFound, SkerryError, Unavailable
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, SkerryError, Unavailable
 
 Asked = TypeVar("Asked")
 Answer = TypeVar("Answer")
@@ -90,36 +90,37 @@ async def site_for(
     nics: Sequence[NicOrder],
     site: str | None,
 ) -> str:
-    """Where all those networks and ports are. A network that has no site yet gets it now.
+    """Where all those networks and ports are.
 
-    That is the given one, or that of the others, or else this endpoint's.
+    A network that has no hint and no ports yet is brought to the given site, or to that of the
+    others. One that has never had a site otherwise gets this endpoint's.
     """
-    networks, unplaced = services.networks, []
+    networks, own = services.networks, dict[str, str]()
 
-    def require_there(what: str, found: str) -> str:
-        if site not in (None, found):
-            raise Invalid(
-                f"{what} is at {found}, not at {site}. Nothing was done. A network is at one site: "
-                "that of its availability_zone_hints, or else where it was first used."
-            )
-        return found
+    def elsewhere(what: str, found: str) -> Invalid:
+        return Invalid(
+            f"{what} is at {found}, not at {site}. Nothing was done. A network is at one site: "
+            "that of its availability_zone_hints, or else that of its first port."
+        )
 
     for nic in nics:
         what = f"Port {nic.port_id}" if nic.port_id else f"Network {nic.network_id}"
         if (found := await _site_of(services, project_id, nic)) is None:
             raise NotFound(f"{what} does not exist.")
-        if found:
-            site = require_there(what, found)
-        else:
-            unplaced.append(nic.network_id)
-    site = site or services.homes.site
+        if nic.network_id in networks.names(project_id).networks:
+            own[nic.network_id] = found
+        elif (site := site or found) != found:
+            raise elsewhere(what, found)
+    site = site or next(filter(None, own.values()), services.homes.site)
     require_upgraded(services.homes.local)
-    if unplaced:
+    if moves := {key: (found, site) for key, found in own.items() if found != site}:
         known_site(services.homes, site)
-        edit = Edit(patch={network_id: {"site": site} for network_id in unplaced})
-        plan = await networks.change(request.caller, project_id, edit)
-        for network_id in unplaced:
-            require_there(f"Network {network_id}", edits.required(plan, Network, network_id).site)
+        with suppress(Conflict):
+            plan = await networks.change(request.caller, project_id, Edit(place=moves))
+            own = {key: edits.required(plan, Network, key).site for key in own}
+    for network_id, found in own.items():
+        if found not in ("", site):
+            raise elsewhere(f"Network {network_id}", found)
     return site
 
 

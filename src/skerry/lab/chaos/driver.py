@@ -30,6 +30,7 @@ from skerry.lab.chaos.accounts import PLENTY, open_account, set_reserves
 from skerry.lab.chaos.ending import Ending, Subject
 from skerry.lab.chaos.habits import Habits
 from skerry.lab.chaos.history import NEVER, NO_SITE, History, Tally
+from skerry.lab.chaos.network_load import NetworkLoad
 from skerry.lab.chaos.recorder import (
     LARGEST_BATCH,
     LARGEST_PAGE,
@@ -62,6 +63,7 @@ GREEDY_SITES = 2
 # The stated load's tenants have the lowest numbers, and the family's the next.
 FIRST_FAMILY_TENANT, FIRST_OWN_TENANT = 500_000, 1_000_000
 RESERVING_TENANT = FIRST_OWN_TENANT - 2
+NETWORK_TENANT = FIRST_OWN_TENANT - 3
 _NO_LAUNCH = Launch(NEVER, 0, 0, 0, 0, 0)
 
 
@@ -89,7 +91,9 @@ class Driver:
         self.advance: Callable[[], None] = lambda: None
         self._fleet, self._workload, self._tenants, self._access = fleet, workload, tenants, access
         self._history, self._part, self._must_stop = history, part, must_stop
-        own_seed = f"{seed} {tenants[0].number}" + tenants[0].prefix * tenants[0].is_slice
+        self._own_seed = own_seed = (
+            f"{seed} {tenants[0].number}" + tenants[0].prefix * tenants[0].is_slice
+        )
         self._random = Random(own_seed)
         self._launches = workload.launches(tenants, Random(f"launches {own_seed}"))
         self._share = sum(tenant.share for tenant in tenants)
@@ -100,6 +104,7 @@ class Driver:
         self._recent: dict[int, list[Vm]] = {tenant.number: [] for tenant in tenants}
         # The VMs of the fill that are deleted during the load, and when.
         self._passing: list[tuple[Vm, float]] = []
+        self._networks: NetworkLoad | None = None
         self._errors: list[BaseException] = []
         self._running = Running(self._errors.append)
 
@@ -140,6 +145,11 @@ class Driver:
             sums = map(sum, zip(RIVAL_LIMITS, *self._reserves.values(), strict=False))
             account = self._accounts[RESERVING_TENANT] = await create(RESERVING_TENANT, *sums)
             await set_reserves(self._fleet, self._access, account, self._reserves)
+        if self._part == 0:
+            account = self._accounts[NETWORK_TENANT] = await create(NETWORK_TENANT, *RIVAL_LIMITS)
+            # With draws of its own, so that the rest of a seed's load stays as it is.
+            self._networks = NetworkLoad(self._fleet, self._habits, account, Random(self._own_seed))
+            await self._networks.prepare(self._access.admin_token)
         return {account.project_id: account.number for account in self._accounts.values()}
 
     async def fill(self) -> None:
@@ -174,6 +184,8 @@ class Driver:
         self._running.start(self._squeeze(self._squeezed))
         self._running.start(self._crowd_sites(self._crowd))
         self._running.start(self._seek_room())
+        if self._networks:
+            self._running.start(self._networks.run())
         kinds = (self._status, self._listing, self._resize)
         steps = list(accumulate((STATUS_CALLS, LISTINGS, self._workload.resizes_a_launch)))
         rate = self._share * self._workload.launches_per_s * steps[-1]
@@ -208,6 +220,8 @@ class Driver:
 
     async def audit(self) -> None:
         await self._ending.audit(list(self._accounts.values()))
+        if self._networks:
+            self._recorder.events.add(await self._networks.audit())
 
     async def delete_all(self) -> None:
         await self._ending.delete_all(list(self._accounts.values()))

@@ -9,7 +9,7 @@ from random import Random
 
 from skerry.lab.bench.fleet import Fleet
 from skerry.lab.chaos.habits import Habits
-from skerry.lab.chaos.history import NO_SITE, Tally
+from skerry.lab.chaos.history import Tally
 from skerry.lab.chaos.network_tenant import ANSWERS, LIMITS, NETWORK, NetworkTenant, Wrong
 from skerry.lab.chaos.recorder import Account
 from skerry.mapper.ages import BOUND_MS
@@ -35,7 +35,7 @@ class NetworkLoad:
 
         async def lane() -> None:
             while not self._habits.is_ending:
-                call, site = tenant.next_call(), self._habits.entry(NO_SITE)
+                call, site = tenant.next_call(), self._random.randrange(len(self._fleet.sites))
                 answer = await self._fleet.call(site, *call[:2], self._account.token, call.body)
                 tenant.note(
                     call, answer.status, answer.status in ANSWERS and answer.body and answer.json()

@@ -120,7 +120,9 @@ class NetworkTenant:
         draw = self._random
         nics = [{"port": self._any("port")}, *({"uuid": self._any_network()} for _ in range(3))]
         groups = [{"name": self._any("security_group")}] * draw.randrange(2)
-        chosen = {"networks": draw.sample(nics, draw.randint(1, 2)), "security_groups": groups}
+        chosen: Row = {"networks": draw.sample(nics, draw.randint(1, 2)), "security_groups": groups}
+        if draw.random() < 0.3:
+            chosen["availability_zone"] = draw.choice([*self._site_networks])
         return Call("POST", SERVERS, {"server": (self._server or {}) | chosen})
 
     def _destroy(self) -> Call:

@@ -2,19 +2,17 @@
 
 from collections.abc import Iterable
 
-from skerry.compute.attachments.ports import rows
 from skerry.compute.attachments.ports.making import require_open
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
-from skerry.models.plans import ChangedItem, Group, Plan, Use
-from skerry.models.ports import KnownNames, Port, PortRow
-from skerry.models.servers import Fault, Server
+from skerry.models.plans import Group, Plan
+from skerry.models.ports import KnownNames, Port
+from skerry.models.servers import Server
 from skerry.networks import shares
 from skerry.networks.protocol import Readiness
 from skerry.runtime.errors import Invalid, NotFound, Refused
 
 MAX_GROUPS = 16
-HOLDERS_AT_ONCE = 50
 
 # Each group's name by its key.
 Groups = dict[str, str]
@@ -67,37 +65,6 @@ def put_first_port_in(tx: Transaction, server: Server, groups: Groups) -> Server
     shared = tuple(sorted(groups.keys() - own.keys() - {DEFAULT_GROUP}))
     server = replace(server, left_default_group=DEFAULT_GROUP not in groups, other_groups=shared)
     return replace(server, own_groups=tuple(own.items()))
-
-
-def relabel(tx: Transaction, changed: ChangedItem, plan: Plan) -> bool:
-    """False if it has to wait for a server that is being built."""
-    key, item = changed.item_id, plan.items.get(changed.item_id)
-    uses = tx.query(Use).where(project_id=changed.project_id, item_id=key)
-    batch = uses.where(holder_id__gt=changed.after).limit(HOLDERS_AT_ONCE).all()
-
-    def current(groups: Groups) -> Groups:
-        return groups | {key: item.name} if item else {k: n for k, n in groups.items() if k != key}
-
-    for use in batch:
-        row = tx.get(PortRow, use.holder_id)
-        server = tx.get(Server, row.server_id if row else use.holder_id)
-        is_lost_group = item is None and not (row and key == row.network_id)
-        if is_lost_group and server and server.status == "BUILD":
-            return False
-        if is_lost_group and server and not (server.task or server.move or server.fault):
-            fault = Fault(400, f"Its security group {key} has been deleted.", tx.now_ms)
-            server = tx.put(server, status="ERROR", fault=fault)
-        if row and item and row.port.names[key] != item.name:
-            rows.change_port(tx, row, replace(row.port, names=current(row.port.names)))
-        elif row and is_lost_group:
-            rows.change_port(tx, row, port_in(row.port, current(groups_of(row.port))))
-        elif server and not row and (now := current(first_groups(server))) != first_groups(server):
-            rows.save_server(tx, put_first_port_in(tx, server, now))
-    if len(batch) < HOLDERS_AT_ONCE:
-        tx.delete(changed)
-    else:
-        tx.put(changed, after=batch[-1].holder_id)
-    return True
 
 
 def _open_group(project_id: str, plan: Plan, group_id: str, refusal: type[Refused]) -> str:

@@ -41,7 +41,7 @@ def take_back(tx: Transaction, server: Server, kept: Server) -> Server:
     ports = tuple(row.port for row in held if row and row.server_id == server.id)
     shares.hold(tx, project_id, server.id, dict(server.own_groups).keys(), own)
     shares.join(tx, project_id, for_ports=bool(ports))
-    for item_id in sorted({*own, *(key for port in ports for key in port.names)}):
+    for item_id in sorted({*own, *(key for port in ports for key in rows.uses_of(port))}):
         shares.look_again(tx, project_id, item_id)
     return replace(server, ports=ports, own_groups=kept.own_groups)
 

@@ -3,8 +3,8 @@
 from functools import partial
 
 from skerry.compute.attachments.ports.changes import serve_changes
-from skerry.compute.attachments.ports.memberships import relabel
 from skerry.compute.attachments.ports.reads import serve_reads
+from skerry.compute.attachments.ports.relabelling import relabel
 from skerry.compute.settings import require_all_known
 from skerry.directory import Tokens
 from skerry.mapper import Homes
@@ -16,4 +16,8 @@ def serve_ports(homes: Homes, tokens: Tokens) -> None:
     serve_changes(homes, tokens)
     serve_reads(homes, tokens)
     serve_shares(homes)
-    Copier(homes, tokens, Holders(partial(require_all_known, site=homes.site), relabel))
+    Copier(
+        homes,
+        tokens,
+        Holders(partial(require_all_known, site=homes.site), partial(relabel, homes.site)),
+    )

@@ -1,0 +1,22 @@
+"""Bugs in tenants' networks."""
+
+from simulation.planted import Bugs
+from skerry.mapper import replace
+
+BUGS = Bugs("networks")
+plant = BUGS.plant
+
+
+@plant("networks.edits.withdrawn", "networks: hosts")
+def delete_a_network_without_asking_its_site(_withdrawn, _before, _after):
+    return {}
+
+
+@plant("networks.shares.count", "networks: quota", "networks: leaks")
+def count_no_port(_count, *_arguments):
+    return None
+
+
+@plant("compute.adoption.take_back", "ports and their claims agree")
+def give_a_restored_server_its_ports_without_their_claims(_take_back, _tx, server, kept):
+    return replace(server, ports=kept.ports)

@@ -1,0 +1,76 @@
+"""Making servers and ports follow their plan, once something that they use is renamed or gone.
+
+Only what nobody uses can go. But a launch may have named a group just as that went, and a restore
+brings back ports that had been deleted.
+"""
+
+from skerry.compute.attachments.ports import rows
+from skerry.compute.attachments.ports.memberships import (
+    first_groups,
+    groups_of,
+    port_in,
+    put_first_port_in,
+)
+from skerry.mapper import Transaction, replace
+from skerry.models.plans import ChangedItem, Plan, Use
+from skerry.models.ports import FloatingRow, PortRow
+from skerry.models.servers import Fault, Server
+from skerry.networks import edits
+
+HOLDERS_AT_ONCE = 50
+
+
+def relabel(site: str, tx: Transaction, changed: ChangedItem, plan: Plan) -> bool:
+    """One batch of its holders. False if it has to wait for a server that is being built."""
+    key = changed.item_id
+    uses = tx.query(Use).where(project_id=changed.project_id, item_id=key)
+    batch = uses.where(holder_id__gt=changed.after).limit(HOLDERS_AT_ONCE).all()
+    is_gone = edits.usable(plan).get(key, "") not in (None, site)
+    for use in batch:
+        row = tx.get(PortRow, use.holder_id)
+        server = tx.get(Server, row.server_id if row else use.holder_id)
+        if not is_gone:
+            _rename(tx, row or server, key, plan)
+        elif row and key not in row.port.groups:
+            _lose_place(tx, row, key)
+        elif server and server.status == "BUILD":
+            return False
+        else:
+            _lose_group(tx, row, server, key)
+    if len(batch) < HOLDERS_AT_ONCE:
+        tx.delete(changed)
+    else:
+        tx.put(changed, after=batch[-1].holder_id)
+    return True
+
+
+def _rename(tx: Transaction, holder: PortRow | Server | None, key: str, plan: Plan) -> None:
+    names = (
+        holder.port.names if isinstance(holder, PortRow) else first_groups(holder) if holder else {}
+    )
+    if key not in names or names[key] == (name := plan.items[key].name):
+        return
+    if isinstance(holder, PortRow):
+        rows.change_port(tx, holder, replace(holder.port, names=names | {key: name}))
+    elif holder:
+        rows.save_server(tx, put_first_port_in(tx, holder, names | {key: name}))
+
+
+def _lose_place(tx: Transaction, row: PortRow, key: str) -> None:
+    floating = row.port.floating
+    if floating and key in floating.needs and (bound := tx.get(FloatingRow, floating.id)):
+        rows.unbind(tx, bound)
+    else:
+        rows.change_port(tx, row, None)
+
+
+def _lose_group(tx: Transaction, row: PortRow | None, server: Server | None, key: str) -> None:
+    if server and not (server.task or server.move or server.fault):
+        fault = Fault(400, f"Its security group {key} has been deleted.", tx.now_ms)
+        server = tx.put(server, status="ERROR", fault=fault)
+    held = groups_of(row.port) if row else first_groups(server) if server else {}
+    left = {each: name for each, name in held.items() if each != key}
+    if row:
+        rows.change_port(tx, row, port_in(row.port, left))
+    elif server:
+        rows.save_server(tx, put_first_port_in(tx, server, left))
