@@ -69,6 +69,7 @@ class Load:
         """`judge` is given the time at which the request was sent, and its answer."""
         endpoint = self.fleet[client.endpoint]
         log.debug("%s -> %s", endpoint.name, what)
+        loop, lacked_s = endpoint.loop, endpoint.loop.core_time.waited_s
 
         def answered(_: Pending[Reply]) -> None:
             self.waiting -= 1
@@ -83,6 +84,8 @@ class Load:
                 self.require_served(f"{endpoint.name}: {what}", reply)
             resumed_at = max(endpoint.resumed_at, pending.process.resumed_at)
             waited_s = self.world.now - max(pending.began_at, resumed_at)
+            # The promise is for a node that has a core. Its waits for one count as a pause does.
+            waited_s -= loop.core_time.waited_s - lacked_s
             if waited_s > LONGEST_ANSWER_S:
                 raise Violation("every request is answered in time", f"{what}: {waited_s:.1f} s")
             judge(pending.began_at, reply)

@@ -114,3 +114,17 @@ def test_a_cut_site_that_restarts_does_not_give_its_own_use_as_the_projects(flee
     fleet.world.run_for(CUT_FOR_S)
     tenant.at(FAR).get(f"{COMPUTE}/os-quota-sets/{tenant.project_id}").expect(200)
     assert {answer[:2] for answer in each_answer(tenant.at(FAR))} == {(60, 17)}
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its kept rows are never current")
+def test_a_cut_site_gives_the_last_known_use_of_a_project_that_was_busy_elsewhere(fleet):
+    tenant, text = fleet.new_tenant("web"), fleet.world.random_for("metadata").randbytes
+    tenant.at(FAR).boot(1, FAR)
+    tenant.at(NEAR).boot(1, NEAR, metadata={str(n): text(100).hex() for n in range(100)})
+    for _ in range(60):
+        tenant.at(NEAR).destroy(tenant.at(NEAR).boot(1, NEAR))
+        fleet.world.run_for(1)
+    fleet.cut(FAR)
+    fleet.world.run_for(CUT_FOR_S)
+    assert tenant.at(FAR).get(f"{COMPUTE}/limits").status == 200

@@ -18,8 +18,8 @@ from skerry.lab.control import START_TIMEOUT_S, Lab
 from skerry.lab.creation import Progress
 from skerry.lab.plan import Plan
 from skerry.lab.real_guests import image_source
+from skerry.monitoring.doctor import diagnose
 from skerry.monitoring.health import health_of
-from skerry.monitoring.reports import Ask, ask_group
 from skerry.node.operator import operate
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
 
@@ -27,6 +27,7 @@ T = TypeVar("T")
 
 PATIENCE_S = 90.0
 RECOVER_WITHIN_S = 10.0
+_RECOVERING = ("restoring", "awaiting", "pending_limit", "unchecked")
 RETRY_EVERY_S = 0.1
 REPORT_EVERY_S = 3.0
 CHECKS_AT_ONCE = 16
@@ -144,13 +145,11 @@ async def _check_replicas(lab: Lab, waiting: list[str]) -> None:
 async def _let_regions_recover(lab: Lab) -> None:
     """After a reboot they refuse changes for a moment. One that awaits a cut site is left to it."""
     async with operate(lab.folder.fleet) as operator:
-        homes = operator.homes
-        with suppress(TimeoutError, SkerryError):
+        examine = partial(diagnose, operator.homes, operator.homes.topology.regions(), False)
+        with suppress(TimeoutError):
             async with asyncio.timeout(RECOVER_WITHIN_S):
-                for region in homes.topology.regions():
-                    ask = partial(ask_group, homes, region.name, Ask(None), RECOVER_WITHIN_S)
-                    while (await ask()).awaited:
-                        await asyncio.sleep(RETRY_EVERY_S)
+                while any(trouble.kind in _RECOVERING for trouble in (await examine()).troubles):
+                    await asyncio.sleep(RETRY_EVERY_S)
 
 
 def _check_agents(lab: Lab, names: list[str]) -> None:

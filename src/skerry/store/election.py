@@ -1,5 +1,6 @@
 """When a replica gives up on its leader, and the votes that it then gathers."""
 
+import math
 from dataclasses import dataclass, field
 from random import Random
 
@@ -31,7 +32,7 @@ class ElectionTimer:
 
     def restart(self, now: float) -> None:
         self._timeout_s = self._random.uniform(*self._timing.election_s)
-        self._excuses = 0
+        self._excuses, self._patient_from = 0, now
         self.deadline = now + self._timeout_s
 
     def hear_leader(self, now: float, is_same_leader: bool) -> None:
@@ -43,7 +44,7 @@ class ElectionTimer:
             # By steps, so that one long pause does not slow the next election much.
             self._strain_s = min(late_s, self._strain_s + self._timing.election_s[1], MAX_STRAIN_S)
         self._heard_at, self._excuses, self._candidacies = now, 0, 0
-        self._has_lost_leader = False
+        self._has_lost_leader, self._patient_from = False, now
         self.deadline = now + self._timeout_s + 2 * self._strain_s
 
     def lose_leader(self, now: float) -> None:
@@ -66,7 +67,8 @@ class ElectionTimer:
             self.deadline = now + (min(2 * late_s, MAX_STRAIN_S) if self._excuses else heartbeat_s)
             self._excuses += 1
         is_patient = is_short_of_cpu and not self._has_lost_leader
-        if is_patient and self.deadline <= now < self._heard_at + self._timeout_s + MAX_STRAIN_S:
+        until = self._patient_from + self._timeout_s + MAX_STRAIN_S
+        if is_patient and self.deadline <= now < until:
             # It would lead no better, and an election would add to everybody's work.
             self.deadline = now + heartbeat_s
         return now >= self.deadline
@@ -74,6 +76,7 @@ class ElectionTimer:
     def await_votes(self, now: float, is_pre_vote: bool) -> None:
         """A real vote needs two syncs besides its round trip, and the disks may be slow."""
         wait_s = self._timing.election_s[0] / 3 * self._random.uniform(0.5, 1.0)
+        self._patient_from = -math.inf  # It has given its leader up, so waiting saves nothing.
         if not is_pre_vote:
             self._candidacies += 1
             wait_s *= 2 ** min(self._candidacies, MAX_BACKOFF_DOUBLINGS)
