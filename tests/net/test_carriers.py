@@ -151,3 +151,15 @@ def test_calls_to_a_dead_site_do_not_flood_the_log(world, nodes, caplog):
 @pytest.mark.parametrize("seed", [4, 8, 13, 102])
 def test_overlapping_minority_faults_fail_no_call_between_sites(seed):
     assert [result for result in sweep(seed) if not result.is_served or result.took_s > 2.5] == []
+
+
+def test_a_slow_relay_that_is_the_only_way_refuses_no_call(world, nodes):
+    slow, *others = HUBS
+    link(nodes, slow, HOMES)
+    for name in others:
+        nodes[name].kill()
+    nodes[slow].stutter(0.33, 0.04)
+    world.run_for(8)
+    assert nodes[slow].runtime.strain.shed_share
+    for call in [begin(nodes) for _ in range(40)]:
+        call.result()

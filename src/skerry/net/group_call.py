@@ -202,7 +202,7 @@ class GroupCall(Generic[Reply]):
             return False
         if slow != call.target:
             self._shun(call, may_try_again=True)
-            return len(self._shunned) == 1
+            return True
         return not self._slow.are_most_of(self._members)
 
     def _may_have_landed(self) -> bool:

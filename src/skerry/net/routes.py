@@ -42,7 +42,7 @@ class Delivered(msgspec.Struct, array_like=True, gc=False):
     body: msgspec.Raw
 
 
-# To a door, to a region's member, and from that member. Only the second may be shed.
+# To a door, to a region's member, and from that member. Only the second waits for a turn.
 PASS_ON: Method[Relayed, msgspec.Raw] = Method("pass_on", Relayed, msgspec.Raw)
 RELAY: Method[Relayed, msgspec.Raw] = Method("relay", Relayed, msgspec.Raw, may_shed=True)
 DELIVER: Method[Delivered, msgspec.Raw] = Method("deliver", Delivered, msgspec.Raw)

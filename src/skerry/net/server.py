@@ -22,6 +22,7 @@ from skerry.net.channel import (
     answer_frame,
 )
 from skerry.net.page_window import UNCOUNTED_BYTES, PageWindow
+from skerry.net.routes import RELAY
 from skerry.net.slow_members import SLOW
 from skerry.net.topology import Identity, Topology, group_of
 from skerry.net.twins import Twins
@@ -271,7 +272,8 @@ class Server:
             raise Elsewhere(f"{self.name} does not serve {name[:100]!r}.")
         if not handler.allow(peer):
             raise Forbidden(f"The certificate of {peer.name} does not allow {name}.")
-        if self.runtime.strain.shed_share and handler.method.may_shed:
+        # A relay may be a call's only way, and passing it on costs little more than refusing it.
+        if self.runtime.strain.shed_share and handler.method.may_shed and name != RELAY.name:
             self._shed_some(peer)
         return handler
 
