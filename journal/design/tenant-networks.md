@@ -51,7 +51,7 @@ ruined the network. Now a network with no hint and no port follows its next laun
 
 | Option for the way out | Why not, or why |
 |---|---|
-| One host translates for a whole router, as in Neutron | It has one outside address, as five of Tempest's tests expect. But that host's death cuts off every guest of the router until somebody moves it. |
+| One host translates for a whole router, as in Neutron | It has one outside address, as four of Tempest's tests expect. But that host's death cuts off every guest of the router until somebody moves it. |
 | Each host's copy has an outside address | It takes at most one address for each server, as a plain launch does. Chosen. |
 
 A namespace is held by the guard's descriptor, and not by a mount, so nothing is left behind. Routers therefore stop while the guard is down. They need `CAP_SYS_ADMIN`.

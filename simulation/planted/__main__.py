@@ -41,7 +41,15 @@ BUGS = {
         *in_deadlines.IN_STORE,
     )
 }
-MOST_SEEDS = {"store": 3000, "fleet": 600, "quota": 600, "guests": 600, "disks": 600, "hosts": 300}
+MOST_SEEDS = {
+    "networks": 200,
+    "store": 3000,
+    "fleet": 600,
+    "quota": 600,
+    "guests": 600,
+    "disks": 600,
+    "hosts": 300,
+}
 
 
 def hunt(bug: Bug, jobs: int) -> tuple[int, Verdict | None]:
