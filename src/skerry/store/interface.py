@@ -277,7 +277,7 @@ class Store(Protocol):
     ) -> None: ...
 
     def hold_results(self, name: str, hold: Hold) -> None:
-        """The leader keeps each committed result of that write back until `hold` lets it go."""
+        """The leader keeps each result or refusal of that write back until `hold` lets it go."""
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         """Run it once at the group's leader, riding out a change of leader.

@@ -86,6 +86,11 @@ async def _read_here(
     return run(replica.view, peer, argument)
 
 
+def _tells_nothing(refusal: PackedError | None) -> bool:
+    """Any other may tell its caller that an earlier write is done."""
+    return refusal is not None and isinstance(refusal.unpack(), Unavailable | Overloaded)
+
+
 def _held(committed: asyncio.Future[Outcome], hold: Hold) -> asyncio.Future[Outcome]:
     """A repeated request is held like the first, as an earlier leader may have died holding it."""
     held: asyncio.Future[Outcome] = committed.get_loop().create_future()
@@ -97,7 +102,7 @@ def _held(committed: asyncio.Future[Outcome], hold: Hold) -> asyncio.Future[Outc
             held.set_result(committed.result())
 
     def on_commit(_: object) -> None:
-        if committed.exception() or committed.result().refusal:
+        if committed.exception() or _tells_nothing(committed.result().refusal):
             release(None)
         else:
             hold(release)
