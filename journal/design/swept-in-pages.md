@@ -54,6 +54,18 @@ its real CPU time and the collector off. Each column is one run, on a busy share
 
 The 55 ms merged the region's ledgers. Two other nodes had turns of 32 and 24 ms inside the store, which we did not trace.
 
-**The cost.** Until its sweep reaches a deleted user, a site honours that user's tokens, as it did all through the cut. Directory changes through
-that site get 504 meanwhile. Each slice rests for as long as it ran, and the source and the reader take turns, so overlapping those two should
+**The cost.** Directory changes through a site get 504 while it sweeps. Each slice rests for as long as it ran, and the source and the reader take turns, so overlapping those two should
 nearly halve the time.
+
+## Access during a sweep
+
+At first a site honoured a deleted user's token until its sweep reached that user, which broke the promise of 5 s. Now a copy that has missed a trimmed
+deletion is not level, so a region judges its tokens and logins (`directory/missed_deletions.py`). Lists that need the site's own copy wait up to 5 s,
+and then get 503.
+
+| Option | Why not |
+|---|---|
+| Never trim deletions that end access (not built) | Tenants make and delete credentials and trusts without end. |
+| Count every sweep (not built) | A region's reboot starts one at every copy, which would leave no judge. So each batch names its source's last trimmed deletion apart from its floor. |
+| Serve again once the sweep makes no headway | A site whose region was cut with it makes none until that region has swept, and let the deleted user in. |
+| **Serve again once no region that is past those deletions answers** | Chosen. A second cut delays requests by up to 4 s. |

@@ -2,7 +2,9 @@
 
 import pytest
 
+from benchmarks import large_directory as large
 from simulation.fleet.client import COMPUTE
+from simulation.fleet.fleet import PASSWORD
 from skerry.directory import log, sweeping, trimming
 from skerry.models.directory import Flavor, Grant, LogEntry, Project, User
 from tests.directory.test_copies import V3, create_project, name_homed_in
@@ -155,3 +157,52 @@ def test_a_record_that_changed_twice_survives_a_catch_up_from_two_sources(wide, 
     assert take(early if at_once else ask("region-02")).survivors
     assert local(wide, site).get(Project, gone) is None
     assert local(wide, site).get(Project, kept)
+
+
+def heal_into_a_long_sweep(wide, monkeypatch, sites):
+    """Returns a tenant who was deleted during the cut, one who was not, and their names."""
+    monkeypatch.setattr(sweeping, "PAGE_RECORDS", 1)
+    monkeypatch.setattr(sweeping, "PAGES_A_POLL", 2)
+    monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 500)
+    names = [name_homed_in(wide, "region-01", stem) for stem in "ab"]
+    gone, kept = (wide.new_tenant(name).at(sites[-1]) for name in names)
+    swept_first = (f"{number:032}" for number in range(1000))
+    large.write(wide, [Grant(project_id=p, user_id="u", roles=("member",)) for p in swept_first])
+    large.until_level(wide)
+    (user,) = wide.admin.get(f"{V3}/users?name={names[0]}").json["users"]
+    wide.cut(*sites)
+    wide.admin.delete(f"{V3}/users/{user['id']}").expect(204)
+    wide.world.run_for(2 * ROUND_S + 2)
+    gone.list(f"availability_zone={sites[-1]}").expect(200)
+    wide.heal()
+    wide.world.run_for(5)
+    assert local(wide, sites[-1]).get(User, user["id"])
+    return gone, kept, names
+
+
+@pytest.mark.parametrize("loses_leader", [False, True])
+@pytest.mark.parametrize("away", [slice(3, 4), slice(4, 8)], ids=["a site", "a region"])
+def test_a_deleted_user_is_refused_before_the_sweep_finds_it(wide, monkeypatch, away, loses_leader):
+    gone, kept, names = heal_into_a_long_sweep(wide, monkeypatch, sites := wide.sites[away])
+    if loses_leader:
+        (leader := wide.leader(sites[-1])).kill()
+        leader.start()
+        wide.world.run_for(2)
+    gone.list(f"availability_zone={sites[-1]}").expect(401)
+    gone.try_login(names[0], PASSWORD, names[0]).expect(401)
+    kept.login(names[1], PASSWORD, names[1]).launch(1, sites[-1]).expect(202)
+    assert not large.is_level(wide)
+    large.until_level(wide)
+    assert all(len(copies(wide, kind)) == 1 for kind in (Project, User, Grant))
+
+
+def test_a_site_that_is_cut_again_in_its_sweep_serves_and_refuses_at_the_heal(wide, monkeypatch):
+    gone, kept, _ = heal_into_a_long_sweep(wide, monkeypatch, sites := ["site-004"])
+    wide.cut("site-004")
+    for _ in range(20):
+        kept.get(f"{COMPUTE}/flavors").expect(200)
+        wide.world.run_for(0.5)
+    wide.heal()
+    wide.world.run_for(5)
+    gone.list(f"availability_zone={sites[-1]}").expect(401)
+    assert not large.is_level(wide)

@@ -179,6 +179,8 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     confirmed: int = END
     """No restore can undo the changes up to this sequence."""
     span: Span | None = None
+    forgotten: int | None = None
+    """As in the source's LogTrim."""
 
 
 def key_of(record: DirectoryRecord) -> Key:
@@ -197,9 +199,25 @@ def trimmed_to(reader: Reader, origin: int) -> int:
     return trim_of(reader, origin).floor
 
 
-def note_trim(tx: Transaction, origin: int, floor: int) -> None:
-    if floor > trimmed_to(tx, origin):
-        tx.put(LogTrim(origin=origin, floor=floor))
+def note_trim(tx: Transaction, origin: int, floor: int, forgotten: int) -> None:
+    trim = before = trim_of(tx, origin)
+    if forgotten > _forgotten(trim):
+        missed = forgotten if forgotten > position(tx, origin).reach else trim.missed
+        trim = replace(trim, forgotten=forgotten, missed=missed)
+    if floor > trim.floor:
+        trim = replace(trim, floor=floor, swept_to=b"", forgotten=_forgotten(trim))
+    if trim != before:
+        tx.put(trim)
+
+
+def _forgotten(told: LogTrim | LogBatch) -> int:
+    return told.floor if told.forgotten is None else told.forgotten
+
+
+def unswept(reader: Reader) -> dict[int, int]:
+    """For each log whose deleted records this copy may still hold, the last deletion it missed."""
+    trims = reader.query(LogTrim)
+    return {t.origin: t.missed for t in trims if t.missed > position(reader, t.origin).settled}
 
 
 def version(reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key) -> int:
@@ -258,7 +276,14 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
             previews.append(_preview(reader, cursor, through))
     sent = previews if any(preview.early for preview in previews) else previews + batches
     asked = {cursor.origin: cursor for cursor in cursors}
-    return [replace(each, confirmed=_confirmed_for(reader, asked[each.origin])) for each in sent]
+    return [
+        replace(
+            each,
+            confirmed=_confirmed_for(reader, asked[each.origin]),
+            forgotten=_forgotten(trim_of(reader, each.origin)),
+        )
+        for each in sent
+    ]
 
 
 def _confirmed_for(reader: Reader, cursor: Cursor) -> int:
@@ -439,8 +464,9 @@ def _note_trims(tx: Transaction, batch: LogBatch, fresh: list[LogEntry]) -> LogT
     if due := tx.get(models.DuePurge, batch.origin):
         floors.append(due.sequence)
         tx.delete(due)
-    if max(floors) > position(tx, batch.origin).settled:
-        note_trim(tx, batch.origin, max(floors))
+    settled = position(tx, batch.origin).settled
+    floor, forgotten = (n if n > settled else 0 for n in (max(floors), _forgotten(batch)))
+    note_trim(tx, batch.origin, floor, forgotten)
     trim, span = trim_of(tx, batch.origin), batch.span
     if span and 0 < trim.floor <= batch.floor and span.start <= trim.swept_to < span.end:
         return tx.put(replace(trim, swept_to=span.end))

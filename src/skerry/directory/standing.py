@@ -3,7 +3,8 @@
 The copy is level while two things hold. A quorum confirmed the replica a moment ago: a heartbeat
 would not do, as a woken process reads old ones. And since the group last began to work after a
 break, the copy has caught up with the regions, or has found that it is cut off from them. Behind a
-backlog, it has caught up once it has the previews, which hold all that ends access.
+backlog, it has caught up once it has the previews, which hold all that ends access. But
+they lack deletions that were trimmed, and `missed_deletions.py` says when that counts.
 
 Otherwise a question goes to a witness: another member of the group, or a region's, that is level.
 """
@@ -17,6 +18,7 @@ from typing import TypeVar
 
 from skerry.directory import log
 from skerry.directory.acceptance import Acceptance
+from skerry.directory.missed_deletions import MissedDeletions
 from skerry.directory.nearby import (
     LOOK_TIMEOUT_S,
     NEXT_AFTER_S,
@@ -57,7 +59,7 @@ class Standing:
         self._confirmed_from = self._looked_from = -math.inf
         self._looked_in_epoch = 0
         self._is_renewing = False
-        self._must_look = asyncio.Event()
+        self._must_look, self._missed = asyncio.Event(), MissedDeletions(homes)
         if not homes.is_worker:
             self._replica.on_resuming(self._must_look.set)
             homes.watch(Recovery, self._look_afresh)
@@ -127,14 +129,16 @@ class Standing:
         if others := [name for name in homes.topology.names_in(homes.group) if name != rpc.name]:
             attempts.append(partial(call, homes.group, hedge_after_s=HEDGE_AFTER_S, members=others))
         regions = other_regions(homes)[:REGIONS_TO_ASK]
-        attempts += [partial(call, r, hedge_after_s=HEDGE_AFTER_S) for r in regions]
+        abroad = [partial(call, r, hedge_after_s=HEDGE_AFTER_S) for r in regions]
+        attempts = abroad + attempts if self._missed.are_known_elsewhere() else attempts + abroad
         return await first_answer(attempts, timeout_s)
 
     def _age_s(self) -> float:
         return self._now() - max(self._confirmed_from, self._replica.synced_from)
 
     def _has_looked(self) -> bool:
-        return self._looked_from >= self._replica.working_since
+        is_recent = self._looked_from >= self._replica.working_since
+        return is_recent and not self._missed.are_known_elsewhere()
 
     def _renewed(self, asked_at: float, failure: SkerryError | None) -> None:
         self._is_renewing = False

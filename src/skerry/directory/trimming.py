@@ -43,4 +43,5 @@ def _drop(deletions: list[LogEntry], tx: Transaction) -> None:
     for entry in deletions:
         if tx.get(LogEntry, entry.kind, entry.key) == entry:
             tx.delete(entry)
-    log.note_trim(tx, deletions[-1].origin, deletions[-1].sequence)
+    last = deletions[-1]
+    log.note_trim(tx, last.origin, floor=last.sequence, forgotten=last.sequence)

@@ -376,6 +376,10 @@ class LogTrim(Record, kw_only=True, frozen=True):
     floor: int
     swept_to: bytes = b""
     """Up to this key of the store, it has dropped the records that those deletions ended."""
+    forgotten: int | None = None
+    """The last deletion that was trimmed, if not `floor`, which a restore raises too."""
+    missed: int = 0
+    """The last one that was trimmed before this copy had heard of it, even in a preview."""
 
 
 @model("directory_purge", home="any", key=("origin",))
