@@ -7,6 +7,7 @@ import pytest
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory import revocations
 from skerry.directory.editor import Editor
+from skerry.directory.ending_editor import HOME_PATIENCE_S
 from skerry.directory.placement import hex_id_in, home_of
 from skerry.models.directory import User
 from skerry.models.endings import Ending
@@ -170,3 +171,38 @@ def test_a_site_ends_nobodys_access_with_another_tenants_token(fleet, kind, effe
     ending = Ending(id=ending_id, kind=kind, subject_id=fleet.user_id, effect=effect)
     with pytest.raises(Forbidden):
         node.run(Editor(homes).create(fleet.tenant.token, ending))
+
+
+@pytest.mark.parametrize(("lost", "status"), [("reader", 201), ("member", 403)])
+def test_a_user_who_loses_one_role_without_its_home_logs_in_with_the_other(fleet, lost, status):
+    roles = fleet.role.removesuffix("member")
+    fleet.admin.put(f"{roles}reader").expect(204)
+    old = fleet.anonymous.login(fleet.name, PASSWORD, fleet.name)
+    server = old.boot(1, HERE)
+    lose_home(fleet)
+    fleet.admin.delete(roles + lost).expect(204)
+    fresh = fleet.anonymous.login(fleet.name, PASSWORD, fleet.name)
+    assert (statuses(fleet, old), statuses(fleet, fresh)) == ({401}, {200})
+    fresh.put(f"/compute/v2.1/servers/{server}/tags/mine").expect(status)
+    bring_home_back(fleet)
+    assert statuses(fleet, old) == {401}
+    log_in(fleet).expect(201)
+
+
+def test_a_user_who_was_deleted_without_its_home_cannot_be_changed(fleet):
+    lose_home(fleet)
+    fleet.admin.delete(fleet.user).expect(204)
+    fleet.admin.delete(fleet.user).expect(404)
+    enable(fleet, "user", False).expect(404)
+
+
+@pytest.mark.parametrize("what", CHANGES)
+def test_access_that_is_given_again_at_once_through_another_site_stays(fleet, what):
+    for node in fleet.nodes(HOME):
+        node.pause()
+        fleet.world.after(HOME_PATIENCE_S + 0.2, node.resume)
+    CHANGES[what](fleet, False).expect(200, 204)
+    fleet.admin = fleet.admin.at("site-006")
+    CHANGES[what](fleet, True).expect(200, 204)
+    bring_home_back(fleet)
+    log_in(fleet).expect(201)

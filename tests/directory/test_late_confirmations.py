@@ -3,7 +3,7 @@
 import pytest
 
 from simulation.fleet import PASSWORD
-from skerry.directory import log
+from skerry.directory import ending_editor, log
 from skerry.directory.placement import home_of
 from tests.quota.test_restored_ledgers import stall_feeds
 from tests.quota.test_restored_projects import REGION, by_restore
@@ -28,7 +28,13 @@ CHANGES = {
 
 @pytest.mark.parametrize("is_lost", [True, False])
 @pytest.mark.parametrize("change", CHANGES)
-def test_a_change_is_confirmed_only_if_the_restore_kept_it(wide, monkeypatch, change, is_lost):
+@pytest.mark.parametrize("has_stand_in", [False, True])
+def test_a_change_is_confirmed_only_if_the_restore_kept_it(
+    wide, monkeypatch, change, is_lost, has_stand_in
+):
+    """Or if another region has taken it, which no new password can be."""
+    if not has_stand_in:
+        monkeypatch.setattr(ending_editor, "REGIONS_TO_TRY", 0)
     world, home, entry = wide.world, wide.leader(REGION).program.homes, wide.endpoint(SITE)
     users = (wide.new_tenant(f"user-{number}") for number in range(30))
     user = next(each for each in users if home_of(home.topology, each.user_id).name == REGION)
@@ -45,5 +51,6 @@ def test_a_change_is_confirmed_only_if_the_restore_kept_it(wide, monkeypatch, ch
     go_back()
     status = pending.result().status
     world.run_for(10)
+    is_lost &= change == "password" or not has_stand_in
     assert user.at(SITE).get("/compute/v2.1/flavors").status == (200 if is_lost else 401)
     assert status in ((504,) if is_lost else (200, 204))

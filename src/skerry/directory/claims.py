@@ -74,8 +74,8 @@ class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """The audit ids of the tokens that it descends from, other than the login's."""
     restored_at: Sequence = 0
     """The latest restore of its signer's group."""
-    unused: int = 0
-    """Version 0.6.0 reads a number of seconds here."""
+    withdrawals: int = 0
+    """How many Endings of its grant the signer knew of. None exists while 0.6.0 reads this."""
     proof: Proof | None = None
     """None if version 0.6.0 signed it, or the token that it was exchanged from."""
     trustee: Trustee | None = None

@@ -7,16 +7,25 @@ from functools import partial
 from typing import TypeVar
 
 from skerry.directory import endings, ticks
-from skerry.directory.editor import Editor
+from skerry.directory.editor import Editor, not_found
 from skerry.directory.log import Key, key_of
 from skerry.directory.nearby import abandon
 from skerry.directory.placement import hex_id_in, home_of
+from skerry.directory.procedures import COPY_NOW
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import DirectoryRecord, Revocation
 from skerry.models.endings import Ending
 from skerry.net.topology import Group
-from skerry.runtime.errors import Conflict, NotFound, OutcomeUnknown, SkerryError, Unavailable
+from skerry.runtime.errands import time_left
+from skerry.runtime.errors import (
+    Conflict,
+    NotFound,
+    OutcomeUnknown,
+    Refused,
+    SkerryError,
+    Unavailable,
+)
 
 R = TypeVar("R", bound=DirectoryRecord)
 
@@ -24,6 +33,8 @@ R = TypeVar("R", bound=DirectoryRecord)
 HOME_PATIENCE_S = 3.0
 REGIONS_TO_TRY = 3
 RETRY_S = 1.0
+# The feed's two hops, from one region through another to its sites, over the worst links.
+SPREADS_WITHIN_S = 2.0
 
 
 class EndingEditor(Editor):
@@ -48,8 +59,14 @@ class EndingEditor(Editor):
     ) -> R | None:
         if kind not in endings.KINDS:
             return await super().edit(token, kind, key, change)
+        before = self._homes.local.get(kind, *key)
+        for ending in endings.pending(self._homes.local, before):
+            if ending.effect == "delete":
+                refusal = not_found(kind, key[-1])
+                if await self.before_refusal(Ending, (ending.id,))(refusal):
+                    raise refusal
         try:
-            after = change(before := self._homes.local.get(kind, *key))
+            after = change(before)
         except SkerryError:
             before = after = None  # Only the home can say so.
         at_home = self._edit_after_endings(token, kind, key, change)
@@ -82,14 +99,25 @@ class EndingEditor(Editor):
             await asyncio.wait([attempt], timeout=HOME_PATIENCE_S)
             if not attempt.done() or isinstance(attempt.exception(), Unavailable | OutcomeUnknown):
                 for region in others:
-                    with suppress(Unavailable):
+                    with suppress(Refused):  # Even a 401, which this very change may have caused.
                         with suppress(Conflict):  # It has taken the same before.
                             fresh = replace(ending, id=hex_id_in(self._homes, region))
                             await super().create(token, fresh)
+                        await self._let_it_spread(ending, region)
                         return after
             return await attempt
         finally:
             abandon([attempt])
+
+    async def _let_it_spread(self, ending: Ending, region: Group) -> None:
+        """Or it could undo a later change, made where neither the site nor the home had heard."""
+        homes, clock = self._homes, self._homes.runtime.clock
+        wait_s = min(SPREADS_WITHIN_S, time_left(clock) / 2)
+        spread_at, home = clock.monotonic() + wait_s, self._home(ending.subject_id)
+        try:
+            await homes.rpc.call_group(home.name, COPY_NOW, region.name, wait_s)
+        except SkerryError:
+            await asyncio.sleep(spread_at - clock.monotonic())
 
     def _stand_ins(self, ending: Ending) -> list[Group]:
         """None while a node of 0.6.0 runs, which would not store the record."""

@@ -357,7 +357,12 @@ class SignIn:
             raise Unauthenticated("Only an admin's token can be exchanged for one. Log in again.")
         read = project.sequence, grant.sequence
         return replace(
-            claims, role=role, elevated=role == "admin", project_sequence=max(read), versions=read
+            claims,
+            role=role,
+            elevated=role == "admin",
+            project_sequence=max(read),
+            versions=read,
+            withdrawals=len(grant.endings),
         )
 
     async def _enabled_user(self, user_id: str) -> User:

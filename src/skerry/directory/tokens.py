@@ -279,7 +279,7 @@ class Tokens:
                 raise _badly_signed()
             return
         project = local.get(Project, claims.project_id)
-        grant = local.get(Grant, claims.project_id, claims.user_id)
+        grant = endings.applied(local, local.get(Grant, claims.project_id, claims.user_id))
         is_held = grant and claims.role in implied_roles(strongest(grant.roles))
         if not (project and project.enabled and is_held):
             raise self._unfounded(caller, shown_at, claims.project_id, claims.project_sequence)
@@ -382,7 +382,8 @@ class Tokens:
         def is_void(kind: type[_Basis], key: log.Key, seen: int, version: int) -> bool:
             record = local.get(kind, *key)
             for ending in endings.pending(local, record):
-                raise _void("its access was ended", ending.id)
+                if not _came_after(claims, endings.applied(local, record)):
+                    raise _void("its access was ended", ending.id)
             if record is None or (isinstance(record, User | Project) and not record.enabled):
                 origin = home_of(self._homes.topology, key[0]).number
                 if whole_to(log.position(local, origin)) >= seen:
@@ -425,6 +426,12 @@ def _make_room(cache: dict[str, _Verified] | dict[str, _Doubted], limit: int) ->
 def _void(reason: str, homed_with: str) -> Unauthenticated:
     message = f"The token is no longer valid: {reason}. Log in again."
     return Unauthenticated(message, homed_with=homed_with)
+
+
+def _came_after(claims: Claims, ended: _Basis | None) -> bool:
+    """Whether it is a login with the roles that are left. A credential ends with any role."""
+    is_own = claims.credential_id is None
+    return isinstance(ended, Grant) and is_own and claims.withdrawals >= len(ended.endings)
 
 
 def _secret_of(
