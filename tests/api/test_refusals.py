@@ -31,7 +31,8 @@ def state(fleet):
 def test_a_change_that_is_shed_part_way_is_refused_only_if_nothing_was_done(
     make_fleet, case, monkeypatch
 ):
-    fleet = make_fleet(sites=4, regions=2, replicas=1, workers=1)
+    replicas = 3 if "{staged_image}" in case.path else 1  # An upload needs two machines.
+    fleet = make_fleet(sites=4, regions=2, replicas=replicas, workers=1)
     enter, turns_left = Admission.enter, math.inf
 
     def enter_or_shed(admission, ticket, *more, **named):

@@ -56,7 +56,7 @@ class ImageData:
         """An API worker has no shelf."""
         self._homes, self._copy, self._images = homes, tokens.copy, directory.images
         self._directory, self._editor = directory, Editor(homes, tokens.copy)
-        self._transfers = Counter[str]()
+        self._transfers, self._servers_asked = Counter[str](), set[str]()
         if shelf is not None:
             Intake(homes, tokens.copy, shelf)
             Keeper(homes, tokens.copy, shelf, Sources(homes, tokens.copy, shelf))
@@ -66,6 +66,17 @@ class ImageData:
 
     def new_upload(self, site: str, server_id: str = "") -> Upload:
         return Upload(self._homes.runtime.secret_bytes(8).hex(), site, server_id)
+
+    @contextmanager
+    def asking_for_snapshot(self, server_id: str) -> Iterator[None]:
+        """A rival would have every site copy a record, only to delete it again."""
+        if server_id in self._servers_asked:
+            raise Conflict(f"Another request is beginning a snapshot of instance {server_id}.")
+        self._servers_asked.add(server_id)
+        try:
+            yield
+        finally:
+            self._servers_asked.remove(server_id)
 
     def check_room(self, project_id: str, size: int) -> None:
         """It only spares the client the upload, as the image's region decides at the end."""

@@ -44,14 +44,15 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
         upload=services.image_data.new_upload(server.site, server.id),
     )
     draft = document.with_properties(draft, properties | origin | sent.metadata)
-    await require_upgraded(services.homes, caller.project_id)
-    image = await services.directory.images.create(caller, draft)
-    try:
-        await act(call, Snapshot(image.id))
-    except Refused:
-        with suppress(SkerryError):  # Its site then deletes it a little later.
-            await services.directory.images.delete(caller, image.id)
-        raise
+    with services.image_data.asking_for_snapshot(server.id):
+        await require_upgraded(services.homes, caller.project_id)
+        image = await services.directory.images.create(caller, draft)
+        try:
+            await act(call, Snapshot(image.id))
+        except Refused:
+            with suppress(SkerryError):  # Its site then deletes it a little later.
+                await services.directory.images.delete(caller, image.id)
+            raise
     if call.version >= 45:
         return json_response({"image_id": image.id}, 202)
     return Response(202, headers={"Location": f"{call.request.base_url}{IMAGES}/{image.id}"})
