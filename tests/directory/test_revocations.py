@@ -90,6 +90,7 @@ def test_a_project_is_deleted_however_much_goes_with_it(fleet, monkeypatch):
     jobs = [credential_login(tenant, name=f"job-{number}")() for number in range(60)]
     monkeypatch.setattr(transactions, "MAX_TRANSACTION_BYTES", 12_000)
     monkeypatch.setattr(rules, "MAX_CASUALTIES", 8)
+    monkeypatch.setattr("skerry.runtime.batches.BATCH_BYTES", 1000)
     fleet.admin.delete(f"{V3}/projects/{tenant.project_id}").expect(204)
     assert statuses(fleet, tenant, *jobs) == {401}
 

@@ -133,6 +133,7 @@ def test_nor_does_a_limit_or_a_reserve_show_before_it_is_copied(make_office):
     quota = f"{COMPUTE}/os-quota-sets/{tenant.project_id}"
     reserved = f"/fleet/v1/quotas/{tenant.project_id}/reserves/{SITE}"
     reserve(tenant, SITE, 4)
+    admin.get(quota).expect(200)  # By now the region knows that the reserve is copied.
     office.stop(OTHER, THIRD)
     admin.delete(reserved).expect(504)
     admin.set_limits(tenant.project_id, cores=20).expect(504)
