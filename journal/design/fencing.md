@@ -2,7 +2,7 @@
 
 **Decision.** A site's leader switches a host off through its BMC once the host has been silent for 60 s and no node at
 the site can reach it. Only the fence agent's word that the host is off fences it. Servers with `HA_Enabled=True` are then
-evacuated.
+evacuated. Against mock BMCs, they [ran elsewhere 67 to 82 s after the death](sick-hosts.md#figures).
 
 ## The problem
 

@@ -2,7 +2,8 @@
 
 **Decision.** The site's leader keeps in memory whether each host is heard and how many boots it has under way, and stores
 how many boots in a row it has failed. Placement ranks by those before it looks at room. A boot that the leader never
-sent moves to another host, and any other gets a deadline.
+sent moves to another host, and any other gets a deadline. Under load, a dead host is avoided within 2.5 s, and three
+broken hosts of 40 cause no ERROR.
 
 ## The problem
 
@@ -46,9 +47,29 @@ A host's own fault costs the server a quarter of a try. With no cost at all, a f
 walk through a whole site.
 
 At first a failing host was only ranked last, so that a wrong count could never refuse a launch. The first chaos run with
-a broken host showed the flaw: at a nearly full site, only that host has room for a large flavor, and 7 of 4,008 servers
+a broken host showed the flaw: at a nearly full site, only that host has room for a large flavor, and six launches and a resize
 got 202 and then failed. A resting host is now barred while any host is sound. Its first failures, and a trial, can still
 end in ERROR at a site that has no other room.
 
 The cap of eight unfinished boots is a rank too. A hard cap would refuse a batch of 100 at a site of three hosts. It is
 counted in memory, as a stored count would add a row to every boot's report.
+
+## Figures
+
+These are from `python -m benchmarks.sick_hosts FAULT --sites 4` at `ca1e998a`, with the peak's rate at each site, 1% loss
+and fake guests. One run of each fault shared four cores of a busy machine, so the load's own p99, of 29 to 138 ms, says
+little. No answer was wrong.
+
+| Fault | Seeds | The last launch placed there was sent | Eight opted-in servers were ACTIVE elsewhere |
+|---|---|---|---|
+| `closed`, with pyghmi's IPMI | 184136, 10951, 43042 | 0.00, 0.00 and 0.00 s after the death | after 66.8, 69.9 and 69.1 s |
+| `silent`, with sushy-tools' Redfish | 730726, 52784, 945757 | 2.46, 2.48 and 2.46 s | after 78.6, 70.1 and 81.6 s |
+
+The probing launches were 50 ms apart, and all that went to the dead host ended ACTIVE. In four of the six runs, one of the
+load's deletes had not ended after the 30 s that the load waits. That is expected of a delete on the dead host, which waits
+for the fence. An idle host can take 2 s longer to be noticed, as its exchange is held for that long.
+
+With `broken` (seeds 446941, 158942 and 32431), all 300 servers of each run's batches became ACTIVE, no call of the load
+failed, and the doctor named exactly the three hosts.
+
+The mechanisms were not measured one at a time.
