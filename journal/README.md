@@ -102,6 +102,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Keeping a cut site's rows across a restart of the index](design/listing-archive.md)
 - [Absence at a cut site](design/absence-at-a-cut-site.md). *Partly superseded by the next.*
 - [Kept rows in the store](design/kept-rows-in-the-store.md)
+- [Polls without witnesses](design/polls-without-witnesses.md)
+- [A node's cost in a larger fleet](design/flat-costs.md)
 - [Polls from the index](design/polls-from-the-index.md)
 - [Polling for changes](design/polling-for-changes.md). *Superseded by [polls from the index](design/polls-from-the-index.md).*
 - [What a page costs](design/listing-cost.md)
@@ -113,6 +115,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Forgetting the directory's deletions](design/forgetting-deletions.md)
 - [Tokens that a stolen site cannot turn into an admin's](design/tokens.md). *Partly superseded.*
 - [A token carries its user's own signature](design/signed-logins.md)
+- [Another region takes a change that ends access](design/endings.md)
 - [Tokens end by counted time](design/counted-time.md)
 - [Nothing refuses a change that ends access](design/ending-access.md)
 - [Speaking OpenStack without pretending](design/compatibility.md)

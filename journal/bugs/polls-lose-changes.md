@@ -1,5 +1,7 @@
 # A poll lost a change for good
 
+*The fix is superseded by [polls without witnesses](../design/polls-without-witnesses.md).*
+
 **Found by** the simulator (`fleet` seeds 95918182 and 77101788), and by models that tested listings on real processes.
 
 **How it showed.** A poll named a site. The next went to another index node, named nothing, and lacked that site's changes or left its rows `UNKNOWN`. One frozen, cut

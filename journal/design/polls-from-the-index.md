@@ -1,6 +1,6 @@
 # Polls from the index
 
-**Partly superseded.** [Witnesses](../bugs/polls-lose-changes.md) have replaced the telling of peers, and a poll now takes two round trips.
+**Partly superseded.** [Notices](polls-without-witnesses.md) have replaced the telling of peers.
 
 **Decision.** Deletions travel in the listing streams, and a poll is a page of the rows that *reached the index* since its time, or were stamped since. A node that
 answered polls without some site tells its peers, and they list that site's changes again.

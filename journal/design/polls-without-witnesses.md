@@ -1,8 +1,8 @@
 # Polls without witnesses
 
 **Decision.** An index node gives the others notice of a lagging site in the background, and a poll makes no call of its own. A node that misses a notice is marked
-at most sites. The witnesses in the first three regions are gone. A poll takes as long as a page, and stays short with four of five regions dead
-(`tests/listing/test_notices.py`).
+at most sites. The witnesses in the first three regions are gone. At 30 simulated sites a poll's median and p99 fell from 104 and 203 ms to 26 and 37
+(`python -m experiments.listing.page_wire --sites 30 --polls --seed 91`, one run each). Polls stay short with four of five regions dead.
 
 ## The problem
 
@@ -28,7 +28,8 @@ Only the last was built. The others were rejected by argument.
 
 ## The model check
 
-`verification/polls/notices.pml` has one notice, three sites, and two or three index nodes, with any loss of messages, restarts and a site's restore. It holds.
+`verification/polls/notices.pml` has one notice, three sites, and two or three index nodes, with any loss of messages and one restart or site's restore. It holds, in 6.0 and 2.6 million
+states. A search with two such faults did not end in the time that I gave it. The code was written while the first searches ran.
 Each of seven rules breaks it when it is taken away. An eighth, that a round counts only the marks from before its start, made no difference, as a restarted node waits out
 the round anyway. The code keeps it, since it costs nothing.
 
@@ -49,4 +50,14 @@ restarts on the smaller side of a split, after enough sites were added there to 
 - I let a saved copy count as a site's last if only the index node at that site could have had a later one. `test_second_cuts.py` showed that this node may have listed it in between.
 - A restored site first marked everybody for 16 s. A poller that began 15 s after the restore was then told to start over when both index nodes restarted. It is now 13 s.
 - When every clock went back at once, polls were refused until the sites' clocks had been read again. An early stamp loses nothing, so it now also passes if the index node's own clock agrees.
+- A node that woke from a freeze gave notice of every site, so every poll in the fleet would have listed everything again. A node now gives none for its own absence.
+- An upgraded index refused polls, as sites of 0.6.0 do not tell their clocks. Beside such nodes it still asks the old witnesses (`last_release.py`).
 - I expected `listing/` to shrink. It grew from about 7,700 lines to 8,200: the marks and the sites' clocks take more code than the witnesses did.
+
+## A dead site and a lost index node
+
+After a blackout, the projects that had used a dead site were known only if every index node's file was in reach. Each new pair of a project and a site is now also saved by
+another node of the region, so each region can lose one file.
+
+A listing first waited for that second disk, which made up to six round trips where the table of waits allows one. The index now lists the site as it was just before that
+project came, with that true age, until the pair is saved. If that takes 4 s, it refuses the project, as nobody could otherwise tell afterwards whether it had listed the server.

@@ -1,0 +1,1 @@
+"""What one node of each kind costs as its fleet grows."""

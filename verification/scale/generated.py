@@ -1,0 +1,135 @@
+"""The rest of a large fleet, as far as one region's real nodes can tell it from a real one.
+
+A generated node has the product's links and streams, and no store. It accepts the links of the
+fleet map. If it is an index node, it publishes its sites' changes and follows the real ones.
+"""
+
+import asyncio
+import random
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn
+
+from simulation.world import Process, World
+from skerry.listing import rows
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.site_copy import SiteCopy
+from skerry.listing.polling.consensus import Span
+from skerry.listing.polling.notices import NOTICE, NOTICE_S, RENEW_S, Notice
+from skerry.listing.polling.untold import Keepers
+from skerry.listing.protocol import CONFIRM, PROVIDE, PUSH, SUBSCRIBE, Codec, Subscribe, Subscribed
+from skerry.listing.rounds import BOUND_S, ROUND_S, until_next
+from skerry.listing.streams.publisher import Publisher
+from skerry.mapper import replace
+from skerry.models.servers import Server, ServerFlavor, new_id
+from skerry.net.rpc import Rpc, any_node
+from skerry.net.topology import Group, Identity, Topology, group_of
+from skerry.runtime.errors import SkerryError, Unavailable
+
+FLAVOR = ServerFlavor("c2", "c2", 2, 2048, 20)
+# Of the stated peak. A round's changes to one server travel as one.
+CHANGED_ROWS_PER_S = 4000
+
+
+class Surroundings:
+    def __init__(
+        self, world: World, topology: Topology, servers: int, projects: list[str], cut: Group
+    ) -> None:
+        self._world, self._topology, self._projects, self._cut = world, topology, projects, cut
+        self._chance, self._keepers = random.Random(1), Keepers.of(topology)
+        self._servers_per_site = servers / len(topology.sites())
+        self._changes_per_round = CHANGED_ROWS_PER_S * ROUND_S / len(topology.sites())
+
+    def add(self, name: str, publishes: list[Group], real_indexes: list[str]) -> Process:
+        member, group = self._topology.member(name), self._topology.group(group_of(name))
+        assert member is not None
+        main = partial(self._main, publishes, real_indexes * member.keeps_index)
+        return self._world.add(Identity(group.kind, member.site, name), main).start()
+
+    async def _main(self, sites: list[Group], follows: list[str], process: Process) -> Rpc:
+        rpc = Rpc(process.runtime, process.network, self._topology)
+        rpc._dialer.kept = list
+        if sites or follows:
+            process.runtime.spawn(self._publish(rpc, sites, follows), "publish generated rows")
+        await rpc.listen(process.name.replace("/", ".") + ":1")
+        return rpc
+
+    async def _publish(self, rpc: Rpc, sites: list[Group], follows: list[str]) -> None:
+        clock = rpc.runtime.clock
+        index, beat_at = Index(clock), clock.monotonic() + self._chance.uniform(0, ROUND_S)
+        publisher, copies = Publisher(rpc, index, Codec()), [SiteCopy(s.number) for s in sites]
+
+        async def subscribe(peer: Identity, request: Subscribe) -> Subscribed:
+            nonlocal beat_at
+            if request.push_in_s is not None:
+                beat_at = clock.monotonic() + request.push_in_s
+            reply = publisher.subscribe(peer, request)
+            reply.walls = {site.number: Span(clock.wall(), clock.wall()) for site in sites}
+            reply.sure_of = request.lacking
+            return reply
+
+        rpc.serve(SUBSCRIBE, subscribe, any_node)
+        for method in (CONFIRM, NOTICE):
+            rpc.serve(method, lambda *_: asyncio.sleep(0), any_node)
+        rpc.serve(PROVIDE, _refuse, any_node)
+        rpc.receive(PUSH, lambda *_: None, any_node)
+        for name in follows:
+            rpc.runtime.spawn(self._follow(rpc, name, publisher.run), "follow a real index")
+            rpc.runtime.spawn(self._give_notice(rpc, name), "name the cut site")
+        for site, copy in zip(sites, copies, strict=True):
+            made = [self._server(site) for _ in range(self._about(self._servers_per_site))]
+            _put(index, copy, made)
+        while True:
+            is_cut = self._cut.name in self._world.internet.isolated_sites
+            heard = [copy for copy in copies if not (is_cut and copy.number == self._cut.number)]
+            for copy in heard:
+                count = min(self._about(self._changes_per_round), len(copy.rows))
+                if changed := self._chance.sample(list(copy.rows.values()), count):
+                    _put(index, copy, list(map(rows.unpack, changed)))
+                index.hold(copy, clock.monotonic() - self._chance.uniform(0, 0.05) * bool(follows))
+                publisher.marks.heard_at[copy.number] = copy.as_of
+            publisher.publish(heard)
+            await asyncio.sleep(until_next(beat_at, clock.monotonic()))
+
+    async def _follow(self, rpc: Rpc, name: str, run: int) -> None:
+        request = Subscribe(run, [self._cut.number])
+        while True:
+            with suppress(SkerryError):
+                request.follows = (await rpc.call(name, SUBSCRIBE, request, BOUND_S)).run
+            await asyncio.sleep(BOUND_S * self._chance.uniform(0.8, 1))
+
+    async def _give_notice(self, rpc: Rpc, name: str) -> None:
+        while True:
+            await asyncio.sleep(RENEW_S * self._chance.uniform(0.9, 1.1))
+            until = int(rpc.runtime.clock.wall()) + NOTICE_S
+            with suppress(SkerryError):
+                notice = Notice(self._keepers.digest, until, {self._cut.number: 1})
+                await rpc.call(name, NOTICE, notice, BOUND_S)
+
+    def _about(self, mean: float) -> int:
+        return int(mean + self._chance.random())
+
+    def _server(self, site: Group) -> Server:
+        project = self._projects[int(len(self._projects) ** self._chance.random()) - 1]
+        at_ms = 1_700_000_000_000 + self._chance.getrandbits(30)
+        return Server(
+            id=new_id(site.number, at_ms, self._chance),
+            project_id=project,
+            user_id=project,
+            name=f"vm-{at_ms}",
+            site=site.name,
+            flavor=FLAVOR,
+            image_id="linux",
+            status="ACTIVE",
+            created_at=at_ms,
+            updated_at=at_ms,
+        )
+
+
+async def _refuse(_peer: Identity, _request: object) -> NoReturn:
+    raise Unavailable("A generated index has only its own sites.")
+
+
+def _put(index: Index, copy: SiteCopy, servers: list[Server]) -> None:
+    changed = tuple(rows.pack(replace(server, revision=copy.revision + 1)) for server in servers)
+    index.change(copy, changed, [], copy.revision + 1, copy.digest_after(changed, []))
