@@ -183,4 +183,5 @@ def test_another_site_cannot_make_the_calls_of_operators_and_peers(fleet, method
         elif isinstance(methods[name], Procedure):
             rogue.run(homes.write(written_at, methods[name], None))
         else:
-            rogue.run(homes.rpc.call(SITE, methods[name], None, 5))
+            at = SITE if name in site.program.homes.rpc._calls else "region-01/node-1"
+            rogue.run(homes.rpc.call(at, methods[name], None, 5))
