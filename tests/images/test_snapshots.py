@@ -32,6 +32,15 @@ def test_a_snapshot_leaves_its_server_as_it_was_and_boots_at_another_site(fleet,
     tenant.boot(cores=2, site="site-003", imageRef=image_id)
 
 
+def test_of_snapshots_asked_for_at_once_one_is_made(fleet):
+    server_id = fleet.tenant.boot()
+    clients = [fleet.tenant.at(fleet.leader(site)) for site in fleet.sites] * 2
+    asked = [client.begin_act(server_id, "createImage", {"name": "a"}) for client in clients]
+    assert sorted(each.result().status for each in asked) == [202] + [409] * 5
+    fleet.world.run_for(10)
+    assert [image["status"] for image in own_images(fleet.tenant)] == ["active"]
+
+
 def test_a_refused_snapshot_leaves_no_image(fleet):
     tenant, server_id = fleet.tenant, fleet.tenant.boot()
     snapshot(tenant, server_id, name="").expect(400)

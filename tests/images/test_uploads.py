@@ -93,6 +93,20 @@ def test_of_two_uploads_at_once_exactly_one_gives_the_image_its_data(fleet):
     assert download(fleet.tenant, image_id).body == list(contents.values())[statuses.index(204)]
 
 
+def test_a_repeated_empty_upload_succeeds_only_once_it_is_confirmed(fleet):
+    image_id = new_image(fleet.tenant)
+    others = [*fleet.nodes("site-002"), *fleet.nodes("site-003")]
+    for node in others:
+        node.kill()
+    upload(fleet.tenant, image_id, b"").expect(504)
+    upload(fleet.tenant, image_id, b"").expect(503, 504)
+    for node in others:
+        node.start()
+    fleet.world.run_for(10)
+    upload(fleet.tenant, image_id, b"").expect(204)
+    assert show(fleet.tenant, image_id)["status"] == "active"
+
+
 def test_data_and_its_format_never_change(fleet):
     tenant, image_id = fleet.tenant, uploaded(fleet.tenant)
     upload(tenant, image_id, b"other").expect(409)

@@ -12,6 +12,7 @@ from skerry.directory import Caller, Directory, Tokens, image_rules
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
 from skerry.directory.placement import home_of
+from skerry.directory.unconfirmed import showing
 from skerry.images import formats, transfer
 from skerry.images.intake import Intake
 from skerry.images.keeper import Keeper
@@ -127,8 +128,10 @@ class ImageData:
             _require_no_data(caller, image)
             return replace(image, awaits_data=False)
 
-        image = await self._images.get(caller, image_id)
-        if image.awaits_data or image.file:
+        latest = await self._images.get(caller, image_id)
+        with showing():  # An earlier try may have got 504, and a restore may yet undo it.
+            confirmed = await self._images.get(caller, image_id)
+        if latest.awaits_data or latest.file or confirmed.awaits_data:
             await self._images.update(caller, image_id, activate)
 
     async def download(self, caller: Caller, file: ImageFile) -> AsyncGenerator[bytes, None]:
