@@ -31,6 +31,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "directory.trimming.ROUND_S": (0.5, 3.0),
     "recovery.deposits.trustee.PAGE_BYTES": (300,),
     "recovery.deposits.service.REVIEW_EVERY_S": (0.5, 3.0),
+    "store.forwarding.UNPACED_BURST": (0, 1),
 }
 SHARE_WITH_LOST_DEPOSITS = 0.3
 

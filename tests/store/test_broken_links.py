@@ -11,7 +11,7 @@ from skerry.net.routes import COME_AROUND, GO_AROUND, Delivered, Relayed
 from skerry.runtime.errors import Forbidden
 from skerry.store import compaction
 from skerry.store.operations import HAND_OVER
-from skerry.store.routing import READ, ReadRequest
+from skerry.store.requests import READ, ReadRequest
 from skerry.store.transfer import PIECE, PieceRequest
 from tests.store.group import SimulatedGroup
 

@@ -10,7 +10,7 @@ from skerry.runtime.errors import (
     Unavailable,
 )
 from skerry.store import outcomes, transactions
-from skerry.store.routing import WRITE, WriteRequest
+from skerry.store.requests import WRITE, WriteRequest
 from tests.store.group import TABLE
 
 

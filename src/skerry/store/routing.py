@@ -10,16 +10,14 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import copy_context
-from typing import Annotated, Generic, NamedTuple, TypeVar
+from typing import Generic, NamedTuple, TypeVar, cast
 
-import msgspec
-
-from skerry.net.channel import Call
 from skerry.net.link_clock import HOP_MARGIN
-from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
+from skerry.net.rpc import HEDGE_AFTER_S, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
-from skerry.runtime.errands import Asker, deadline_within, errand, outlast, time_left
+from skerry.runtime.charges import Ticket, ticket
+from skerry.runtime.errands import Errand, deadline_within, errand, outlast, time_left
 from skerry.runtime.errors import (
     OTHER_VERSION,
     Elsewhere,
@@ -32,43 +30,30 @@ from skerry.runtime.errors import (
     Unavailable,
 )
 from skerry.runtime.timing import spent
+from skerry.store.forwarding import Forwarder
 from skerry.store.interface import Allow, Hold, Lagging, View, Writes
 from skerry.store.outcomes import Outcome, Receipt, TimedOutcome
 from skerry.store.replica import Replica
+from skerry.store.requests import (
+    FORWARD,
+    FORWARD_BATCH,
+    MAX_TIMEOUT_S,
+    READ,
+    REQUEST_ID_BYTES,
+    WRITE,
+    Answers,
+    Batched,
+    ReadRequest,
+    Unanswered,
+    WriteRequest,
+)
 from skerry.store.transactions import Transactions
 from skerry.store.waiting import fail
 
-REQUEST_ID_BYTES = 16
-MAX_TIMEOUT_S = 120.0
 MAX_STAMPS = 3
 LEADER_RETRY_S = 0.05
 
-Timeout = Annotated[float, msgspec.Meta(le=MAX_TIMEOUT_S)]
-RequestId = Annotated[bytes, msgspec.Meta(min_length=REQUEST_ID_BYTES, max_length=REQUEST_ID_BYTES)]
 Handler = TypeVar("Handler")
-
-
-class ReadRequest(msgspec.Struct, array_like=True, gc=False):
-    name: str
-    argument: bytes
-    timeout_s: Timeout
-
-
-class WriteRequest(ReadRequest, gc=False):
-    id: RequestId
-    stamp_ms: int
-    # The API request behind it, for the home's audit trail and log.
-    origin: Annotated[str, msgspec.Meta(max_length=64)] = ""
-    asker: Asker | None = None
-
-
-READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome, may_shed=True)
-WRITE: Method[WriteRequest, Outcome] = Method(
-    "store.write", WriteRequest, TimedOutcome, may_shed=True
-)
-FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
-    "store.forward", tuple[Identity, WriteRequest], TimedOutcome, may_shed=True, may_detour=True
-)
 
 
 class _Procedure(NamedTuple, Generic[Handler]):
@@ -111,6 +96,14 @@ def _held(committed: asyncio.Future[Outcome], hold: Hold) -> asyncio.Future[Outc
     return held
 
 
+def _so_far(outcome: asyncio.Future[Outcome] | None) -> TimedOutcome | Unanswered:
+    if outcome is None:
+        return Unanswered.NOT_TAKEN
+    if not outcome.done() or outcome.exception():
+        return Unanswered.TAKEN
+    return cast(TimedOutcome, outcome.result())
+
+
 class RoutingStore:
     def __init__(self, runtime: Runtime, rpc: Rpc, replica: Replica | None) -> None:
         self._runtime, self._rpc, self.replica = runtime, rpc, replica
@@ -120,14 +113,15 @@ class RoutingStore:
         self._holds: dict[str, Hold] = {}
         # Only for homes whose clock disagrees with ours.
         self._stamp_offsets_ms: dict[str, int] = {}
-        self._forwards: dict[Call[Outcome], None] = {}
         self._pauses: dict[asyncio.Future[None], None] = {}
         if replica:
+            self._forwarder = Forwarder(runtime, rpc, replica.deadlines)
             replica.on_leader_change.append(self._interrupt)
             # Each procedure has its own rule, which is checked where it runs.
             rpc.serve(READ, self._serve_read, lambda _: True)
             rpc.serve(WRITE, self._serve_write, lambda _: True)
             rpc.serve_promptly(FORWARD, self._serve_forwarded)
+            rpc.serve_promptly(FORWARD_BATCH, self._serve_batch)
 
     def serve_write(
         self, name: str, handler: Callable[[Writes, Identity, bytes], bytes], allow: Allow
@@ -246,10 +240,32 @@ class RoutingStore:
         self, _: Identity, forwarded: tuple[Identity, WriteRequest]
     ) -> asyncio.Future[Outcome]:
         """The follower stops waiting in time. Here the wait ends with the commit or the term."""
-        (caller, request), replica = forwarded, self.replica
-        if replica and (transactions := replica.transactions):
-            deadline = deadline_within(self._clock, request.timeout_s)
-            return self._submit(transactions, caller, request, deadline)
+        caller, request = forwarded
+        deadline = deadline_within(self._clock, request.timeout_s)
+        return self._submit(self._as_leader(), caller, request, deadline)
+
+    def _serve_batch(self, follower: Identity, batch: list[Batched]) -> asyncio.Future[Answers]:
+        """A write that is parked or held does not keep the others waiting."""
+        transactions, last = self._as_leader(), deadline_within(self._clock, MAX_TIMEOUT_S)
+        now, paced = self._now(), self._runtime.charges.paced
+
+        def take(write: Batched) -> asyncio.Future[Outcome] | None:
+            deadline, payer = last - write.sooner_s, write.payer
+            if deadline <= now or (payer and payer[0] in paced):
+                return None
+            errand.set(Errand(deadline))
+            ticket.set(payer and Ticket(payer[0], payer[1], now))
+            try:
+                return self._submit(transactions, write.caller or follower, write.request, deadline)
+            except Refused:
+                return None
+
+        outcomes = copy_context().run(lambda: [take(write) for write in batch])
+        return transactions.after_those_begun(lambda: [_so_far(each) for each in outcomes])
+
+    def _as_leader(self) -> Transactions:
+        if self.replica and (transactions := self.replica.transactions):
+            return transactions
         raise Elsewhere(f"{self._rpc.name} does not lead its group.")
 
     async def _write_here(
@@ -263,7 +279,9 @@ class RoutingStore:
                     return await self._run(replica, transactions, caller, request, deadline)
                 if leader and leader != self._rpc.name:
                     request.timeout_s = left_s
-                    return await self._forward(leader, caller, request, deadline)
+                    return await self._forwarder.forward(
+                        leader, caller, request, deadline, is_first=not may_land
+                    )
                 if replica.is_stranded and not may_land:
                     break
             except OutcomeUnknown:
@@ -315,17 +333,6 @@ class RoutingStore:
         )
         return _held(outcome, hold) if (hold := self._holds.get(request.name)) else outcome
 
-    async def _forward(
-        self, leader: str, caller: Identity, request: WriteRequest, deadline: float
-    ) -> Outcome:
-        call = self._rpc.start(leader, FORWARD, (caller, request), request.timeout_s, deadline)
-        self._forwards[call] = None
-        try:
-            return await call.answer
-        finally:
-            call.forget()
-            del self._forwards[call]
-
     async def _pause(self, replica: Replica, until: float) -> None:
         """Sleep, but no longer than until the leader changes."""
         pause: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -339,8 +346,7 @@ class RoutingStore:
             del self._pauses[pause]
 
     def _interrupt(self) -> None:
-        for call in self._forwards:
-            call.give_up("stopped leading before it answered")
+        self._forwarder.interrupt()
         for pause in self._pauses:
             if not pause.done():
                 pause.set_result(None)

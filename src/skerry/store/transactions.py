@@ -9,9 +9,10 @@ after the deadline therefore comes later in this log, or in another that has dro
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -34,6 +35,8 @@ from skerry.store.outcomes import Outcome, Receipt, TimedOutcome
 from skerry.store.raft import Raft
 from skerry.store.tables import Transaction
 from skerry.store.waiting import TIMER_STEP_S, Alarm, fail
+
+T = TypeVar("T")
 
 MAX_IN_FLIGHT = 8192
 MAX_IN_FLIGHT_BYTES = 64 << 20
@@ -134,6 +137,9 @@ class Transactions:
         self._by_id: dict[bytes, Request] = {}
         self._is_running = self._is_gathering = False
         self._riders: list[Request] = []
+        # What waits for the riders to run, and then for the commit of the entry at an index.
+        self._after_riders: list[Callable[[], None]] = []
+        self._after_commits: deque[tuple[int, Callable[[], None]]] = deque()
         self._riders_alarm = Alarm(self._ring_for_riders)
         self._unpaced = Budget(runtime.clock, 1 / PACE_S, UNPACED_BURST)
 
@@ -160,6 +166,22 @@ class Transactions:
         patience_s = max(deadline - now - LAST_WORD_S, (deadline - now) / 2)
         request = Request(self, body, patience_s, request_id, stamp_ms, deadline, now, receipt)
         return self.start(request, PACE_S if self._is_gathering else self._pace_s())
+
+    def after_those_begun(self, report: Callable[[], T]) -> asyncio.Future[T]:
+        """Calls `report` once each request so far has ended or is parked."""
+        reported: asyncio.Future[T] = self.loop.create_future()
+        self._after_riders.append(lambda: reported.set_result(report()))
+        if not (self._is_gathering and self._riders):
+            self._await_last_entry()
+        return reported
+
+    def _await_last_entry(self) -> None:
+        waiting, self._after_riders = self._after_riders, []
+        for then in waiting:
+            if self._in_flight:
+                self._after_commits.append((self._log.last, then))
+            else:
+                then()
 
     def _pace_s(self) -> float:
         """How long a request should wait for company. Those of one turn share a commit anyway."""
@@ -200,7 +222,8 @@ class Transactions:
             if self._is_gathering:
                 self._unpaced.take()
             self._riders, self._is_gathering = [], False
-            return self.run(*riders, *more)
+            self.run(*riders, *more)
+            return self._await_last_entry()
         self.run(*more)
 
     def run(self, *requests: Request) -> None:
@@ -270,6 +293,8 @@ class Transactions:
             request.settle(result, error)
             effects.append(effect)
         self._runtime.counts["store_transactions"] += len(effects)
+        while self._after_commits and self._after_commits[0][0] <= after + len(effects):
+            self._after_commits.popleft()[1]()
         return effects
 
     def _as_heard(
@@ -287,6 +312,8 @@ class Transactions:
         for request in (*self._parked, *self._riders):
             self._close(request)
             request.settle(None, Unavailable("The leader changed. Nothing was done; try again."))
+        for then in (*self._after_riders, *(then for _, then in self._after_commits)):
+            then()
 
     def _park(self, request: Request, cause: Postponed | Heavy) -> None:
         if request not in self._parked:

@@ -10,6 +10,7 @@ RIGHTS = {
     # Inside one group.
     "raft": PEER,
     "store.forward": PEER,
+    "store.forward_batch": PEER,
     # Carriers.
     "store.read": EVERYONE,
     "store.write": EVERYONE,

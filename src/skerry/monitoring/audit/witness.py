@@ -18,7 +18,7 @@ from skerry.net.channel import MALFORMED
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Elsewhere, OutcomeUnknown, Refused, SkerryError, Unavailable
 from skerry.store.outcomes import Outcome
-from skerry.store.routing import WRITE
+from skerry.store.requests import WRITE
 
 # An operator's other calls are all recorded, so one that is added later is not missed.
 _ONLY_LOOK = (
