@@ -142,7 +142,7 @@ def measure(mapper, lives):
         writes = tables.begin(index, 0, chance)
         step(mapper(writes, PEER, "site"))
         tables.apply(index, writes.writes)
-    return (time.process_time() - began) / lives * 1e6, tables.values
+    return (time.process_time() - began) / lives * 1e6, tables.copy()
 
 
 if __name__ == "__main__":

@@ -88,7 +88,7 @@ class TrueLog:
 
     def check_state(self, process: Process, replica: Replica) -> None:
         """For a replica that has applied the whole log, by whatever way it came by it."""
-        values = replica.machine.tables.values
+        values = replica.machine.tables.copy()
         if values != self.values:
             differing = sorted({key for key, _ in values.items() ^ self.values.items()})
             raise Violation("replicas are equal", f"{process.name} differs at {differing[:5]}")

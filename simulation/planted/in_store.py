@@ -102,7 +102,7 @@ async def refuse_a_write_that_may_still_land(write, *arguments):
 
 @plant("store.machine.Machine.load", "replicas are equal")
 def merge_a_snapshot_into_the_old_state(load, machine, snapshot, now):
-    for key, value in machine.tables.values.items():
+    for key, value in machine.tables.copy().items():
         snapshot.values.setdefault(key, value)
     load(machine, snapshot, now)
 

@@ -209,6 +209,27 @@ static PyObject *scan_next(Scan *scan) {
     return NULL;
 }
 
+/* Takes an iterator of pairs and a number of bytes. */
+static PyObject *take_pairs(PyObject *module, PyObject *const *given, Py_ssize_t count) {
+    if (!has_arguments(count, 2, 2)) return NULL;
+    long long room = PyLong_AsLongLong(given[1]);
+    PyObject *pairs = PyErr_Occurred() ? NULL : PyObject_GetIter(given[0]);
+    PyObject *taken = pairs ? PyDict_New() : NULL, *pair;
+    for (bool goes_on = taken; goes_on && (pair = PyIter_Next(pairs)); Py_DecRef(pair)) {
+        Bytes key, value;
+        bool is_pair = pair->ob_type == &PyTuple_Type && PyTuple_Size(pair) == 2;
+        goes_on = (is_pair || wrong_type("expected a pair")) &&
+                  read_bytes(PyTuple_GetItem(pair, 0), &key) &&
+                  read_bytes(PyTuple_GetItem(pair, 1), &value) &&
+                  PyDict_SetItem(taken, key.object, value.object) == 0 &&
+                  (room -= key.size + value.size) > 0;
+    }
+    Py_DecRef(pairs);
+    if (!PyErr_Occurred()) return taken;
+    Py_DecRef(taken);
+    return NULL;
+}
+
 static void scan_free(Scan *scan) {
     Py_DecRef(scan->from.object), Py_DecRef(scan->to.object);
     Py_DecRef(scan->values), Py_DecRef(scan->in_flight), Py_DecRef(&scan->index->base);
@@ -216,6 +237,7 @@ static void scan_free(Scan *scan) {
 }
 
 bool add_index(PyObject *module) {
+    static PyMethodDef functions[] = {METHOD("take_pairs", take_pairs, METH_FASTCALL), {0}};
     static PyMethodDef methods[] = {METHOD("add", add, METH_O),
                                     METHOD("between", between, METH_FASTCALL),
                                     METHOD("count", count_between, METH_FASTCALL),
@@ -227,5 +249,6 @@ bool add_index(PyObject *module) {
     PyType_Spec index = {"skerry.native.KeyIndex", sizeof(KeyIndex), 0, 0, index_slots};
     PyType_Spec scan = {"skerry.native.Scan", sizeof(Scan), 0, Py_TPFLAGS_DISALLOW_INSTANTIATION,
                         scan_slots};
-    return (index_type = add_type(module, &index)) && (scan_type = add_type(module, &scan));
+    return PyModule_AddFunctions(module, functions) == 0 &&
+           (index_type = add_type(module, &index)) && (scan_type = add_type(module, &scan));
 }

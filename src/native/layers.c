@@ -1,11 +1,15 @@
 /* A group's applied values, the writes in flight above them, and a transaction's draft of more.
 
 The index holds just the keys that are in `values` or in `in_flight`. A write in flight is the pair
-of its revision and its value, which is None for a delete. */
+of its revision and its value, which is None for a delete.
+
+`values` is a tuple of many dictionaries, because one stops everything while it grows. */
 
 #include "native.h"
 
-typedef struct { PyObject base, *values, *in_flight; KeyIndex *index; } Layers;
+#define SHARDS 256
+
+typedef struct { PyObject base, *values, *in_flight; KeyIndex *index; long long size; } Layers;
 /* `undo` has the writes in flight that it covered. */
 typedef struct { PyObject base, *revision, *writes, *undo; Layers *layers; long long edits; } Draft;
 
@@ -19,30 +23,41 @@ static bool is_dictionary(PyObject *object) {
     return object->ob_type == &PyDict_Type || wrong_type("expected a dict");
 }
 
+/* Not by the lowest bits of the hash, which the dictionary uses. */
+static PyObject *shard_of(PyObject *values, PyObject *key) {
+    return PyTuple_GetItem(values, ((size_t)PyObject_Hash(key) >> 24) % SHARDS);
+}
+
+static PyObject *applied_value(PyObject *values, PyObject *key) {
+    return look_up(shard_of(values, key), key);
+}
+
 PyObject *newest_value(PyObject *values, PyObject *in_flight, PyObject *key) {
     PyObject *write = in_flight ? look_up(in_flight, key) : NULL;
-    PyObject *value = write ? PyTuple_GetItem(write, 1) : look_up(values, key);
+    PyObject *value = write ? PyTuple_GetItem(write, 1) : applied_value(values, key);
     return value == Py_None ? NULL : value;
 }
 
 /* For a key that has just left `in_flight`. */
 static bool unlist_if_absent(Layers *layers, PyObject *object) {
     Bytes key;
-    return look_up(layers->values, object) ||
+    return applied_value(layers->values, object) ||
            (read_bytes(object, &key) && index_remove(layers->index, key));
 }
 
 static bool apply_one(Layers *layers, long long revision, PyObject *object, PyObject *value) {
     Bytes key;
     if (!read_bytes(object, &key)) return false;
-    PyObject *write = look_up(layers->in_flight, object), *old = look_up(layers->values, object);
+    PyObject *shard = shard_of(layers->values, object);
+    PyObject *write = look_up(layers->in_flight, object), *old = look_up(shard, object);
     bool was_listed = write || old;
     bool stays_in_flight = write && PyLong_AsLongLong(PyTuple_GetItem(write, 0)) != revision;
     if (write && !stays_in_flight && PyDict_DelItem(layers->in_flight, object) < 0) return false;
+    layers->size += (value != Py_None) - (old != NULL);
     if (value != Py_None)
-        return PyDict_SetItem(layers->values, object, value) == 0 &&
+        return PyDict_SetItem(shard, object, value) == 0 &&
                (was_listed || index_add(layers->index, key));
-    if (old && PyDict_DelItem(layers->values, object) < 0) return false;
+    if (old && PyDict_DelItem(shard, object) < 0) return false;
     return !was_listed || stays_in_flight || index_remove(layers->index, key);
 }
 
@@ -68,13 +83,31 @@ static PyObject *scan_applied(Layers *layers, PyObject *const *range, Py_ssize_t
     return index_scan(layers->index, range, count, layers->values, NULL);
 }
 
+static PyObject *get_applied(Layers *layers, PyObject *key) {
+    if (key->ob_type != &PyBytes_Type) return wrong_type("expected bytes");
+    PyObject *value = applied_value(layers->values, key);
+    return kept(value ? value : Py_None);
+}
+
+static bool fill(Layers *layers, PyObject *values) {
+    for (Py_ssize_t at = 0; at < SHARDS; at++) {
+        PyObject *shard = PyDict_New();
+        if (!shard || PyTuple_SetItem(layers->values, at, shard) < 0) return false;
+    }
+    PyObject *key, *value;
+    for (Py_ssize_t at = 0; PyDict_Next(values, &at, &key, &value); layers->size++)
+        if (PyDict_SetItem(shard_of(layers->values, key), key, value) < 0) return false;
+    return true;
+}
+
 static PyObject *layers_new(PyTypeObject *type, PyObject *arguments, PyObject *keywords) {
     PyObject *values;
     if (!PyArg_ParseTuple(arguments, "O!", &PyDict_Type, &values)) return NULL;
     Layers *layers = (Layers *)PyType_GenericAlloc(type, 0);
     if (!layers) return NULL;
-    layers->values = kept(values);
-    if ((layers->in_flight = PyDict_New()) && (layers->index = index_of(values))) return &layers->base;
+    if ((layers->in_flight = PyDict_New()) && (layers->index = index_of(values)) &&
+        (layers->values = PyTuple_New(SHARDS)) && fill(layers, values))
+        return &layers->base;
     Py_DecRef(&layers->base);
     return NULL;
 }
@@ -103,7 +136,7 @@ static PyObject *draft_write(Draft *draft, PyObject *object, PyObject *value) {
     PyObject *covered = look_up(layers->in_flight, object);
     bool is_done = covered ? look_up(draft->writes, object) ||
                                  PyDict_SetItem(draft->undo, object, covered) == 0
-                           : look_up(layers->values, object) || index_add(layers->index, key);
+                           : applied_value(layers->values, object) || index_add(layers->index, key);
     is_done = is_done && PyDict_SetItem(layers->in_flight, object, write) == 0 &&
               PyDict_SetItem(draft->writes, object, value) == 0;
     Py_DecRef(write);
@@ -154,14 +187,23 @@ static void draft_free(Draft *draft) {
     free_object(&draft->base);
 }
 
+static bool add_to_totals(PyObject *totals, Py_ssize_t bytes) {
+    PyObject *last = PyList_GetItem(totals, PyList_Size(totals) - 1);
+    long long total = last ? PyLong_AsLongLong(last) : -1;
+    PyObject *next = PyErr_Occurred() ? NULL : PyLong_FromLongLong(total + bytes);
+    bool is_done = next && PyList_Append(totals, next) == 0;
+    Py_DecRef(next);
+    return is_done;
+}
+
 /* Takes (followed, Change, revision, writes, before), as native.pyi says. */
 static PyObject *record_changes(PyObject *module, PyObject *const *given, Py_ssize_t count) {
-    if (!has_arguments(count, 5, 5) || !is_dictionary(given[0]) || !is_dictionary(given[3]) ||
-        !is_dictionary(given[4]))
+    if (!has_arguments(count, 5, 5) || !is_dictionary(given[0]) || !is_dictionary(given[3]))
         return NULL;
+    if (given[4]->ob_type != layers_type) return wrong_type("expected Layers");
     PyObject *followed = given[0], *change_type = given[1], *revision = given[2], *object, *after;
     for (Py_ssize_t at = 0; PyDict_Next(given[3], &at, &object, &after);) {
-        Bytes key, old, new;
+        Bytes key, old = {0}, new = {0};
         if (!read_bytes(object, &key)) return NULL;
         char *zero = memchr(key.data, 0, key.size);
         PyObject *table = PyBytes_FromStringAndSize(key.data, zero ? zero + 1 - key.data : 0);
@@ -169,16 +211,19 @@ static PyObject *record_changes(PyObject *module, PyObject *const *given, Py_ssi
         PyObject *feed = look_up(followed, table);
         Py_DecRef(table);
         if (!feed) continue;
-        PyObject *before = look_up(given[4], object);
+        PyObject *before = applied_value(((Layers *)given[4])->values, object);
+        if ((before && !read_bytes(before, &old)) || (after != Py_None && !read_bytes(after, &new)))
+            return NULL;
         if (before && after != Py_None) {
-            if (!read_bytes(before, &old) || !read_bytes(after, &new)) return NULL;
             if (old.size == new.size && !memcmp(old.data, new.data, old.size)) continue;
         } else if (!before && after == Py_None) continue;
         PyObject *changes = PyTuple_GetItem(feed, 0), *deleted = PyTuple_GetItem(feed, 1);
-        if (!changes || !deleted) return NULL;
+        PyObject *totals = PyTuple_GetItem(feed, 2);
+        if (!changes || !deleted || !totals) return NULL;
         PyObject *change = PyObject_CallFunctionObjArgs(change_type, revision, object,
                                                         before ? before : Py_None, after, NULL);
         bool is_done = change && PyList_Append(changes, change) == 0 &&
+                       add_to_totals(totals, old.size + new.size) &&
                        (after != Py_None || PySet_Add(deleted, object) == 0);
         Py_DecRef(change);
         if (!is_done) return NULL;
@@ -190,10 +235,12 @@ bool add_layers(PyObject *module) {
     static PyMethodDef functions[] = {METHOD("record_changes", record_changes, METH_FASTCALL), {0}};
     static PyMethodDef layers_methods[] = {METHOD("apply", apply, METH_FASTCALL),
                                            METHOD("discard_in_flight", discard_in_flight, METH_NOARGS),
+                                           METHOD("get", get_applied, METH_O),
                                            METHOD("scan", scan_applied, METH_FASTCALL),
                                            {0}};
     static PyMemberDef layers_members[] = {MEMBER("in_flight", T_OBJECT_EX, Layers, in_flight),
                                            MEMBER("index", T_OBJECT_EX, Layers, index),
+                                           MEMBER("size", T_LONGLONG, Layers, size),
                                            {0}};
     static PyMethodDef draft_methods[] = {METHOD("get", get, METH_O),
                                           METHOD("between", scan_newest, METH_FASTCALL),

@@ -13,14 +13,20 @@ def key(prefix: bytes, /, *parts: str | int | bytes) -> bytes:
     """The prefix, and then the parts in the format of `mapper.keys`."""
 
 def record_changes(
-    followed: dict[bytes, tuple[list[_Change], set[bytes]]],
+    followed: dict[bytes, tuple[list[_Change], set[bytes], list[int]]],
     change: Callable[[int, bytes, bytes | None, bytes | None], _Change],
     revision: int,
     writes: dict[bytes, bytes | None],
-    before: dict[bytes, bytes],
+    before: Layers,
     /,
 ) -> None:
-    """Add each write that changes a followed table to its list, and each deleted key to its set."""
+    """Add each write that changes a followed table to its list, and each deleted key to its set.
+
+    The last list is a running total of the changes' bytes, and must not be empty.
+    """
+
+def take_pairs(pairs: Iterator[tuple[bytes, bytes]], size: int, /) -> dict[bytes, bytes]:
+    """The next ones, up to the first that brings them to so many bytes."""
 
 class KeyIndex:
     """A sorted set. A scan goes on from its last key, whatever was added or removed meanwhile."""
@@ -31,13 +37,17 @@ class KeyIndex:
     def count(self, start: bytes, end: bytes, /) -> int: ...
 
 class Layers:
-    """Applied values, which only this may change from now on, and the writes in flight."""
+    """Applied values, which begin as a copy of those given, and the writes in flight."""
 
     def __init__(self, values: dict[bytes, bytes], /) -> None: ...
     @property
     def in_flight(self) -> dict[bytes, tuple[int, bytes | None]]: ...
     @property
     def index(self) -> KeyIndex: ...
+    @property
+    def size(self) -> int:
+        """How many keys have an applied value."""
+    def get(self, key: bytes, /) -> bytes | None: ...
     def scan(self, start: bytes, end: bytes, reverse: bool, /) -> Iterator[tuple[bytes, bytes]]: ...
     def apply(self, revision: int, writes: dict[bytes, bytes | None], /) -> None: ...
     def discard_in_flight(self) -> None: ...

@@ -4,11 +4,21 @@ from bisect import bisect_left
 
 import pytest
 
-from skerry.native import Draft, KeyIndex, Layers, key, record_changes
+from skerry.native import Draft, KeyIndex, Layers, key, record_changes, take_pairs
 
 
 def name(chance):
     return bytes(chance.choices(b"\0\1ab\xff", k=chance.randrange(8)))
+
+
+def apply(layers, values, writes):
+    layers.apply(0, writes)
+    for written, value in writes.items():
+        values[written] = value
+        if value is None:
+            del values[written]
+        assert layers.get(written) == value
+    assert layers.size == len(values)
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -19,9 +29,9 @@ def test_it_stays_sorted_while_it_grows_to_many_leaves_and_shrinks_to_nothing(se
         present = chance.sample(list(values), len(values))
         for _ in range(3000):
             if chance.random() < share_added:
-                layers.apply(0, {name(chance): b""})
+                apply(layers, values, {name(chance): b""})
             elif present:
-                layers.apply(0, {present.pop(): None})
+                apply(layers, values, {present.pop(): None})
         ordered = sorted(values)
         for start, end in [(b"", b"\xff" * 9), *((name(chance), name(chance)) for _ in range(40))]:
             inside = ordered[bisect_left(ordered, start) : bisect_left(ordered, end)]
@@ -39,16 +49,15 @@ def test_a_scan_goes_on_from_its_last_key_whatever_changes(reverse):
     while ahead := [k for k in values if last is None or (k < last if reverse else k > last)]:
         last, _ = next(scan)
         assert last == (max if reverse else min)(ahead)
-        layers.apply(0, {last: chance.choice([None, b""]), name(chance): b""})
-        layers.apply(0, dict.fromkeys(chance.sample(list(values), 2)))
+        apply(layers, values, {last: chance.choice([None, b""]), name(chance): b""})
+        apply(layers, values, dict.fromkeys(chance.sample(list(values), 2)))
     assert next(scan, None) is None
 
 
 def test_nothing_keeps_a_key_or_a_value_once_it_is_gone():
     held = stored, value = b"table\0%d" % 1, b"value %d" % 1
     before = list(map(sys.getrefcount, held))
-    values = {}
-    layers = Layers(values)
+    layers = Layers({})
     for ending in ("apply", "abort", "discard"):
         draft = Draft(layers, 5)
         draft.put(stored, value)
@@ -57,13 +66,14 @@ def test_nothing_keeps_a_key_or_a_value_once_it_is_gone():
         later.abort()
         assert next(draft.between(stored, b"u", False)) == held
         if ending == "apply":
-            record_changes({b"table\0": ([], set())}, lambda *_: None, 5, draft.writes, values)
+            record_changes({b"table\0": ([], set(), [0])}, lambda *_: None, 5, draft.writes, layers)
             layers.apply(5, draft.writes)
             layers.apply(6, {stored: None})
         draft.abort() if ending == "abort" else layers.discard_in_flight()
         del draft, later
         assert list(map(sys.getrefcount, held)) == before
     KeyIndex([stored])
+    take_pairs(Layers({stored: value}).scan(b"", b"u", False), 1)
     assert list(map(sys.getrefcount, held)) == before
 
 
@@ -76,6 +86,11 @@ def test_nothing_keeps_a_key_or_a_value_once_it_is_gone():
         lambda: Layers({}).apply(1, {1: b""}),
         lambda: Layers({}).apply(1, []),
         lambda: Layers({}).scan(b"", None, False),
+        lambda: Layers({}).get("a"),
+        lambda: record_changes({}, tuple, 1, {}, {}),
+        lambda: take_pairs(iter([b"ab"]), 1),
+        lambda: take_pairs(iter([(b"a", None)]), 1),
+        lambda: take_pairs(None, 1),
         lambda: Draft({}, 1),
         lambda: Draft(Layers({}), "1"),
         lambda: Draft(Layers({}), 1).get([]),

@@ -51,7 +51,7 @@ def test_views_and_transactions_agree_with_plain_dictionaries(script):
         for view, then in frozen:
             assert_shows(view, then)
         assert list(tables.index.between(b"", b"\xff" * 99, False)) == sorted(
-            tables.values.keys() | tables.in_flight.keys()
+            tables.copy().keys() | tables.in_flight.keys()
         )
 
 
@@ -67,5 +67,27 @@ def test_a_scan_of_a_frozen_view_shows_nothing_that_is_applied_during_it(seed, r
             revision, {key: chance.choice([None, None, b"new"]) for key in chance.sample(names, 5)}
         )
         if revision == 300:
-            tables.load(tables.values if seed % 2 else {}, revision)
+            tables.load(tables.copy() if seed % 2 else {}, revision)
     assert seen == sorted(then.items(), reverse=reverse)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_chunks_of_a_frozen_view_hold_each_of_its_pairs_once(seed, monkeypatch):
+    monkeypatch.setattr("skerry.store.snapshot.CHUNK_BYTES", 50)
+    chance, names = random.Random(seed), [b"%03d" % n for n in range(600)]
+    then = dict.fromkeys(chance.sample(names, 400), b"old")
+    tables, seen = Tables(then, 1), []
+    frozen = tables.frozen()
+    amended = {key: chance.choice([None, b""]) for key in chance.sample(names, 5 * seed)}
+    frozen.amend(amended)
+    for revision, chunk in enumerate(frozen.chunks(), start=2):
+        seen += chunk.items()
+        assert sum(len(key + value) for key, value in chunk.items()) < 60
+        tables.begin(10**6, 0, chance).put(chance.choice(names), b"in flight")
+        tables.apply(
+            revision, {key: chance.choice([None, None, b"new"]) for key in chance.sample(names, 20)}
+        )
+        if revision == 30 and seed % 2:
+            tables.load({}, revision)
+    assert sorted(seen) == sorted(p for p in (then | amended).items() if p[1] is not None)
+    assert frozen.size == len(seen)

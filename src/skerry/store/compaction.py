@@ -19,7 +19,8 @@ from skerry.runtime.errors import SkerryError, cause_of
 from skerry.store.files import ReplicaFiles
 from skerry.store.machine import Machine, decode_effect
 from skerry.store.raft import Raft
-from skerry.store.snapshot import Snapshot, SnapshotHead, chunks_of, pieces_of
+from skerry.store.snapshot import SnapshotHead, pieces_of
+from skerry.store.tables import Frozen
 from skerry.store.transfer import Exports, download
 
 # A log is compacted when it outgrows both this and its snapshot, which bounds the extra writing.
@@ -38,8 +39,6 @@ RETRY_S = 1.0
 # An attempt on a full disk takes whatever room the log had left, so it is made less often.
 DISK_RETRY_S = 5.0
 SWITCH_POLL_S = 0.02
-# A key starts with its table's name.
-PAST_EVERY_KEY = b"\xff"
 logger = logging.getLogger(__name__)
 
 
@@ -63,13 +62,13 @@ class Compaction:
         self._compacted_at = -math.inf
         # When each recent trim was, and how much was applied by then.
         self._trims = deque([(-math.inf, 0)])
+        self.trim_after = TRIM_EVERY_ENTRIES
         # Replicas hold the same log, and should not all stop to copy their state at one moment.
         self._slack = runtime.random.uniform(1.0, 1.5)
 
     def check(self, now: float) -> None:
-        trimmed_at, applied = self._trims[-1]
-        if now >= trimmed_at + TRIM_EVERY_S or self._machine.applied > applied + TRIM_EVERY_ENTRIES:
-            self._trim_memory(now)
+        if now >= self._trims[-1][0] + TRIM_EVERY_S:
+            self.trim_memory(now)
         raft, files = self._raft, self._files
         if self._is_busy and not self.is_installing:
             return  # A wanted snapshot waits its turn, or compactions could keep it out for ever.
@@ -89,22 +88,19 @@ class Compaction:
             limit = max(limit, self._slack * FLOOD_GROWTH * MIN_LOG_FILE_BYTES)
         return self._files.log_bytes > limit
 
-    def _capture(self, whole_log: bool) -> Snapshot:
+    def _capture(self, whole_log: bool) -> tuple[SnapshotHead, Frozen]:
         """The commit index reaches the disk only with a later write, so a restart forgets some."""
-        head, values, log = self._head(), self._machine.tables.values.copy(), self._raft.log
+        head, state, log = self._head(), self._machine.tables.frozen(), self._raft.log
         # What it proposed itself and could not commit was promised to nobody.
         knows_commit = self._raft.led_term == self._raft.state.term == head.base.term
         if knows_commit or not whole_log:
-            return Snapshot(head, values)
+            return head, state
         effects = [decode_effect(e.data) for e in log.entries_after(head.base.index) if e.data]
-        for key, value in (write for effect in effects for write in effect.writes.items()):
-            if value is None:
-                values.pop(key, None)
-            else:
-                values[key] = value
+        for effect in effects:
+            state.amend(effect.writes)
         floor_ms = max([head.stamp_floor_ms, *(effect.stamp_ms for effect in effects)])
         head = replace(head, base=log.base_at(log.last), stamp_floor_ms=floor_ms, unwritten=0)
-        return Snapshot(replace(head, keys=len(values)), values)
+        return replace(head, keys=state.size), state
 
     def _head(self) -> SnapshotHead:
         return SnapshotHead(
@@ -112,7 +108,7 @@ class Compaction:
             self._raft.log.base_at(self._machine.applied),
             self._raft.state.term,
             self._machine.outcomes.highest_ms,
-            len(self._machine.tables.values),
+            self._machine.tables.layers.size,
             self._machine.applied - self._machine.written,
         )
 
@@ -135,9 +131,9 @@ class Compaction:
         self._is_busy, self._pinned, self.is_installing = False, math.inf, False
 
     async def _compact(self) -> None:
-        head, pairs = self._head(), self._machine.tables.frozen().scan(b"", PAST_EVERY_KEY)
+        head, uncut = self._head(), self._machine.tables.frozen().chunks()
         self._pinned = head.base.index
-        chunks = await self._runtime.long_work.collect("snapshot", chunks_of(pairs))
+        chunks = await self._runtime.long_work.collect("snapshot", uncut)
         assert sum(map(len, chunks)) == head.keys, "the snapshot would not open"
         # Each chunk is freed once it is written, and not all in one go.
         drained = (chunks.pop() for _ in range(len(chunks)))
@@ -169,9 +165,10 @@ class Compaction:
         while not self._files.has_switched:
             await asyncio.sleep(SWITCH_POLL_S)
 
-    def _trim_memory(self, now: float) -> None:
+    def trim_memory(self, now: float) -> None:
         log, applied = self._raft.log, self._machine.applied
         self._trims.append((now, applied))
+        self.trim_after = applied + TRIM_EVERY_ENTRIES
         while now >= self._trims[1][0] + TRIM_EVERY_S:
             self._trims.popleft()
         long_applied = self._trims[0][1]

@@ -16,7 +16,7 @@ from skerry.store.interface import Change
 # Old changes are kept up to the first two bounds, and recent ones up to the others.
 MIN_KEPT_CHANGES, MIN_KEPT_BYTES = 2048, 8 << 20
 MAX_KEPT_CHANGES, MAX_KEPT_BYTES = 100_000, 128 << 20
-_REVISION = attrgetter("revision")
+_REVISION, _KEY = attrgetter("revision"), attrgetter("key")
 
 Notify = Callable[[list[Change] | None], None]
 
@@ -29,19 +29,12 @@ class _Feed:
     notified: int = 0
     # The keys that `changes` deletes.
     deleted: set[bytes] = field(default_factory=set)
-    # For each change that has been measured, the bytes of all up to it, dropped ones included.
-    ends: list[int] = field(default_factory=list)
-    dropped_bytes: int = 0
+    # A running total of their bytes: before the first, and after each.
+    totals: list[int] = field(default_factory=lambda: [0])
 
     def start_within(self, count: int, size: int) -> int:
         """Where the latest changes begin that are at most so many, and so large in all."""
-        total = self.ends[-1] if self.ends else self.dropped_bytes
-        for change in self.changes[len(self.ends) :]:
-            total += len(change.before or b"") + len(change.after or b"")
-            self.ends.append(total)
-        is_over = total - self.dropped_bytes > size
-        by_size = bisect_left(self.ends, total - size) + 1 if is_over else 0
-        return max(by_size, len(self.changes) - count)
+        return max(bisect_left(self.totals, self.totals[-1] - size), len(self.changes) - count)
 
     def start_after(self, revision: int) -> int:
         return bisect_right(self.changes, revision, key=_REVISION)
@@ -50,7 +43,7 @@ class _Feed:
 class Feeds:
     def __init__(self) -> None:
         self._feeds: dict[bytes, _Feed] = {}
-        self._followed: dict[bytes, tuple[list[Change], set[bytes]]] = {}
+        self._followed: dict[bytes, tuple[list[Change], set[bytes], list[int]]] = {}
         # Takes a revision, its writes, and the values before them.
         self.record = partial(record_changes, self._followed, Change)
 
@@ -80,7 +73,7 @@ class Feeds:
             feed.floor, feed.notified = revision, 0
             feed.changes.clear()
             feed.deleted.clear()
-            feed.ends.clear()
+            del feed.totals[1:]
         for feed in feeds:
             for notify in feed.watchers:
                 notify(None)
@@ -95,12 +88,12 @@ class Feeds:
             if dropped > 0:
                 feed.floor = feed.changes[dropped - 1].revision
                 feed.notified -= dropped
-                feed.deleted -= {change.key for change in feed.changes[:dropped]}
-                feed.dropped_bytes = feed.ends[dropped - 1]
-                del feed.changes[:dropped], feed.ends[:dropped]
+                if feed.deleted:
+                    feed.deleted.difference_update(map(_KEY, feed.changes[:dropped]))
+                del feed.changes[:dropped], feed.totals[:dropped]
 
     def _feed(self, prefix: bytes, applied: int) -> _Feed:
         if prefix not in self._feeds:
             self._feeds[prefix] = feed = _Feed(applied)
-            self._followed[prefix] = feed.changes, feed.deleted
+            self._followed[prefix] = feed.changes, feed.deleted, feed.totals
         return self._feeds[prefix]

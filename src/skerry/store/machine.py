@@ -70,10 +70,10 @@ class Machine:
             self.applied += 1
             tables.revision = revision = self.applied + tables.revision_lead
             if writes := effect.writes:
-                record(revision, writes, tables.values)
+                record(revision, writes, tables.layers)
                 tables.apply(revision, writes)
                 if REVISION_LEAD in writes:
-                    self._load_tables(tables.values, now)
+                    self._load_tables(tables.copy(), now)
                     self.feeds.restart(tables.revision)
             if effect.outcome is not None:
                 self.outcomes.record(effect.request_id, effect.stamp_ms, effect.outcome, now)

@@ -73,6 +73,8 @@ class Outcomes:
         self.floor_ms = self.highest_ms = self._older_highest_ms = floor_ms
         self._current: dict[bytes, Outcome] = {}
         self._older: dict[bytes, Outcome] = {}
+        # Freeing a generation at once would take milliseconds, so each new outcome frees two.
+        self._forgotten: dict[bytes, Outcome] = {}
         self._current_bytes = 0
         self._current_since = now
 
@@ -94,8 +96,11 @@ class Outcomes:
     def record(self, request_id: bytes, stamp_ms: int, outcome: Outcome, now: float) -> None:
         if now - self._current_since > GENERATION_S or self._current_bytes > GENERATION_BYTES:
             self.floor_ms, self._older_highest_ms = self._older_highest_ms, self.highest_ms
-            self._older, self._current = self._current, {}
+            self._forgotten, self._older, self._current = self._older, self._current, {}
             self._current_bytes, self._current_since = 0, now
+        if len(forgotten := self._forgotten) > 1:
+            forgotten.popitem()
+            forgotten.popitem()
         self._current[request_id] = outcome
         self._current_bytes += len(outcome.result) + OUTCOME_OVERHEAD_BYTES
         if stamp_ms > self.highest_ms:

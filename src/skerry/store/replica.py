@@ -103,7 +103,7 @@ class Replica:
         rpc.carrier_for = lambda member: self.raft.detours.carrier_for(member, self._now())
         rpc.on_disconnect(self._lose_connection)
         runtime.spawn(asyncio.Event().wait(), "run the replica").add_done_callback(self._stop)
-        runtime.gauges["store_keys"] = lambda: len(self.machine.tables.values)
+        runtime.gauges["store_keys"] = lambda: self.machine.tables.layers.size
         runtime.gauges["store_log_bytes"] = lambda: files.log_bytes
         runtime.gauges["store_request_ids"] = lambda: len(self.machine.outcomes)
         self.wake()
@@ -206,7 +206,7 @@ class Replica:
             learners=config.learners,
             commit=raft.log.commit,
             applied=self.machine.applied,
-            keys=len(self.machine.tables.values),
+            keys=self.machine.tables.layers.size,
             disk_trouble=self._disk_trouble(),
         )
 
@@ -380,6 +380,8 @@ class Replica:
                 self._review(now)
             if has_applied:
                 self.machine.feeds.notify()
+                if self.machine.applied > self.compaction.trim_after:
+                    self.compaction.trim_memory(now)
             if leadership and leadership.hedge_at != self._hedge_alarm.due:
                 self._hedge_alarm.set(leadership.hedge_at, now)
             # Last, as a reader's answer may start another read.

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from skerry.native import take_pairs
 from skerry.store.frames import Damaged, FrameReader, FrameWriter
 from skerry.store.messages import Base, Count
 
@@ -37,15 +38,8 @@ class Snapshot(NamedTuple):
 
 
 def chunks_of(pairs: Iterable[tuple[bytes, bytes]]) -> Iterator[dict[bytes, bytes]]:
-    chunk: dict[bytes, bytes] = {}
-    size = 0
-    for key, value in pairs:
-        chunk[key] = value
-        size += len(key) + len(value)
-        if size >= CHUNK_BYTES:
-            yield chunk
-            chunk, size = {}, 0
-    if chunk:
+    rest = iter(pairs)
+    while chunk := take_pairs(rest, CHUNK_BYTES):
         yield chunk
 
 

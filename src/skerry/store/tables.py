@@ -11,12 +11,15 @@ from itertools import islice
 from weakref import ref
 
 from skerry.native import Draft, KeyIndex, Layers
+from skerry.store.snapshot import chunks_of
 
 KeyWrites = dict[bytes, bytes | None]
 # No table has an empty name, so this key is nobody else's.
 RESTORED_AT = b"\0restored_at"
 # How far revisions are ahead of the log's indexes, since an accepted loss made them leap.
 REVISION_LEAD = b"\0revision_lead"
+# A key starts with its table's name.
+PAST_EVERY_KEY = b"\xff"
 KEYS_A_STEP = 64
 
 
@@ -28,12 +31,12 @@ class Frozen:
 
     def __init__(self, tables: "Tables") -> None:
         self.revision, self.restored_at = tables.revision, tables.restored_at
-        self._values, self._index = tables.values, tables.index
+        self._layers, self._index, self.size = tables.layers, tables.index, tables.layers.size
         self._before: KeyWrites = {}
         self._written = KeyIndex(())
 
     def get(self, key: bytes) -> bytes | None:
-        return self._before[key] if key in self._before else self._values.get(key)
+        return self._before[key] if key in self._before else self._layers.get(key)
 
     def scan(
         self, start: bytes, end: bytes, reverse: bool = False
@@ -49,14 +52,33 @@ class Frozen:
                     yield key, value
             start, end = (start, keys[-1]) if reverse else (keys[-1] + b"\0", end)
 
+    def chunks(self) -> Iterator[dict[bytes, bytes]]:
+        """Every pair, in no order, at a small part of the cost of `scan`."""
+        start, rewritten = b"", list[bytes]()
+        while start != PAST_EVERY_KEY:
+            chunk = next(chunks_of(self._layers.scan(start, PAST_EVERY_KEY, False)), {})
+            end = next(reversed(chunk)) + b"\0" if chunk else PAST_EVERY_KEY
+            for key in self._written.between(start, end, False):
+                chunk.pop(key, None)
+                rewritten.append(key)
+            start = end
+            if chunk:
+                yield chunk
+        pairs = ((key, self._before[key]) for key in rewritten)
+        yield from chunks_of((key, value) for key, value in pairs if value is not None)
+
     def keep_from(self, writes: KeyWrites) -> None:
         for key in writes:
             if key not in self._before:
-                self._before[key] = self._values.get(key)
+                self._before[key] = self._layers.get(key)
                 self._written.add(key)
 
-    def detach(self) -> None:
-        self._values = self._values.copy()
+    def amend(self, writes: KeyWrites) -> None:
+        """Show these as applied, in this view only."""
+        for key, value in writes.items():
+            self.size += (value is not None) - (self.get(key) is not None)
+            self._before[key] = value
+            self._written.add(key)
 
 
 class Tables:
@@ -67,27 +89,28 @@ class Tables:
         self.load(values, applied)
 
     def load(self, values: dict[bytes, bytes], applied: int) -> None:
-        while self._frozen:
-            if frozen := self._frozen.pop()():
-                frozen.detach()
+        self._frozen.clear()  # They keep the former layers, which nothing changes any more.
         self.revision_lead = int(values.get(REVISION_LEAD, 0))
-        self.values, self.revision = values, applied + self.revision_lead
-        self._layers = layers = Layers(values)
-        self.index, self.in_flight = layers.index, layers.in_flight
-        self.get = values.get
+        self.revision = applied + self.revision_lead
+        self.layers = layers = Layers(values)
+        self.index, self.in_flight, self.get = layers.index, layers.in_flight, layers.get
         self.restored_at = int(values.get(RESTORED_AT, 0))
 
     def scan(
         self, start: bytes, end: bytes, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
-        return self._layers.scan(start, end, reverse)
+        return self.layers.scan(start, end, reverse)
+
+    def copy(self) -> dict[bytes, bytes]:
+        """It takes one step, however large the state is."""
+        return dict(self.scan(b"", PAST_EVERY_KEY))
 
     def frozen(self) -> Frozen:
         self._frozen.add(ref(frozen := Frozen(self), self._frozen.discard))
         return frozen
 
     def begin(self, index: int, now_ms: int, chance: random.Random) -> "Transaction":
-        tx = Transaction(self._layers, index + self.revision_lead)
+        tx = Transaction(self.layers, index + self.revision_lead)
         tx.restored_at, tx.now_ms, tx.random = self.restored_at, now_ms, chance
         return tx
 
@@ -96,10 +119,10 @@ class Tables:
             for reference in list(self._frozen):
                 if frozen := reference():
                     frozen.keep_from(writes)
-        self._layers.apply(revision, writes)
+        self.layers.apply(revision, writes)
 
     def discard_in_flight(self) -> None:
-        self._layers.discard_in_flight()
+        self.layers.discard_in_flight()
 
 
 class Transaction(Draft):

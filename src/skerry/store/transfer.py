@@ -10,7 +10,8 @@ from skerry.net.topology import Identity
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded, Unavailable
 from skerry.store.frames import SALT_BYTES
-from skerry.store.snapshot import Snapshot, SnapshotReader
+from skerry.store.snapshot import Snapshot, SnapshotHead, SnapshotReader, pieces_of
+from skerry.store.tables import Frozen
 
 MAX_EXPORTS = 8
 PIECE_TIMEOUT_S = 10.0
@@ -42,7 +43,9 @@ class _Export:
 class Exports:
     """Frozen copies of the state that others are downloading, one for each of them."""
 
-    def __init__(self, runtime: Runtime, rpc: Rpc, capture: Callable[[bool], Snapshot]) -> None:
+    def __init__(
+        self, runtime: Runtime, rpc: Rpc, capture: Callable[[bool], tuple[SnapshotHead, Frozen]]
+    ) -> None:
         self._runtime, self._capture = runtime, capture
         self._exports: dict[str, _Export] = {}
         rpc.serve(PIECE, self._serve, lambda peer: rpc.own_group(peer) or operators(peer))
@@ -62,9 +65,9 @@ class Exports:
             self._exports.pop(peer.name, None)
             if len(self.indexes(now)) >= MAX_EXPORTS:
                 raise Overloaded("Too many snapshots are being downloaded. Try again in a minute.")
-            snapshot = self._capture(request.whole_log)
-            pieces = snapshot.pieces(self._runtime.secret_bytes(SALT_BYTES))
-            self._exports[peer.name] = _Export(request.transfer, snapshot.head.base.index, pieces)
+            head, state = self._capture(request.whole_log)
+            pieces = pieces_of(head, state.chunks(), self._runtime.secret_bytes(SALT_BYTES))
+            self._exports[peer.name] = _Export(request.transfer, head.base.index, pieces)
         export = self._exports.get(peer.name)
         if not export or (export.transfer, export.next_number) != (
             request.transfer,

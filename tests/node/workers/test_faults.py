@@ -86,7 +86,7 @@ def test_a_worker_that_the_log_has_left_behind_copies_the_state_while_it_changes
     (worker,), tenant = fleet.workers(node), fleet.tenant.through(node)
     doomed = [tenant.boot(site="site-001") for _ in range(10)]
     copy = worker.program.services.homes.replica.view
-    held, first = copy.values, doomed[0]
+    held, first = copy.layers, doomed[0]
     worker.pause()
     for number in range(15):
         rename(tenant, first, f"name-{number}").result()
@@ -100,8 +100,8 @@ def test_a_worker_that_the_log_has_left_behind_copies_the_state_while_it_changes
         tenant.launch(site="site-001").expect(202)
     assert asked.result().server["name"] == "name-14"
     world.run_for(3)
-    assert copy.values is not held
-    assert copy.values == node.program.store.replica.view.values
+    assert copy.layers is not held
+    assert copy.copy() == node.program.store.replica.view.copy()
 
 
 def test_a_worker_follows_its_replica_through_a_snapshot(make_fleet, monkeypatch):
