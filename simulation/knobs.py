@@ -32,6 +32,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "recovery.deposits.trustee.PAGE_BYTES": (300,),
     "recovery.deposits.service.REVIEW_EVERY_S": (0.5, 3.0),
     "store.forwarding.UNPACED_BURST": (0, 1),
+    "store.forwarding.PACE_S": (0.02,),
 }
 SHARE_WITH_LOST_DEPOSITS = 0.3
 
