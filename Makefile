@@ -3,7 +3,7 @@ BIN := .venv/bin
 # pytest's own count includes cores that this process may not use.
 CORES := $(shell nproc)
 # The slow tests in these folders run in the simulator, so a busy machine cannot fail them.
-SIMULATED := $(addprefix tests/,api compute directory listing quota simulation)
+SIMULATED := $(addprefix tests/,api compute directory listing overload quota simulation)
 QUICK := $(BIN)/pytest -n $(CORES) --maxprocesses 12 --dist worksteal
 SLOW := $(BIN)/pytest -n $(CORES) --dist worksteal -m slow --durations 10
 

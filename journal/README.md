@@ -128,7 +128,11 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A family of loads, and what 0.3.0 does on it](design/family-of-loads.md)
 - [Loads with keys, polls, and a fleet that is never whole](design/honest-loads.md)
 - [What broke only at 300 sites](design/full-peak.md). *Partly superseded.*
-- [A fleet that ran short of CPU stayed down](design/collapse.md)
+- [A fleet that ran short of CPU stayed down](design/collapse.md). *Partly superseded.*
+- [Why a fleet that lacks CPU collapsed](design/short-of-cpu.md)
+- [Going around a slow member](design/slow-members.md)
+- [A window for pages on each link](design/thin-links.md)
+- [Pacing a project's bulky changes](design/bulky-changes.md)
 - [Overload: what to admit, and how to know](design/overload.md). *Partly superseded.*
 - [No call may stall a node](design/bounded-work.md). *Partly superseded.*
 - [Charging a project for the work that it causes](design/charges.md)

@@ -22,6 +22,10 @@ The runs had the load of `benchmarks/hot_site.py` at 60 launches a second, from 
 
 The machine's speed varied by more than half between runs, so these show the cause and give no rate. The first runs, at 700 a second on 18 cores, were not repeated.
 
+**A third cause** showed once the simulator's work took time. In six runs of that load whose new leader was 71 to 86% busy, 51 to 197 calls got 429, beginning seconds
+after the election. All were of a project that was paced to keep the core under 70%. A node whose group lacks a member now uses its whole core first, and the
+same six runs had no 429. That probably explains the 11 above, but those runs were not repeated. `tests/overload/test_leaders_death.py` holds it.
+
 **What remains.** The other nodes take over the dead one's clients. If that leaves one without room it refuses a share, as it would with no failure. Waiting
 cannot serve more work than a core does, so only spare cores or less work for a call would help.
 

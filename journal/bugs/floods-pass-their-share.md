@@ -14,6 +14,9 @@ Starting it elsewhere showed two weak routes.
 
 **Cost.** The fourth change of a reserve in a burst waits 0.5 s, and the eighth gets 429.
 
-**Still open.** The public route. A real process samples by CPU time, and was not measured.
+**The public route** was the test's own fault. Its samples now fall at random gaps, and none of 50 seeds passes the limit.
 
-**Tests.** `tests/api/test_floods.py`. The one of a public route is expected to fail, for most schedules.
+Two newer routes then reached 92%. Up to a fifth of their node's time went on admission's markers, sent every 5 ms while only the paced project waited.
+They are now sent every 25 ms in that case.
+
+**Tests.** `tests/api/test_floods.py`, and for a real process `tests/lab/test_public_floods.py`.

@@ -1,5 +1,7 @@
 # A fleet that ran short of CPU stayed down
 
+*Its rules for shedding are superseded by [later ones](short-of-cpu.md). Its runs had `--sites 70 --hosts 10 --load 0.3`.*
+
 **Decision.** A slow link or handshake is kept and not thrown away, fallbacks are rationed, and a process whose timers
 run late sheds requests.
 
