@@ -28,6 +28,12 @@ report or is merely counted. The listing index covers most of those 2 s.
 Megabytes times milliseconds pass 64 bits on a large site, where MessagePack would have stopped the leader. Sums are
 stored as text.
 
+## Figures
+
+A launch and its delete took 1,464 calls of Skerry's Python functions before `a7b6143`, and 1,477 with it. That counts
+every process of a simulated fleet of three sites, over 200 servers. The commits of images and of pins added at most one each.
+At `51257a0`, a project's report took a median of 35 ms with 10 servers and 187 ms with 10,000 (`tenant_routes.py`, five calls).
+
 ## Left open
 
 Asking every site costs each one a small read for each report. That will not do for 5,000 sites behind Horizon's first

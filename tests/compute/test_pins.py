@@ -5,6 +5,7 @@ import pytest
 from simulation.fleet.pins import DEDICATED, add_flavor, booked_twice
 from skerry.compute.attachments.pins.books import flaws
 from skerry.models.layouts import HostLayout
+from tests.quota.test_repair import back_up, restore
 
 SITE = "site-001"
 
@@ -85,6 +86,29 @@ def test_a_resize_pins_afresh_on_another_host_and_frees_the_end_that_it_leaves(f
     tenant.wait_for(server_id, "ACTIVE")
     assert pins_at(fleet) == {}
     assert not any(row.taken for row in fleet.leader(SITE).program.homes.local.query(HostLayout))
+
+
+def test_a_restored_site_books_none_of_the_pins_that_it_forgot(fleet):
+    tenant, specs = fleet.tenant, DEDICATED | {"pci_passthrough:alias": "vf:1"}
+    order = {"site": SITE, "flavorRef": add_flavor(fleet.admin, "special", 4, specs)}
+    deleted = tenant.boot(**order)
+    backup = back_up(fleet, SITE)
+    tenant.destroy(deleted).expect(204)
+    tenant.wait_for(deleted, "DELETED")
+    forgotten = [tenant.boot(**order) for _ in range(5)]
+    before = pins_at(fleet)
+
+    restore(fleet, SITE, backup)
+    for server_id in forgotten:
+        tenant.wait_for(server_id, "ACTIVE")
+    tenant.act(deleted, "reboot", {"type": "HARD"})
+    fleet.world.run_for(5)
+    assert pins_at(fleet).items() >= before.items()
+    tenant.destroy(deleted)
+    fleet.world.run_for(5)
+    assert [tenant.launch(**order).status for _ in range(4)] == [202, 202, 202, 409]
+    fleet.world.run_for(1)
+    assert len(pins_at(fleet)) == 8
 
 
 def test_a_device_is_on_its_guests_numa_node_unless_the_flavor_allows_another(fleet):

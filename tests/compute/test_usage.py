@@ -9,6 +9,7 @@ from simulation.fleet import COMPUTE
 from skerry.compute.usage import sums, upkeep
 from skerry.models.servers import Shape
 from skerry.models.usage import UsageSum, UsedSpan
+from tests.quota.test_repair import back_up, restore
 
 USAGE = f"{COMPUTE}/os-simple-tenant-usage"
 ALWAYS = "start=2000-01-01T00:00:00&end=2100-01-01T00:00:00"
@@ -121,6 +122,15 @@ def test_what_ends_during_a_cut_and_a_crash_is_billed_to_that_moment(fleet):
     fleet.heal()
     fleet.world.run_for(10)
     assert core_seconds(fleet.tenant) == pytest.approx(lived_s, abs=0.1)
+
+
+def test_a_server_that_a_restore_forgot_is_billed_once_from_its_launch(fleet):
+    tenant, backup = fleet.tenant, back_up(fleet, "site-003")
+    server_id, began_at = tenant.boot(site="site-003"), fleet.world.now
+    fleet.world.run_for(20)
+    restore(fleet, "site-003", backup)
+    tenant.wait_for(server_id, "ACTIVE")
+    assert core_seconds(tenant) == pytest.approx(fleet.world.now - began_at, abs=1)
 
 
 def test_pages_give_every_server_once_and_their_totals_add_up(fleet):

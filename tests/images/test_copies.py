@@ -1,5 +1,6 @@
 """Where an image's file is kept, through cuts, lost disks and rot."""
 
+from simulation.fleet import PASSWORD
 from simulation.fleet.images import IMAGES, staging_url
 from skerry.images import keeper
 from tests.images.owner import (
@@ -14,6 +15,7 @@ from tests.images.owner import (
     settled,
     uploaded,
 )
+from tests.quota.test_repair import back_up, restore, retire
 
 
 def test_an_image_boots_elsewhere_while_the_site_that_took_it_is_cut(fleet):
@@ -112,6 +114,22 @@ def rot_every_copy(fleet, image_id):
     for number, node in enumerate(nodes):
         node.drive.files[name][300_000 * number + 9] ^= 1
     return lambda: all(node.drive.files[name] == sound for node in nodes)
+
+
+def test_another_site_takes_the_place_of_a_keeper_that_is_retired(fleet):
+    other = settled(fleet, image_id := uploaded(fleet.tenant))
+    retire(fleet, "site-001")
+    fleet.world.run_until(lambda: other in holding_sites(fleet, image_id))
+    tenant = fleet.tenant.at(other).login("demo", PASSWORD, "demo")
+    assert download(tenant, image_id).body == DATA
+
+
+def test_a_keeper_that_is_restored_to_before_an_upload_gets_the_file_again(fleet):
+    backup = back_up(fleet, "site-001")
+    settled(fleet, image_id := uploaded(fleet.tenant))
+    restore(fleet, "site-001", backup)
+    settled(fleet, image_id)
+    assert download(fleet.tenant, image_id).body == DATA
 
 
 def test_rot_in_every_copy_reaches_no_client(fleet):
