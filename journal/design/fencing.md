@@ -43,6 +43,9 @@ is up, when they are set and then every hour, and a host whose check has failed 
 An evacuation that lacks room is tried again every 5 s, but only until the host is heard again. From then on it may be
 running its guests, and the BMC's word is out of date.
 
+At first each member of an affinity group was evacuated on its own word. The fence could then be lifted only by giving
+up the disks of the members that had not asked, as their group had moved. Such a group now stays whole.
+
 ## What the agents' source showed
 
 - An agent strips the ends of each input line, and one pair of quotes. Every value is therefore sent in quotes.

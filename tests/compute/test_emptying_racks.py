@@ -158,6 +158,21 @@ def test_a_groups_move_outlasts_an_upset(office, site, upset, after_s):
     site.assert_books_balance()
 
 
+def test_a_group_keeps_its_new_disks_if_their_host_is_fenced_as_it_starts_there(office, site):
+    ids = group_on(site, HOST_1, "c1", "c2")
+    site.misbehave(boot_ms=1000, change_ms=1000)
+    site.run(site.hosts.drain(None, site.host(HOST_1)))
+    site.world.run_until(lambda: site.store.get(Server, ids[0]).move.stage == "checking")
+    for is_fenced in (True, False):
+        site.change(HOST_2, fenced=is_fenced)
+        site.world.run_for(10)
+    for each in ids:
+        site.admin.act(each, "confirmResize").expect(204)
+    site.world.run_for(10)
+    assert [site.powers_of(each).keys() for each in ids] == [{HOST_2}] * 2
+    site.assert_books_balance()
+
+
 def test_an_evacuated_group_finds_memory_for_all_its_members(office, site):
     ids = group_on(site, HOST_1, "c4", new_flavor(site.fleet, "large", 1, 40 << 10))
     other = boot_on(site, HOST_4)

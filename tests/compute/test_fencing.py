@@ -1,13 +1,16 @@
 """A site switches a dead host off through its BMC, and evacuates the servers that ask for that."""
 
 import pytest
+from click.testing import CliRunner
 
 from simulation.fleet.racks import add_rack, modelled_bmcs
+from skerry.cli import host as commands
 from skerry.compute.fencing import bmcs
 from skerry.compute.fencing.fencer import AGAIN_S, CALM_S
 from skerry.models.fencing import Bmc
 from skerry.runtime.errors import Conflict, Invalid
 from tests.compute.sites import HOST_1, HOST_2
+from tests.compute.test_placement import begin_member, new_group
 from tests.compute.test_restore import back_up, restore
 
 HA = {"HA_Enabled": "True"}
@@ -49,6 +52,24 @@ def test_a_dead_hosts_servers_run_elsewhere_in_two_minutes_if_they_asked(site, r
     metrics = site.admin.at(site.fleet.leader(site.name).name).get("/metrics").body.decode()
     for name in ("hosts_switched_off", "fences_total", "servers_rescued_total"):
         assert f"\nskerry_{name} 1" in metrics
+
+
+@pytest.mark.parametrize("second", [HA, {}])
+def test_an_affinity_group_leaves_only_if_every_member_asked(site, rack, second):
+    host, group = rack[0], new_group(site.admin, "affinity")
+    zone = f"{site.name}:{host.name}"
+    ids = [
+        begin_member(site.admin, group, availability_zone=zone, metadata=each).result().id
+        for each in (HA, second)
+    ]
+    site.world.run_for(1)
+    host.power_off()
+    site.world.run_for(90)
+    host.start()
+    site.change(host.name, fenced=False)
+    site.world.run_for(15)
+    assert sorted(host.running()) == ([] if second else sorted(ids))
+    assert len(set(map(site.host_of, ids))) == 1 and site.findings() == []
 
 
 def test_a_host_is_not_switched_off_again_while_it_boots(site, rack):
@@ -171,3 +192,11 @@ def test_no_record_or_audit_entry_has_the_password(site, rack):
     trail = site.admin.get(f"/fleet/v1/groups/{site.name}/audit").expect(200).body
     assert b"fencing.set_bmc" in trail and rack[0].password.encode() not in trail
     assert rack[0].password.encode() not in site.store.row(Bmc, rack[0].name)
+
+
+@pytest.mark.parametrize("option", ["password=secret", "secret"])
+def test_a_password_that_is_given_as_an_option_is_sent_nowhere(tmp_path, monkeypatch, option):
+    monkeypatch.setattr(commands, "with_crew", lambda *_: pytest.fail("it called the fleet"))
+    words = f"h --agent fence_ipmilan --probe 192.0.2.1:22 -o ip=b -o username=u -o {option}"
+    done = CliRunner().invoke(commands.set_bmc, [*words.split(), "--fleet", str(tmp_path)], "x\n")
+    assert "may have" in done.output and "secret" not in done.output

@@ -16,6 +16,7 @@ from skerry.models.hosts import Host
 from skerry.node.config import parse_address
 from skerry.node.repair import emptying, removal, versions
 from skerry.node.repair.crew import Crew
+from skerry.runtime.errors import Invalid
 
 T = TypeVar("T")
 host_argument = click.argument("name", metavar="HOST")
@@ -203,6 +204,11 @@ def set_bmc(
     except ValueError as fault:
         raise click.BadParameter(str(fault), param_hint="--probe") from None
     given = {key: value for key, _, value in (each.partition("=") for each in options)}
+    try:
+        # Here too, as the site's audit trail would keep a password that was given as an option.
+        bmcs.check_options(agent, given, password)
+    except Invalid as fault:
+        raise click.UsageError(fault.message) from None
 
     async def work(crew: Crew, _: HostAdmin, found: Host) -> Host:
         nodes = await versions.of_nodes(crew, [crew.site(found.site)])

@@ -42,7 +42,7 @@ def serve_bmcs(homes: Homes, tokens: Tokens) -> None:
     async def set_bmc(_: Identity, order: BmcOrder) -> Host:
         require_leader(homes)
         password = order.password.decode(errors="replace")
-        _check_options(order.agent, order.options, password)
+        check_options(order.agent, order.options, password)
         bmc = Bmc(
             host=order.host,
             agent=order.agent,
@@ -72,7 +72,7 @@ async def fault_of(homes: Homes, bmc: Bmc, password: str) -> str | None:
     return None if is_on else "Its BMC says that it is off, so that is another machine's BMC."
 
 
-def _check_options(agent: str, options: dict[str, str], password: str) -> None:
+def check_options(agent: str, options: dict[str, str], password: str) -> None:
     if agent not in AGENTS:
         raise Invalid(f"The fence agent must be {' or '.join(AGENTS)}.")
     needed, others = AGENTS[agent]

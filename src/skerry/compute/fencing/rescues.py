@@ -1,6 +1,6 @@
 """Evacuating, from a host that its site has switched off, the servers that asked for it."""
 
-from skerry.compute import claims, emptying, hosts
+from skerry.compute import claims, emptying, groups, hosts
 from skerry.compute.orders import Emptied
 from skerry.compute.steps.books import Books
 from skerry.mapper import Reader, Transaction
@@ -16,7 +16,19 @@ def awaiting_rescue(reader: Reader, name: str) -> list[Server]:
     if host is None or host.bmc_state != "off" or host.up or host.trouble:
         return []
     servers = hosts.servers_on(reader, name) if claims.is_declared_off(reader, host) else []
-    return [s for s in servers if s.host == name and s.metadata.get(OPT_IN, "").lower() == "true"]
+    here = [server for server in servers if server.host == name]
+    # If part of an affinity group left, the host could return only by losing the others' disks.
+    staying = {
+        rule.id
+        for server in here
+        if (rule := server.group) and not _has_asked(server)
+        if rule.policy == "affinity" and not groups.is_deleted(reader, rule)
+    }
+    return [server for server in here if _has_asked(server) and server.group_id not in staying]
+
+
+def _has_asked(server: Server) -> bool:
+    return server.metadata.get(OPT_IN, "").lower() == "true"
 
 
 def rescue_some(tx: Transaction, books: Books, name: str, skip: tuple[str, ...]) -> Emptied:
