@@ -49,7 +49,8 @@ walk through a whole site.
 At first a failing host was only ranked last, so that a wrong count could never refuse a launch. The first chaos run with
 a broken host showed the flaw: at a nearly full site, only that host has room for a large flavor, and six launches and a resize
 got 202 and then failed. A resting host is now barred while any host is sound. Its first failures, and a trial, can still
-end in ERROR at a site that has no other room.
+end in ERROR at a site that has no other room. The chaos checker at first excused any number of those, so it would have
+passed the very run that showed the flaw. It now allows three, and then one for each rest.
 
 The cap of eight unfinished boots is a rank too. A hard cap would refuse a batch of 100 at a site of three hosts. It is
 counted in memory, as a stored count would add a row to every boot's report.

@@ -17,8 +17,16 @@ class Room:
     def refused(self, site: str | None, shape: Shape, least: int, reply: Reply) -> None:
         """For a launch that is in no server group."""
         slots: Counter[str] = Counter()
+        now = self._records.hosts
+        # Only beside a sound host is a failing one spared.
+        may_spare = {
+            host.site
+            for name, host in now.items()
+            if self._before.get(name) is not host or (host.takes_guests and not host.failed_boots)
+        }
         for name, host in self._before.items():
-            if self._records.hosts.get(name) is host and host.takes_guests and not host.is_failing:
+            is_spared = host.is_failing and host.site in may_spare
+            if now.get(name) is host and host.takes_guests and not is_spared:
                 free = host.free
                 slots[host.site] += max(
                     0, min(free.vcpus // shape.vcpus, free.ram_mb // shape.ram_mb)

@@ -80,3 +80,22 @@ def test_a_launch_may_fail_only_if_no_host_but_a_broken_one_had_room(story, core
     story.run.episodes.append(Episode("broken_host", "site-2", 1, 4))
     assert "linearizability" not in story.broken
     assert is_caught(story, home=0) == caught
+
+
+@pytest.mark.parametrize(("size", "caught"), [(16, True), (4, False)])
+def test_a_resize_may_fail_only_if_no_host_but_a_broken_one_had_room(story, size, caught):
+    story.run.sites[2].hosts = [Host(f"host-{n}", size, 1 << 20, 10_000) for n in range(2)]
+    story.run.episodes.append(Episode("broken_host", "site-2", 1, 4))
+    story.launch(1, "vm", home=2)
+    story.change(2, "vm", "resize", cores=4, home=2)
+    story.show(3, row("vm", site=2), site=2, home=2)
+    assert is_caught(story, home=0) == caught
+
+
+@pytest.mark.parametrize(("failures", "caught"), [(4, False), (5, True)])
+def test_a_host_that_has_failed_three_boots_excuses_only_its_trials(story, failures, caught):
+    story.run.episodes.append(Episode("broken_host", "site-2", 1, 10))
+    for at in range(2, 2 + failures):
+        story.launch(at, f"vm-{at}", cores=4, home=2)
+        story.show(at + 0.5, row(f"vm-{at}", "ERROR", cores=4, site=2), site=2, home=2)
+    assert is_caught(story, home=0) == caught

@@ -2,7 +2,7 @@
 
 The calls of every tenant give the most that a site can have held. Those cores are then laid over
 its hosts in the way that spoils the most slots, so whatever room is left was certainly there.
-A launch that ended in ERROR beside a broken host is judged likewise, by the sound hosts' room.
+A launch or resize that failed beside a broken host is judged likewise, by the sound hosts' room.
 """
 
 import math
@@ -25,12 +25,15 @@ from skerry.lab.chaos.history import NO_SITE, Call, Event, Launch, Run, Site
 # The site, the cores, and the times between which they may have been claimed.
 Stay = tuple[int, int, float, float]
 
+# After so many failed boots, a host gets one trial for each rest (docs/reference/lifecycle.md).
+FAILING_AT, SHORTEST_REST_S = 3, 15.0
+
 
 @dataclass
 class Occupancy:
     stays: list[Stay] = field(default_factory=list)
     refused: list[Launch] = field(default_factory=list)
-    # Each as a launch of one server, which lasts until that was seen in ERROR.
+    # Each as a launch of one server, which lasts until its failure was seen.
     failed: list[Launch] = field(default_factory=list)
 
     def take(self, run: Run, servers: Iterable[Server], events: list[Event]) -> None:
@@ -40,6 +43,8 @@ class Occupancy:
             self.stays += _stays(server)
             if seen := [at for row, _, at in server.sightings if row and row.status == "ERROR"]:
                 self.failed.append(replace(server.launch, home=server.site, answered=min(seen)))
+            if "resize" in beside_broken_host(run, server):
+                self.failed += _failed_resizes(server)
         self.refused += [e for e in events if isinstance(e, Launch) and run.found_no_room(e)]
 
     def merge(self, other: "Occupancy") -> None:
@@ -74,11 +79,10 @@ def check_room(run: Run, held: Occupancy, shared: Container[str], findings: Find
         if site.name not in shared
     }
     for launch in held.failed:
-        findings.counts["launches that only a broken host had room for"] += 1
+        findings.counts["boots that only a broken host had room for"] += 1
         if launch.home in rooms and rooms[launch.home].slots_during(launch, broken=1) > 0:
-            findings.violation(
-                "no room", f"a sound host had room, yet ERROR ended {describe(launch)}"
-            )
+            findings.violation("no room", f"a sound host had room, yet failed: {describe(launch)}")
+    _check_trials(run, held.failed, findings)
     for launch in held.refused:
         findings.checked["no room"] += 1
         for number in rooms if launch.home == NO_SITE else rooms.keys() & {launch.home}:
@@ -89,6 +93,41 @@ def check_room(run: Run, held: Occupancy, shared: Container[str], findings: Find
                     f"{launch.min_count}, yet {describe(launch)}",
                 )
                 break
+
+
+def _failed_resizes(server: Server) -> Iterator[Launch]:
+    """Each was next seen at rest with another size, though nothing can have reverted it."""
+    reverts = [each for each in server.changes if each.action == "revert" and each.may_act]
+    for resize in (each for each in server.changes if each.cores and each.is_done):
+        rests = [
+            (latest, row.cores)
+            for row, earliest, latest in server.sightings
+            if row and earliest > resize.answered and not row.task and row.status != "UNKNOWN"
+        ]
+        at, cores = min(rests, default=(0, resize.cores))
+        since = (each for each in reverts if each.is_unknown or each.answered > resize.sent)
+        if cores != resize.cores and not any(each.sent < at for each in since):
+            yield replace(
+                server.launch, home=server.site, cores=resize.cores, sent=resize.sent, answered=at
+            )
+
+
+def _check_trials(run: Run, failed: list[Launch], findings: Findings) -> None:
+    """A site must refuse what only a host that it knows to be failing has room for."""
+    for episode in (each for each in run.episodes if each.kind == "broken_host"):
+        site, ended = episode.target, episode.ended
+        own = [f for f in failed if run.sites[f.home].name == site]
+        own = [each for each in own if episode.began <= each.sent <= ended]
+        if len(own) > FAILING_AT:
+            known_at = sorted(each.answered for each in own)[FAILING_AT - 1]
+            late = [each for each in own if each.sent > known_at]
+            # A new leader does not know when a rest began.
+            outages = (each for each in run.outages if each.name.startswith(f"{site}/node"))
+            leaders = 1 + sum(each.began < ended and each.ended > known_at for each in outages)
+            if late and len(late) > leaders + (ended - known_at) // SHORTEST_REST_S:
+                findings.violation(
+                    "no room", f"a failing host got {len(late)} more, as for {describe(late[0])}"
+                )
 
 
 class _Room:
