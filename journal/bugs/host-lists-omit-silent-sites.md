@@ -22,6 +22,9 @@ such a cell, with only `binary`, `host` and the status `UNKNOWN`. It promises no
 Every launch changes a host's record, so a site does not watch those. It tells its region at once of a new host, and of anything else within 30 s.
 
 **Cost.** At a cut site, these lists get 503 unless they name one host or send `partial=true`.
+The stock client also looks an aggregate's name up in the list, so at first a cut site's admin could change none by name. That client first tries
+the name as an id, which a cut site now answers. A connected site does not, as two sites may use one name. `hypervisor show` reads the whole list
+of aggregates, and still fails at a cut site.
 
 **What cannot be fixed.** A host that is enrolled during its site's cut is not listed elsewhere, as other nodes see the same whether or not it exists.
 A search that finds nothing therefore still gets 503.

@@ -39,6 +39,23 @@ def test_a_cut_site_changes_its_aggregates_but_gives_none_a_name(fleet):
     inside.post(path, {"add_host": host}).expect(200)
 
 
+def test_a_cut_site_finds_its_aggregate_by_name_as_the_stock_client_first_asks(fleet):
+    inside = fleet.admin.at(SITE)
+    made = create(inside, "ssd").expect(200).json["aggregate"]
+    fleet.cut(SITE)
+    assert inside.get(f"{URL}/ssd").expect(200).json["aggregate"]["id"] == made["id"]
+    inside.get(f"{URL}/gpu").expect(404)
+    inside.delete(f"{URL}/ssd").expect(404)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It keeps no other site's aggregates")
+def test_a_cut_site_answers_both_requests_of_the_stock_clients_hypervisor_show(fleet):
+    inside = fleet.admin.at(SITE)
+    fleet.cut(SITE)
+    inside.get(f"{COMPUTE}/os-hypervisors/{SITE}-host-01").expect(200)
+    inside.get(URL).expect(200)
+
+
 @pytest.mark.parametrize("is_renamed", [False, True])
 def test_a_name_is_listed_though_its_site_is_cut_as_it_answers(fleet, is_renamed):
     inside = fleet.admin.at(SITE)

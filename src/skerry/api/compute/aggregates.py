@@ -86,7 +86,19 @@ async def create(call: Call) -> Response:
 
 
 async def show(call: Call) -> Response:
-    return json_response({"aggregate": _render(call, await _fetch(call))})
+    found = await _named_in_a_cut(call) or await _fetch(call)
+    return json_response({"aggregate": _render(call, found)})
+
+
+async def _named_in_a_cut(call: Call) -> Aggregate | None:
+    """Stock clients try a name as an id, and then look in the list, which a cut site refuses."""
+    name, services = call.request.params["aggregate"], call.services
+    if name.isdigit():
+        return None
+    found, _, lacking = await services.compute.aggregates.everywhere(call.request.caller)
+    matches = [each for each in found if each.name == name]
+    is_only_here = [each.site for each in matches] == [services.homes.site]
+    return matches[0] if lacking and is_only_here else None
 
 
 async def update(call: Call) -> Response:

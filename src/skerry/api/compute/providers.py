@@ -47,8 +47,17 @@ def add_routes(routes: Routes, services: Services) -> None:
         routes.add("GET", _PROVIDERS + path, partial(_answer, services, read), Access.ADMIN)
 
 
+def _requested_version(request: Request) -> str:
+    named = map(str.split, request.headers.get("openstack-api-version", "").lower().split(","))
+    return ["1.0", *(words[-1] for words in named if words[:1] == ["placement"])][-1]
+
+
 async def _list_versions(request: Request) -> Response:
     version = {"id": "v1.0", "min_version": "1.0", "max_version": f"1.{NEWEST}"}
+    if _requested_version(request) not in _MINORS:
+        # The stock client asks for its newest here, and falls back to `max_version`.
+        error = {"status": 406, "title": "Not Acceptable", "detail": "No such microversion."}
+        return json_response({"errors": [error | version]}, 406)
     links = [{"rel": "self", "href": ""}]
     return json_response({"versions": [version | {"status": "CURRENT", "links": links}]})
 
@@ -56,8 +65,7 @@ async def _list_versions(request: Request) -> Response:
 async def _answer(
     services: Services, read: Callable[[Call], Awaitable[_Json]], request: Request
 ) -> Response:
-    named = map(str.split, request.headers.get("openstack-api-version", "").lower().split(","))
-    text = ["1.0", *(words[-1] for words in named if words[:1] == ["placement"])][-1]
+    text = _requested_version(request)
     if (version := _MINORS.get(text)) is None:
         raise HttpRefusal(406, f"Microversion {text[:40]} is outside 1.0 to 1.{NEWEST}.")
     request.reply_headers["OpenStack-API-Version"] = f"placement 1.{version}"

@@ -12,6 +12,7 @@ def note_silent_sites(request: Request, silent: list[str], lacking: list[str]) -
     if lacking and not may_lack:
         raise Unavailable(
             f"Cannot reach {some_of(lacking)}, and no region can answer instead. Ask for one by "
-            "its id or a host by its whole name, or send partial=true to list the other sites."
+            "its id or a host by its whole name, or send partial=true to list the other sites. "
+            "`openstack availability zone list --compute --long` names their hosts."
         )
     request.reply_headers["Skerry-Unavailable-Sites"] = str(len(silent))
