@@ -105,11 +105,12 @@ def left_behind(reader: Reader, host: str) -> list[str]:
     grouped = reader.query(Claim).where(host=host).keep(lambda claim: bool(claim.group_id))
     members = (server for _, server in grouped.join("server_id", Server))
     bound = [server for server in members if is_bound_elsewhere(reader, server, host)]
-    whole = {each for each in {s.group_id for s in bound} if _all_rest_on(reader, each, host)}
+    group_ids = {server.group.id for server in bound if server.group}
+    whole = {each for each in group_ids if _all_rest_on(reader, each, host)}
     return [server.id for server in bound if server.group_id not in whole]
 
 
-def _all_rest_on(reader: Reader, group_id: str | None, host: str) -> bool:
+def _all_rest_on(reader: Reader, group_id: str, host: str) -> bool:
     """Other hosts then have only the older disks of unconfirmed moves."""
     held = reader.query(Claim).where(group_id=group_id).join("server_id", Server)
     return all(server.host == host and not (server.move and server.task) for _, server in held)
