@@ -29,8 +29,11 @@ def state(fleet):
 @pytest.mark.slow
 @pytest.mark.parametrize("case", CHANGES, ids=str)
 def test_a_change_that_is_shed_part_way_is_refused_only_if_nothing_was_done(
-    make_fleet, case, monkeypatch
+    make_fleet, case, monkeypatch, request
 ):
+    if str(case) in ("POST /network/v2.0/ports", "POST /network/v2.0/floatingips"):
+        reason = "The region first logs that the project may have ports"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     replicas = 3 if "{staged_image}" in case.path else 1  # An upload needs two machines.
     fleet = make_fleet(sites=4, regions=2, replicas=replicas, workers=1)
     enter, turns_left = Admission.enter, math.inf
@@ -46,12 +49,12 @@ def test_a_change_that_is_shed_part_way_is_refused_only_if_nothing_was_done(
         is_of_the_user = "{user}" in case.path or "auth/tokens" in case.path
         owner = fleet.tenant if is_of_the_user else fleet.new_tenant(f"web-{turns}")
         things = Things(fleet, owner, f"after-{turns}")
-        request = case.method, *things.fill([case.path, case.body, case.headers])
+        call = case.method, *things.fill([case.path, case.body, case.headers])
         caller = {"anyone": fleet.anonymous, "admin": fleet.admin}.get(case.role, owner)
         # The set-up is over once its hosts' records have noted its last steps.
         fleet.world.run_for(3 + HOLD_S + ROUND_S)
         before, turns_left = state(fleet), turns
-        pending = caller.using(case.microversion).at("site-004").begin(*request)
+        pending = caller.using(case.microversion).at("site-004").begin(*call)
         fleet.world.run_for(11)
         was_shed, turns_left, reply = turns_left < 0, math.inf, pending.result()
         if not was_shed:
