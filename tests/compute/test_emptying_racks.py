@@ -158,7 +158,8 @@ def test_a_groups_move_outlasts_an_upset(office, site, upset, after_s):
     site.assert_books_balance()
 
 
-def test_a_group_keeps_its_new_disks_if_their_host_is_fenced_as_it_starts_there(office, site):
+def unconfirmed_group(site):
+    """Its new host was fenced as it started there, and has returned."""
     ids = group_on(site, HOST_1, "c1", "c2")
     site.misbehave(boot_ms=1000, change_ms=1000)
     site.run(site.hosts.drain(None, site.host(HOST_1)))
@@ -166,6 +167,19 @@ def test_a_group_keeps_its_new_disks_if_their_host_is_fenced_as_it_starts_there(
     for is_fenced in (True, False):
         site.change(HOST_2, fenced=is_fenced)
         site.world.run_for(10)
+    return ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each member's move ends by itself")
+def test_reverting_one_members_move_does_not_split_its_group(site):
+    ids = unconfirmed_group(site)
+    site.admin.act(ids[0], "confirmResize"), site.admin.act(ids[1], "revertResize")
+    site.world.run_for(10)
+    assert len(running_on(site, ids)) == 1
+
+
+def test_a_group_keeps_its_new_disks_if_their_host_is_fenced_as_it_starts_there(site):
+    ids = unconfirmed_group(site)
     for each in ids:
         site.admin.act(each, "confirmResize").expect(204)
     site.world.run_for(10)
