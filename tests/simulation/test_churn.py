@@ -6,6 +6,7 @@ from simulation.leaks.census import fleet_census
 from simulation.leaks.churn import Churn
 
 SMALL_LIMITS = {
+    "agent.deletes.MAX_UNSAVED": 4,
     "compute.key_life.KEY_LIFE_S": 1.0,
     "compute.upkeep.ROUND_S": 1.0,
     "directory.tokens.MAX_CACHED_TOKENS": 8,
@@ -13,6 +14,7 @@ SMALL_LIMITS = {
     "listing.deletions.MAX_KEPT": 4,
     "listing.copies.index.KEEP_GRAVES_S": 1.0,
     "listing.endpoint.forwarded.MAX_NOTES": 4,
+    "monitoring.audit.receipts.BATCH": 2,
     "monitoring.audit.shelves.BLOCKS_IN_MEMORY": 1,
     "quota.mail.POSTS_REMEMBERED": 16,
     "store.compaction.KEPT_ENTRIES": 8,

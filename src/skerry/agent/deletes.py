@@ -20,6 +20,8 @@ log = logging.getLogger(__name__)
 
 # About a million deletes. A full file replaces the one before it.
 FILE_BYTES = 64 << 20
+# While the disk takes none, this many of the newest wait in memory.
+MAX_UNSAVED = 100_000
 
 _encode = msgspec.json.Encoder().encode_lines
 _decode = msgspec.json.Decoder(Deleted).decode
@@ -34,6 +36,7 @@ class DeleteLog:
     def add(self, deletes: list[Deleted]) -> None:
         """What a full disk refuses is saved with the next, as a delete makes room."""
         self._unsaved += deletes
+        del self._unsaved[:-MAX_UNSAVED]
         if not (self.paths and self._unsaved):
             return
         older, path = self.paths
