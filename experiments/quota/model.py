@@ -1,8 +1,7 @@
 """An event model of one tenant on the whole fleet, around the real ledger, holders and centre.
 
-Projects share nothing but CPU, which the model takes to be free, so each runs on its own. Stores
-are dictionaries with a commit time, and links have the lab's round trips. A lost packet costs what
-it costs a quiet TCP connection, and an urgent note, which is sent twice, must lose both copies.
+Each project runs on its own, so a launch queues at its leader only behind its own project's. Stores
+are dictionaries, and `fleet.py` says how long their commits and their notes take.
 """
 
 import heapq
@@ -11,19 +10,17 @@ import math
 import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from functools import cache, partial
+from functools import partial
 from random import Random
 from types import SimpleNamespace
 
-from skerry.lab.bench.family import Geography
+from fleet import SITE_COMMIT_S, Fleet
+
 from skerry.lab.bench.traces import Life, Trace
-from skerry.lab.geography import round_trip_ms
 from skerry.mapper import Postponed
 from skerry.models.directory import Project
 from skerry.models.quota import Ledger
 from skerry.models.size import Size
-from skerry.net.topology import Group, Topology
-from skerry.quota.atlas import Atlas
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Ledgers
 from skerry.quota.policy import Policy
@@ -32,34 +29,11 @@ from skerry.quota.step import Site, Step
 from skerry.runtime.errors import OverQuota, Refused
 from skerry.runtime.strain import Strain
 
-SITE_COMMIT_S = 0.002
-LOSS = 0.01
-RTO_FLOOR_S = 0.2
 # The servers that already run are launched over this time, which ends before the load begins.
 FILL_S, START_S = 15.0, 20.0
-# The launches of a burst are separate requests, which a site takes in turn.
+# The launches of a burst are separate requests, which even a free leader takes in turn.
 BURST_GAP_S = 0.0005
 SLOW_S = 0.045
-
-
-class Fleet:
-    def __init__(self, geography: Geography) -> None:
-        self.sites = [f"site-{n + 1:03}" for n in range(len(geography.positions))]
-        places = defaultdict(list)
-        for name, region, at in zip(
-            self.sites, geography.regions, geography.positions, strict=True
-        ):
-            places[f"region-{region + 1:02}"].append((name, at))
-        self.regions, self.groups, self.commit_s = list(places), [], {}
-        for number, (region, sites) in enumerate(places.items()):
-            for name, at in sites:
-                self.groups.append(Group(name, "site", len(self.groups), region, (), position=at))
-            leader, *others = (at for _, at in sites[-5:])
-            to_followers = sorted(round_trip_ms(leader, other) for other in others)
-            self.commit_s[region] = to_followers[len(others) // 2 - 1] / 1000 + SITE_COMMIT_S
-            self.groups.append(Group(region, "region", number, region, (), True, leader))
-        self.positions = {group.name: group.position for group in self.groups}
-        self.atlas_of = cache(lambda ledger: Atlas(Topology(self.groups), lambda _: ledger))
 
 
 class Rows(list):
@@ -114,7 +88,7 @@ class Store:
 class Tally:
     counts: Counter = field(default_factory=Counter)
     waits_s: list[float] = field(default_factory=list)
-    """Of the launches that waited. One that got 503 waited for ever."""
+    """Of the launches that waited, for rights or for the leader. A 503 waited for ever."""
     refusals_s: list[float] = field(default_factory=list)
     causes: Counter = field(default_factory=Counter)
     longest_step_s: float = 0.0
@@ -152,12 +126,15 @@ class Launch:
         except Refused:
             tally.counts["launches"] += 1
             tally.counts["unavailable"] += 1
+            tally.counts["misses"] += 1
             tally.waits_s.append(math.inf)
         else:
             tally.counts["launches"] += 1
-            if self.has_waited:
-                tally.waits_s.append(run.now - self.due)
-                if self.cause and run.now - self.due > SLOW_S:
+            tally.counts["misses"] += self.has_waited
+            wait_s = run.occupy_leader(self.site) - self.due - run.fleet.costs.leader_ms / 1000
+            if self.has_waited or (run.fleet.costs.leader_ms and wait_s > 1e-6):
+                tally.waits_s.append(wait_s)
+                if self.cause and wait_s > SLOW_S:
                     tally.causes[self.cause] += 1
             run.used += self.size
             assert run.limit.covers(run.used), "the quota was exceeded"
@@ -181,6 +158,7 @@ class Run:
         self.parties, self._stores, self._timers = {}, {}, {}
         self.now, self.used, self.limit, self.tally = 0.0, Size(), Size(*trace.limits), Tally()
         self._counts, self.launched_at, self.explain = Counter(), {}, None
+        self._leader_free_at = defaultdict(float)
         self._runtime = SimpleNamespace(
             counts=self._counts,
             random=self._random,
@@ -203,8 +181,12 @@ class Run:
         self.later(START_S + warm_up_s - self.now, self._counts.clear)
         for vm in trace.launches:
             due, is_counted = START_S + vm.born_s, vm.born_s >= warm_up_s
-            self._run_until(max(due, self.now + BURST_GAP_S))
             launch = Launch(self, vm, due, is_counted)
+            if self.fleet.costs.leader_ms:
+                self._run_until(max(due, self.now, self._leader_free_at[launch.site]))
+                self.occupy_leader(launch.site)
+            else:
+                self._run_until(max(due, self.now + BURST_GAP_S))
             # Whether the site, cut off right now, could take four such launches in a row.
             idle = read_rights(self.store(launch.site), self.project).idle
             self._counts["cut_fits"] += idle.covers(launch.size * 4)
@@ -216,6 +198,12 @@ class Run:
             self.tally.counts["one_site_launches"] = self.tally.counts["launches"]
             self.tally.counts["one_site_waits"] = sum(s > 0.05 for s in self.tally.waits_s)
         return self.tally
+
+    def occupy_leader(self, site: str) -> float:
+        """With one half of a launch. Returns when that is done."""
+        begins_at = max(self.now, self._leader_free_at[site])
+        self._leader_free_at[site] = begins_at + self.fleet.costs.leader_ms / 2000
+        return self._leader_free_at[site]
 
     def store(self, group: str) -> Store:
         return self._stores.get(group) or self._stores.setdefault(group, Store(self))
@@ -272,6 +260,7 @@ class Run:
                 self._timers.pop(name, None)
                 self._wake_by(name, math.inf if at is None else at)
         commit_s = self.fleet.commit_s.get(name, SITE_COMMIT_S) * is_committed
+        commit_s += self.fleet.deposit_s.get(name, 0.0) * store.has_written
         for receiver, envelope, is_urgent in step.mail:
             self._send(name, receiver, envelope, is_urgent, commit_s)
         for idle in step.resumes.values():
@@ -279,11 +268,9 @@ class Run:
             self._wake(name)
 
     def _send(self, sender: str, receiver: str, envelope, is_urgent: bool, delay_s: float) -> None:
-        positions = self.fleet.positions
-        round_trip_s = round_trip_ms(positions[sender], positions[receiver]) / 1000
-        delay_s += round_trip_s / 2
-        while self._random.random() < LOSS ** (1 + is_urgent):
-            delay_s += RTO_FLOOR_S + round_trip_s
+        way = self.fleet.way(sender, receiver)
+        delay_s += self.fleet.transit_s(way, is_urgent, self._random.random)
+        self._counts["relayed_notes"] += is_urgent and len(way) > 2
         self._counts["notes"] += 1
         self._counts["at " + sender] += 1
         self._counts["at " + receiver] += 1

@@ -9,7 +9,8 @@ from random import Random
 from statistics import mean, median
 
 from compare import load_of
-from model import Fleet, Launch, Run, Tally
+from fleet import Fleet
+from model import Launch, Run, Tally
 
 from skerry.lab.bench.family import FULL, draw_geography
 from skerry.lab.bench.traces import Amount, Life, Trace, peak
