@@ -19,6 +19,7 @@ from unittest.mock import patch
 from simulation.fleet.fleet import Fleet
 from simulation.fleet.layout import signing_key
 from simulation.world import Process
+from simulation.world.network import certified_key
 from simulation.world.process import EPOCH_S
 from skerry.directory.membership import Memberships
 from skerry.net.rpc import operators
@@ -97,12 +98,14 @@ class Desk:
         fleet, machine = self._fleet, self.register.machine(name)
         key = signing_key(name).public_key().public_bytes_raw()
         group = self.register.group(machine.group)
+        generation = group.version
+        certified = certified_key(name, generation).public_key().public_bytes_raw()
+        group = group.certifying(name, certified, generation)
         crew.save(group.changing(name, lambda member: token_keys.signing_with(member, key)))
         self.enrolled(machine)
         self.share_map(machine.group)
         if name not in fleet.world.processes:
             self._look_after(fleet.add_node(Member(name, machine.site, "", "")))
-        generation = self.register.group(machine.group).version
         fleet[name].identity = Identity(machine.role, machine.site, name, generation)
         return fleet[name]
 

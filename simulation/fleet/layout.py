@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from simulation.world.network import certified_key
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres, site_position
 from skerry.net.topology import Group, Member
@@ -64,7 +65,8 @@ class Layout:
 def member(name: str, site: str, keeps_index: bool = False) -> Member:
     address = name.replace("/", ".") + ":1"
     public_key = signing_key(name).public_key().public_bytes_raw()
-    return Member(name, site, address, address, keeps_index, (public_key,))
+    certified = certified_key(name).public_key().public_bytes_raw(), 0
+    return Member(name, site, address, address, keeps_index, (public_key,), certified_key=certified)
 
 
 def signing_key(member_name: str) -> Ed25519PrivateKey:

@@ -1,15 +1,20 @@
 """An in-memory network whose links behave like TCP connections, and worse on request.
 
 A cut holds frames back rather than dropping them, since a kernel keeps retransmitting: what was
-sent into a partition may arrive after the heal, even if its sender has given up or died.
+sent into a partition may arrive after the heal, even if its sender has given up or died. A datagram
+is simply lost.
 """
 
 import asyncio
 import errno
+import hashlib
 import random
 import zlib
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import cached_property
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from simulation.world.loop import Loop, Timeline
 from skerry.net.channel import MESSAGE
@@ -20,6 +25,11 @@ RETRANSMIT_S = 0.2
 HANDSHAKE_ROUND_TRIPS = 2
 # Of IP, TCP and TLS.
 HEADER_BYTES = 74
+
+
+def certified_key(name: str, generation: int = 0) -> Ed25519PrivateKey:
+    seed = hashlib.sha256(f"{name} {generation}".encode()).digest()
+    return Ed25519PrivateKey.from_private_bytes(seed)
 
 
 @dataclass
@@ -48,6 +58,9 @@ class Internet:
         # Called with the sender, the receiver and the frame, as each frame is sent.
         self.tap: Callable[[Identity, Identity, bytes], None] | None = None
         self.listeners: dict[str, tuple[SimulatedNetwork, Callable[[End], None]]] = {}
+        self.datagram_ports: dict[str, tuple[SimulatedNetwork, Callable[[bytes], bool]]] = {}
+        # Their firewalls pass only TCP.
+        self.sites_without_udp: set[str] = set()
         self.blocked: set[tuple[str, str]] = set()
         self.isolated_sites: set[str] = set()
         self.unpowered: set[str] = set()
@@ -196,11 +209,7 @@ class End:
             if frame is not None:
                 other._transmit(None)
             return
-        delay_s = self._delay_s * (1 + 0.2 * internet.chance.random())
-        if internet.thin_sites and frame:
-            delay_s += internet.queue_s(self.owner.identity, self.peer, len(frame))
-        if thread := self.owner.loop.thread:
-            delay_s += thread.running_s()
+        delay_s = self.owner.transit_s(self.peer, self._delay_s, frame)
         weather = internet.weather
         if weather.any and frame is not None and (luck := internet.chance.random()) < weather.any:
             late_s = delay_s + internet.chance.random() ** 3 * weather.longest_delay_s
@@ -253,6 +262,41 @@ class SimulatedNetwork:
             if connected.done() and not connected.cancelled() and not connected.exception():
                 connected.result().close()
             raise
+
+    @cached_property
+    def key(self) -> Ed25519PrivateKey:
+        return certified_key(self.identity.name, self.identity.generation)
+
+    def listen_for_datagrams(self, address: str, take: Callable[[bytes], bool]) -> None:
+        self.internet.datagram_ports[address] = (self, take)
+
+    def send_datagram(self, address: str, datagram: bytes) -> None:
+        internet = self.internet
+        if address not in internet.datagram_ports:
+            return
+        receiver, take = internet.datagram_ports[address]
+        here, there = self.identity, receiver.identity
+        if not internet.passes(here, there) or internet.sites_without_udp & {here.site, there.site}:
+            return
+        weather, chance = internet.weather, internet.chance.random
+        delay_s = self.transit_s(there, internet.delay_s(here, there), datagram)
+        late_s = delay_s + chance() ** 3 * weather.longest_delay_s
+        if (luck := chance() - weather.drop - weather.retransmit) < 0:
+            return
+        if luck < weather.reorder + weather.repeat:
+            receiver.loop.after(late_s, take, datagram)
+        if luck >= weather.reorder:
+            receiver.loop.after(delay_s, take, datagram)
+
+    def transit_s(self, peer: Identity, one_way_s: float, data: bytes | None) -> float:
+        """From now, for what this process is sending."""
+        internet = self.internet
+        delay_s = one_way_s * (1 + 0.2 * internet.chance.random())
+        if internet.thin_sites and data:
+            delay_s += internet.queue_s(self.identity, peer, len(data))
+        if thread := self.loop.thread:
+            delay_s += thread.running_s()
+        return delay_s
 
     def disconnect(self, *, silently: bool) -> None:
         for end in [end for end in self.internet.ends if end.owner is self]:

@@ -66,6 +66,16 @@ class TwoSites:
         assert callee.recv(1) == b"?"
         return caller, callee
 
+    def datagram_ends(self) -> tuple[socket.socket, socket.socket]:
+        sender, receiver = (
+            self._stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(2)
+        )
+        sender.bind((self._here, 0))
+        sender.connect(self._wan)
+        receiver.bind(self.listener.getsockname())
+        receiver.settimeout(60)
+        return sender, receiver
+
     def cut(self) -> None:
         change_wan(self.folder, cut={"there"})
 
@@ -207,3 +217,27 @@ def test_a_relay_that_is_out_of_descriptors_refuses_new_connections_and_keeps_th
         sock.close()
     sites.wait_until_all_closed()
     sites.connect()
+
+
+def test_a_datagram_takes_half_a_round_trip_and_a_cut_loses_it_for_good(sites):
+    sender, receiver = sites.datagram_ends()
+    sites.cut()
+    sender.send(b"lost")
+    assert_silent(receiver)
+    sites.heal()
+    began = time.monotonic()
+    sender.send(b"later")
+    assert receiver.recv(100) == b"later"
+    assert time.monotonic() - began >= ROUND_TRIP_S / 2
+
+
+def test_datagrams_are_lost_at_the_rate_of_the_link(make_sites):
+    sites = make_sites(25)
+    sender, receiver = sites.datagram_ends()
+    for number in range(100):
+        sender.send(bytes([number]))
+    eventually(lambda: relay_report(sites.folder.path).messages == 100)
+    lost = relay_report(sites.folder.path).lost_segments
+    assert 10 < lost < 40
+    assert len({receiver.recv(1) for _ in range(100 - lost)}) == 100 - lost
+    assert_silent(receiver)

@@ -12,6 +12,7 @@ from skerry.node.install.register import Register
 from skerry.node.repair.backup_files import decrypt
 from skerry.store.snapshot import read_snapshot
 from tests.lab.waiting import eventually
+from tests.operations.datagrams import every_site_takes_datagrams
 from tests.operations.desk import free_address
 
 pytestmark = pytest.mark.slow
@@ -145,6 +146,7 @@ def test_every_key_is_rotated_with_no_restart_and_no_failed_call(desk):
     assert after[0]["authority"] != before[0]["authority"]
     for row in after:
         assert desk.folder.log(row["name"]).read_text().count('"started"') == 1
+    eventually(lambda: every_site_takes_datagrams(desk))
 
 
 def test_every_process_is_restarted_in_turn(desk):

@@ -13,6 +13,7 @@ from skerry.lab.chaos.history import History, Launch
 from skerry.lab.client import Client
 from tests.lab.waiting import eventually
 from tests.operations import last_release
+from tests.operations.datagrams import every_site_takes_datagrams
 from tests.operations.desk import free_address
 
 SITES = [f"site-{number:03}" for number in range(1, 5)]
@@ -76,6 +77,7 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, firs
         launched = list(pool.map(fill, tenants.values(), tenants))
     assert launched == [CORES - len(SITES)] * len(SITES)
     assert desk.attempt("doctor").returncode == 0
+    eventually(lambda: every_site_takes_datagrams(desk))
 
 
 def test_the_last_releases_tokens_work_until_its_last_node_is_gone(make_old_desk):

@@ -68,7 +68,7 @@ async def _connect_to(family: int, target: Any, source_host: str | None) -> sock
         plain.setblocking(False)
         # An abandoned attempt is then reset, and its greeting is not sent again.
         plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, DROP_UNSENT)
-        if source_host and _can_reach(source_host, target[0]):
+        if source_host and can_reach(source_host, target[0]):
             plain.bind((source_host, 0))
         await asyncio.get_running_loop().sock_connect(plain, target)
     except BaseException:
@@ -77,6 +77,6 @@ async def _connect_to(family: int, target: Any, source_host: str | None) -> sock
     return plain
 
 
-def _can_reach(source_host: str, target_host: str) -> bool:
+def can_reach(source_host: str, target_host: str) -> bool:
     source, target = map(ipaddress.ip_address, (source_host, target_host))
     return (source.version, source.is_loopback) == (target.version, target.is_loopback)

@@ -3,9 +3,13 @@
 from collections.abc import Callable
 from typing import Protocol
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
 from skerry.net.topology import Identity
 
 MAX_FRAME_BYTES = 16 << 20
+# With its headers it fits the least packet that IPv6 allows, so no tunnel has to split it.
+MAX_DATAGRAM_BYTES = 1200
 
 
 class Link(Protocol):
@@ -35,7 +39,16 @@ class Network(Protocol):
     @property
     def identity(self) -> Identity: ...
 
+    @property
+    def key(self) -> Ed25519PrivateKey:
+        """Its certificate's."""
+
     async def listen(self, address: str, accept: Callable[[Link], None]) -> None: ...
 
     async def connect(self, address: str) -> Link:
         """Raises OSError. The caller bounds the wait."""
+
+    def listen_for_datagrams(self, address: str, take: Callable[[bytes], bool]) -> None:
+        """They may come from anybody. `take` says whether one was of any use."""
+
+    def send_datagram(self, address: str, datagram: bytes) -> None: ...

@@ -12,7 +12,7 @@ import socket
 from collections import Counter
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from skerry.net.addresses import EVERY_INTERFACE, split_address
 
@@ -84,7 +84,7 @@ class Listener:
     """While its lobby is full, newcomers wait in the kernel's queue, and take no descriptor."""
 
     def __init__(self, address: str, welcome: Welcome, most_at_once: int) -> None:
-        self.sockets = _bind(*split_address(address))
+        self.sockets = bind_each(*split_address(address), _open)
         self._loop, self._lobby = asyncio.get_running_loop(), Lobby(welcome, most_at_once)
         for sock in self.sockets:
             self._watch(sock)
@@ -131,7 +131,13 @@ def share_of_files(most: int, divisor: int) -> int:
     return most if files < 0 else min(most, files // divisor)
 
 
-def _bind(host: str, port: int) -> list[socket.socket]:
+def _open(address: Any, family: int) -> socket.socket:
+    return socket.create_server(address, family=family, backlog=BACKLOG)
+
+
+def bind_each(
+    host: str, port: int, open_at: Callable[[Any, int], socket.socket]
+) -> list[socket.socket]:
     """A name may stand for several addresses, of which this machine may lack some."""
     name = None if host == EVERY_INTERFACE else host
     named = socket.getaddrinfo(name, port, 0, socket.SOCK_STREAM, 0, socket.AI_PASSIVE)
@@ -139,7 +145,7 @@ def _bind(host: str, port: int) -> list[socket.socket]:
     bound: list[socket.socket] = []
     for tried, (address, family) in enumerate(families.items(), start=1):
         try:
-            bound.append(socket.create_server(address, family=family, backlog=BACKLOG))
+            bound.append(open_at(address, family))
         except OSError as error:
             is_lacking = error.errno in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
             if not (is_lacking and (bound or tried < len(families))):

@@ -3,6 +3,9 @@
 A post is a call with an empty answer, so it passes dead members and carriers as any call does.
 Only one that is not urgent, over a link that has just been heard from, goes without that receipt.
 
+An urgent post is also sent as two datagrams, which need no link and pass no carrier. Its receiver
+may so get it twice. Only the call says whether a group can be reached.
+
 A node may alone have lost its way to a group. So its neighbours are given a post that it could not
 deliver, and a group that one of them reaches is not out of reach.
 """
@@ -46,12 +49,13 @@ class Posts:
         routes: Routes,
         deliver: Callable[[str, Letter, str, bool], Awaitable[None]],
         hand_on: Callable[[Undelivered], Awaitable[bool]],
+        send_ahead: Callable[[str, Letter, str], None],
     ) -> None:
         """`deliver` takes a group, a letter, the member to prefer, and whether it is urgent.
 
-        `hand_on` says whether a neighbour delivered it.
+        `hand_on` says whether a neighbour delivered it, and `send_ahead` sends the datagrams.
         """
-        self._hand_on = hand_on
+        self._hand_on, self._send_ahead = hand_on, send_ahead
         self._runtime, self._dialer, self._routes, self._deliver = runtime, dialer, routes, deliver
         self._workers = Workers(lambda work: runtime.spawn(work, "deliver posts"))
         self._last_sender: dict[tuple[str, str], str] = {}
@@ -62,6 +66,8 @@ class Posts:
 
     def send(self, group: str, letter: Letter, is_urgent: bool) -> None:
         member = self._last_sender.get((group, letter.method), "")
+        if is_urgent:
+            self._send_ahead(group, letter, member)
         if member and member not in self._dialer.open:
             self._routes.note_detour(member)
         if not is_urgent and self._dialer.has_just_heard(member):

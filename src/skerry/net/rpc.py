@@ -15,10 +15,12 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from skerry.net.channel import (
+    MALFORMED,
     Call,
     Method,
     encode,
 )
+from skerry.net.datagrams import Datagrams
 from skerry.net.dialer import Dialer, Health
 from skerry.net.failure_log import FailureLog
 from skerry.net.group_call import GroupCall
@@ -97,7 +99,10 @@ class Rpc(Server):
         self._routes = Routes(runtime, self.identity, topology, self._dialer, self._retries)
         self._members: dict[str, list[str]] = {}
         topology.watch(lambda _: self._members.clear())
-        self._posts = Posts(runtime, self._dialer, self._routes, self._deliver_post, self._hand_on)
+        self._posts = Posts(
+            runtime, self._dialer, self._routes, self._deliver_post, self._hand_on, self._send_ahead
+        )
+        self._datagrams = Datagrams(runtime, network, topology, self._take_datagram)
         # Whether a post that this member takes gets to whoever acts on it.
         self.can_take_posts: Callable[[], bool] = lambda: True
         # The member through which another of this group is reached just now, if not directly.
@@ -123,6 +128,8 @@ class Rpc(Server):
 
     async def listen(self, address: str) -> None:
         await self.network.listen(address, self._dialer.adopt)
+        if any_node(self.identity):
+            self.network.listen_for_datagrams(address, self._datagrams.receive)
 
     def close(self) -> None:
         self._dialer.close()
@@ -176,7 +183,7 @@ class Rpc(Server):
         """Send a message to a group. It may be lost, repeated or reordered.
 
         It goes to the member that last posted this method here if there is a sound link to that
-        one, and otherwise to whichever can be reached soonest. An urgent one is sent twice.
+        one, and otherwise to whichever can be reached soonest. An urgent one goes several ways.
         """
         if self.topology.find(group):
             self._posts.send(group, Letter(method.name, Raw(encode(message))), is_urgent)
@@ -267,6 +274,19 @@ class Rpc(Server):
             refusers = {each.target for each in call.attempts if _is_leaderless(each)}
             if 2 * len(refusers) <= len(order):
                 raise
+
+    def _send_ahead(self, group: str, letter: Letter, likely_leader: str) -> None:
+        members = [likely_leader] * 2 if likely_leader else (self._members_of(group) * 2)[:2]
+        self._datagrams.send(members, encode(letter))
+
+    def _take_datagram(self, peer: Identity, message: bytes) -> None:
+        try:
+            letter = POST.decode_request(message)
+        except MALFORMED:
+            self.runtime.counts["messages_dropped"] += 1
+        else:
+            if self.can_take_posts():
+                self._take_post(peer, letter)
 
     async def _hand_on(self, post: Undelivered) -> bool:
         async def ask(neighbour: str) -> bool:

@@ -11,12 +11,13 @@ from pathlib import Path
 from cryptography import x509
 
 from skerry.net import addresses
-from skerry.net.certificates import identity_in, ignore_dates
+from skerry.net.certificates import identity_in, ignore_dates, key_from_pem
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.link import Link
 from skerry.net.listener import Listener, share_of_files
 from skerry.net.tls_link import TlsLink, shake_hands
 from skerry.net.topology import Identity
+from skerry.net.udp import Udp
 from skerry.runtime.errors import Refused
 from skerry.runtime.process import SystemClock
 
@@ -38,12 +39,14 @@ class TlsNetwork:
         self._clock = SystemClock()
         self._listeners: list[Listener] = []
         self._handshakes = HandshakeQueue(HANDSHAKES_A_TURN)
+        self._udp = Udp(self._clock, source_host)
         self.reload()
 
     def reload(self) -> None:
         """Use the files as they are now for every new connection."""
         client, server = map(self._context, (ssl.PROTOCOL_TLS_CLIENT, ssl.PROTOCOL_TLS_SERVER))
         server.num_tickets = 0
+        self.key = key_from_pem(self._files[2].read_bytes())
         self.certificate = x509.load_pem_x509_certificate(self._files[1].read_bytes())
         self.identity = identity_in(self.certificate)
         self._client, self._server = client, server
@@ -61,7 +64,14 @@ class TlsNetwork:
         with await addresses.connect(address, self._source_host) as plain:
             return await self._secure(plain, self._client)
 
+    def listen_for_datagrams(self, address: str, take: Callable[[bytes], bool]) -> None:
+        self._udp.listen(address, take)
+
+    def send_datagram(self, address: str, datagram: bytes) -> None:
+        self._udp.send(address, datagram)
+
     def close(self) -> None:
+        self._udp.close()
         for listener in self._listeners:
             listener.abort()
 

@@ -36,6 +36,8 @@ class Member(msgspec.Struct, frozen=True):
     lapsing_token_keys: tuple[tuple[bytes, int], ...] = ()
     # It was added to a region, and may never have run.
     awaits_promotion: bool = False
+    # Its certificate's public key and generation. Only datagrams need them, so they may be late.
+    certified_key: tuple[bytes, int] | None = None
 
 
 class Group(msgspec.Struct, frozen=True):
@@ -83,6 +85,15 @@ class Group(msgspec.Struct, frozen=True):
     def changing(self, name: str, change: Callable[[Member], Member]) -> "Group":
         members = (change(member) if member.name == name else member for member in self.members)
         return replace(self, members=tuple(members))
+
+    def certifying(self, name: str, key: bytes, generation: int) -> "Group":
+        """With that as the member's certificate, unless it has been given a later one."""
+
+        def change(member: Member) -> Member:
+            is_late = member.certified_key and member.certified_key[1] > generation
+            return member if is_late else replace(member, certified_key=(key, generation))
+
+        return self.changing(name, change)
 
     def has_revoked(self, holder: Identity) -> bool:
         return holder.generation < self.valid_from or any(

@@ -1,4 +1,4 @@
-"""A process that carries connections between sites, late by what the WAN would cost.
+"""A process that carries connections and datagrams between sites, late by what the WAN would cost.
 
 Nothing is delivered before its time, and nothing crosses a cut: not data, not the end of a stream
 and not a reset. The loop is bare epoll and one heap, because a relay's own lateness would be
@@ -19,6 +19,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from typing import Any, NamedTuple
 
 from skerry.lab.geography import round_trip_ms
 from skerry.lab.wan.routes import (
@@ -49,6 +50,7 @@ _STAMP = struct.Struct("ll")
 _STAMP_SPACE = socket.CMSG_SPACE(_STAMP.size)
 _BUCKETS_PER_S = 1000 / LATENESS_STEP_MS
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_UDP = socket.SOCK_DGRAM | socket.SOCK_NONBLOCK
 _IN, _OUT, _BROKEN = select.EPOLLIN, select.EPOLLOUT, select.EPOLLERR | select.EPOLLHUP
 
 
@@ -89,6 +91,12 @@ class _End:
         self.closed = False
 
 
+class _Datagram(NamedTuple):
+    data: bytes
+    site: str
+    route: Route
+
+
 class Relay:
     def __init__(self, shard: int, shards: int) -> None:
         self._shard, self._shards = shard, shards
@@ -96,7 +104,9 @@ class Relay:
         self._ends: dict[int, _End] = {}
         self._callbacks: dict[int, Callable[[], None]] = {}
         self._listeners: dict[tuple[str, int], socket.socket] = {}
-        self._timers: list[tuple[float, int, Callable[[_End, float], None], _End]] = []
+        self._ports: dict[tuple[str, int], socket.socket] = {}
+        self._outlet = socket.socket(type=_UDP)
+        self._timers: list[tuple[float, int, Callable[[Any, float], None], Any]] = []
         self._order = itertools.count()
         self._by_ip: dict[str, Place] = {}
         self._by_name: dict[str, Place] = {}
@@ -123,6 +133,10 @@ class Relay:
                 listener.setblocking(False)
                 self._listeners[route.listen] = listener
                 self.when_readable(listener, partial(self._accept, listener, route))
+                self._ports[route.listen] = port = socket.socket(type=_UDP)
+                port.bind(route.listen)
+                port.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+                self.when_readable(port, partial(self._read_datagrams, port, route))
 
     def when_readable(self, sock: socket.socket, callback: Callable[[], None]) -> None:
         self._callbacks[sock.fileno()] = callback
@@ -178,7 +192,43 @@ class Relay:
         heapq.heappush(self._timers, (due, next(self._order), action, end))
 
     def _is_cut(self, end: _End) -> bool:
-        return end.site != end.other.site and (end.site in self._cut or end.other.site in self._cut)
+        return self._are_apart(end.site, end.other.site)
+
+    def _are_apart(self, site: str, other: str) -> bool:
+        return site != other and (site in self._cut or other in self._cut)
+
+    def _path(self, source_ip: str, route: Route) -> tuple[str, float, float]:
+        """The caller's site, the round trip and the loss."""
+        there = self._by_name[route.site]
+        # A caller from any other address, such as an operator, stands at the site that it calls.
+        if (here := self._by_ip.get(source_ip, there)) is there:
+            return here.name, 0.0, 0.0
+        return here.name, round_trip_ms(here.position, there.position) / 1000, self._loss
+
+    def _read_datagrams(self, port: socket.socket, route: Route) -> None:
+        for _ in range(BACKLOG):
+            try:
+                data, stamps, _, (source_ip, _) = port.recvmsg(READ_BYTES, _STAMP_SPACE)
+            except OSError:
+                return
+            site, round_trip, loss = self._path(source_ip, route)
+            self._messages += 1
+            self._sent_by_site[site] += len(data)
+            if self._chance() < loss:
+                self._lost_segments += 1
+            elif not self._are_apart(site, route.site):
+                due = _arrival(stamps, time.monotonic()) + round_trip / 2
+                timer = due, next(self._order), self._deliver_datagram, _Datagram(data, site, route)
+                heapq.heappush(self._timers, timer)
+
+    def _deliver_datagram(self, datagram: _Datagram, due: float) -> None:
+        if not self._are_apart(datagram.site, datagram.route.site):
+            self._note_lateness(time.monotonic() - due)
+            with contextlib.suppress(OSError):
+                self._outlet.sendto(datagram.data, datagram.route.target)
+
+    def _note_lateness(self, late_s: float) -> None:
+        self._late[min(int(late_s * _BUCKETS_PER_S), LATENESS_BUCKETS - 1)] += 1
 
     def _accept(self, listener: socket.socket, route: Route) -> None:
         """Takes all that wait: one a turn would leave a late relay with only abandoned ones."""
@@ -187,7 +237,7 @@ class Relay:
                 sock, (source_ip, _) = listener.accept()
             except OSError:
                 return
-            if len(self._ends) + self._connecting + len(self._listeners) < self._descriptors:
+            if len(self._ends) + self._connecting + 2 * len(self._listeners) < self._descriptors:
                 self._open(sock, source_ip, route)
             else:
                 self._turn_away(sock)
@@ -201,14 +251,10 @@ class Relay:
 
     def _open(self, sock: socket.socket, source_ip: str, route: Route) -> None:
         now = time.monotonic()
-        there = self._by_name[route.site]
-        # A caller from any other address, such as an operator, stands at the site that it calls.
-        here = self._by_ip.get(source_ip, there)
-        round_trip = 0.0 if here is there else round_trip_ms(here.position, there.position) / 1000
-        loss = 0.0 if here is there else self._loss
+        site, round_trip, loss = self._path(source_ip, route)
         opens = now + handshake_s(round_trip, loss, self._chance)
-        caller = _End(here.name, Flow(round_trip, loss, self._chance, opens), round_trip / 2)
-        callee = _End(there.name, Flow(round_trip, loss, self._chance, opens), round_trip / 2)
+        caller = _End(site, Flow(round_trip, loss, self._chance, opens), round_trip / 2)
+        callee = _End(route.site, Flow(round_trip, loss, self._chance, opens), round_trip / 2)
         caller.other, callee.other = callee, caller
         caller.stalled = True
         self._adopt(caller, sock)
@@ -283,11 +329,7 @@ class Relay:
         except OSError:
             self._broken(end)
             return
-        if stamps:
-            seconds, nanoseconds = _STAMP.unpack(stamps[0][2])
-            waited = time.time() - seconds - nanoseconds / 1e9
-            if 0 < waited < LONGEST_CREDIBLE_WAIT_S:
-                now = time.monotonic() - waited
+        now = _arrival(stamps, now)
         self._messages += 1
         end.sent_bytes += len(data)
         end.buffered += len(data)
@@ -323,7 +365,7 @@ class Relay:
             self._at(due + end.one_way_s, self._reset, end)
             return
         now = time.monotonic()
-        self._late[min(int((now - due) * _BUCKETS_PER_S), LATENESS_BUCKETS - 1)] += 1
+        self._note_lateness(now - due)
         data = deliveries.popleft().data
         if not data:
             self._finish(end)
@@ -410,3 +452,12 @@ class Relay:
         if reset:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
         sock.close()
+
+
+def _arrival(stamps: list[tuple[int, int, bytes]], now: float) -> float:
+    if stamps:
+        seconds, nanoseconds = _STAMP.unpack(stamps[0][2])
+        waited: float = time.time() - seconds - nanoseconds / 1e9
+        if 0 < waited < LONGEST_CREDIBLE_WAIT_S:
+            return time.monotonic() - waited
+    return now

@@ -157,6 +157,7 @@ class Caretaker:
             issuer=keyring.common_name(certificate.issuer),
             trusts=keyring.authority_names(tls.authorities.read_bytes()),
             map_version=sum(group.version for group in self._rpc.topology.groups()),
+            tls_key=self._network.key.public_key().public_bytes_raw(),
             next_tls_key=keyring.raw_public_key(next_to(tls.key)),
             now=self._runtime.clock.wall(),
             is_dated=certificate.not_valid_after_utc < NO_END,

@@ -134,6 +134,8 @@ class Report(Struct, frozen=True, kw_only=True):
     now: float = 0.0
     # Whether the fleet gave one of its certificates an end date, as releases up to 0.3.0 did.
     is_dated: bool = False
+    # Its certificate's. A machine of 0.6.0 does not say.
+    tls_key: bytes | None = None
 
 
 CARE = Method[Order, Report]("care.order", Order, Report)

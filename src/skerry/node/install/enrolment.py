@@ -110,6 +110,7 @@ def _grant(register: Register, machine: Machine, keys: Application, *, founds: b
         if machine.role == "site" and not group.is_enrolled:
             group = replace(group, must_open=True)
         group = group.changing(machine.name, lambda m: signing_with(m, keys.token_key))
+        group = group.certifying(machine.name, keys.tls_key, generation)
     # For an agent too: the new version shows that a copy of the register without it is old.
     register.put_group(group)
     founders = register.founders(group.name) if founds else []

@@ -74,6 +74,9 @@ async def renew(crew: Crew, machines: list[Machine]) -> Failures:
                 for each in left:
                     failures[each] += " If its certificate is over a year old, it must rejoin."
             done = [each for each in names if each in renewed]
+            for each in done:
+                if key := renewed[each].tls_key:
+                    group = group.certifying(each, key, generation)
             crew.save(_with_floor(group, generation, done, is_everyone=done == names))
     await crew.publish()
     return failures

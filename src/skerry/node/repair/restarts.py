@@ -46,18 +46,37 @@ class RollingRestart:
         await asyncio.gather(*(work() for _ in range(at_once)))
         if not self.failures:
             await self._discount_unbuilt()
+            await self._publish_certified_keys()
 
     async def _discount_unbuilt(self) -> None:
         """Not before the regions are upgraded, as an older one would drop the verdict."""
         crew = self._crew
         if not (unbuilt := list(filter(crew.register.is_taken_for_enrolled, crew.groups()))):
             return
-        found = await versions.of_nodes(crew, crew.operator.topology.regions())
-        if found and not any(is_older(version, VERSION) for version in found.values()):
+        if await self._are_regions_upgraded():
             with crew.register.transaction():
                 for group in unbuilt:
                     crew.save(crew.group(group.name))
             await crew.publish()
+
+    async def _publish_certified_keys(self) -> None:
+        """A map of 0.6.0 lacks them, and a node of 0.6.0 would drop them from its copy."""
+        crew, groups = self._crew, self._crew.groups()
+        lacking = {m.name: group for group in groups for m in group.members if not m.certified_key}
+        nodes = [machine for machine in crew.machines(groups) if machine.name in lacking]
+        reports, _ = await crew.order_all(nodes, Inspect())
+        keys = {name: report.tls_key for name, report in reports.items() if report.tls_key}
+        if keys and len(keys) == len(reports) and await self._are_regions_upgraded():
+            with crew.register.transaction():
+                for name, key in keys.items():
+                    # On its own word alone, a node could outlast any revocation.
+                    generation = min(reports[name].generation, lacking[name].version)
+                    crew.save(crew.group(group_of(name)).certifying(name, key, generation))
+            await crew.publish()
+
+    async def _are_regions_upgraded(self) -> bool:
+        found = await versions.of_nodes(self._crew, self._crew.operator.topology.regions())
+        return bool(found) and not any(is_older(version, VERSION) for version in found.values())
 
     async def _check_restore(self, region: Group) -> None:
         with suppress(Unavailable, OutcomeUnknown):
