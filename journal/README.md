@@ -61,6 +61,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A site that has never served](design/unbuilt-sites.md)
 - [Where spare rights rest, and whom a short site asks](design/quota-placement.md). *Partly superseded.*
 - [Taking the detours out of the wait for rights](design/quota-detours.md)
+- [An urgent note goes ahead as a sealed datagram](design/quota-datagrams.md)
 - [The race for a quota, and the slow 403](design/quota-census.md)
 - [Reserves, and quota as seen during a cut](design/reserves-and-use-in-a-cut.md)
 - [The default quota class is copied into a project when it is made](design/default-quota-class.md)

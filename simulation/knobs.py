@@ -33,6 +33,7 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "recovery.deposits.service.REVIEW_EVERY_S": (0.5, 3.0),
     "store.forwarding.UNPACED_BURST": (0, 1),
     "store.forwarding.PACE_S": (0.02,),
+    "net.datagrams.MAX_DATAGRAM_BYTES": (0, 250),
 }
 SHARE_WITH_LOST_DEPOSITS = 0.3
 
