@@ -77,6 +77,15 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, firs
         launched = list(pool.map(fill, tenants.values(), tenants))
     assert launched == [CORES - len(SITES)] * len(SITES)
     assert desk.attempt("doctor").returncode == 0
+
+
+def test_datagrams_begin_once_the_last_node_is_upgraded(make_old_desk):
+    """With no relay, as the last release's carries none."""
+    desk = make_old_desk(sites=2, regions=1, hosts=1, wan="direct")
+    desk.install_present()
+    desk.run("restart", "site-001", "region-01")
+    assert not every_site_takes_datagrams(desk)
+    desk.run("restart", "site-002")
     eventually(lambda: every_site_takes_datagrams(desk))
 
 
