@@ -49,7 +49,9 @@ class Hosts(UnbuiltFleet):
                 self.certificates[machine.name] = certificate
         key = Ed25519PrivateKey.generate().public_key().public_bytes_raw()
         issuer = self.issuer(machine.name)
-        return SimpleNamespace(issuer=issuer, is_dated=False, next_tls_key=key, next_api_key=None)
+        return SimpleNamespace(
+            issuer=issuer, is_dated=False, tls_key=None, next_tls_key=key, next_api_key=None
+        )
 
 
 @pytest.mark.parametrize("late_after", range(1, ORDERS + 2))

@@ -72,6 +72,9 @@ class RollingRestart:
                     # On its own word alone, a node could outlast any revocation.
                     generation = min(reports[name].generation, lacking[name].version)
                     crew.save(crew.group(group_of(name)).certifying(name, key, generation))
+                for group in groups:
+                    # For the keys of nodes that enrolled during the upgrade.
+                    crew.save(crew.group(group.name))
             await crew.publish()
 
     async def _are_regions_upgraded(self) -> bool:
