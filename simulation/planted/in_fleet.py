@@ -99,6 +99,21 @@ async def answer_404_when_the_home_is_silent(show, *arguments):
         raise NotFound(error.message) from None
 
 
+@plant("compute.attachments.pins.books.fit", "nothing is pinned twice", "no host is exceeded")
+def pin_what_another_guest_has(fit, layout, _taken, wish):
+    return fit(layout, (), wish)
+
+
+@plant("compute.steps.engine.metered", "usage is exact")
+def keep_no_usage_that_has_ended(_metered, _tx, server):
+    return server
+
+
+@plant("images.keeper.Keeper._remove", "progress: deleted images' files are removed")
+async def keep_the_file_of_a_deleted_image(*_):
+    return True
+
+
 @plant("listing.indexing.region._date", "ages are true")
 def understate_an_age(date, *arguments):
     ages = date(*arguments)
