@@ -34,6 +34,8 @@ from skerry.store.waiting import TIMER_STEP_S, Alarm, Deadlines, fail
 MAX_BATCH_WRITES = 64
 # A larger write costs much more than its call, and one with less time should not wait for others.
 MAX_BATCHED_BYTES, MIN_BATCHED_S = 8 << 10, 0.1
+# A busy follower's writes come in clumps, and the first few of each would else go alone.
+BUSY_BATCH_WRITES, BUSY_FOR_S = 3, 0.05
 # After a whole batch was refused, as it is by a leader of 0.6.0.
 ALONE_FOR_S = 2.0
 _DEPOSED = "stopped leading before it answered"
@@ -52,7 +54,8 @@ class Forwarder:
         self._calls: dict[Call[Any], None] = {}
         self._unpaced = Budget(runtime.clock, 1 / PACE_S, UNPACED_BURST)
         self._gathered: list[_Waiting] = []
-        self._leader, self._alone_until = "", -math.inf
+        self._leader = ""
+        self._alone_until = self._busy_until = -math.inf
         self._alarm = Alarm(self._send_gathered)
 
     async def forward(
@@ -91,7 +94,8 @@ class Forwarder:
             fail(waiting.answer, Unavailable(f"{self._leader} {_DEPOSED}."))
 
     def _is_busy(self) -> bool:
-        return not self._unpaced.take() and self._now() >= self._alone_until
+        now = self._now()
+        return (now < self._busy_until or not self._unpaced.take()) and now >= self._alone_until
 
     def _start_alone(
         self, leader: str, caller: Identity, request: WriteRequest, deadline: float
@@ -133,6 +137,8 @@ class Forwarder:
         if not (batch := self._take_gathered()):
             return
         self._unpaced.take()
+        if len(batch) >= BUSY_BATCH_WRITES:
+            self._busy_until = self._now() + BUSY_FOR_S
         last = max(waiting.deadline for waiting in batch)
         for write, deadline, _ in batch:
             # The link takes the same share off the batch's time.

@@ -152,6 +152,8 @@ def _free(tx: Transaction, address: str | None, server_id: str) -> None:
 
 def _is_on_a_spare(reader: Reader, address: str, server_id: str) -> bool:
     """A leader of 0.5.0 may have removed such a copy, and left its row."""
+    if reader.last(SpareAddress) is None:
+        return False  # Nearly every delete ends here, and need not plan a query.
     spares = reader.query(SpareAddress).where(server_id=server_id)
     held = (reader.get(Claim, each.host, server_id) for each in spares if each.address == address)
     return any(claim and claim.unknown for claim in held)
