@@ -5,6 +5,7 @@
 #include "native.h"
 
 #define LEAF_KEYS 128
+#define PREFETCH_GAP 4
 
 typedef struct { Py_ssize_t count; Bytes keys[LEAF_KEYS]; } Leaf;
 /* `edits` tells a scan that its place may have moved. */
@@ -15,11 +16,12 @@ typedef struct { Py_ssize_t leaf, slot; } Place;
 typedef struct {
     PyObject base;
     KeyIndex *index;
-    PyObject *values, *in_flight;
+    Layers *layers;
+    PyObject *in_flight;
     Bytes from, to;
     Place place;
-    Py_ssize_t edits;
-    bool is_reverse, has_begun;
+    Py_ssize_t edits, passed;
+    bool is_reverse;
 } Scan;
 
 static PyTypeObject *index_type, *scan_type;
@@ -152,7 +154,7 @@ static PyObject *count_between(KeyIndex *index, PyObject *const *range, Py_ssize
     return PyLong_FromLongLong(keys);
 }
 
-PyObject *index_scan(KeyIndex *index, PyObject *const *range, Py_ssize_t count, PyObject *values,
+PyObject *index_scan(KeyIndex *index, PyObject *const *range, Py_ssize_t count, Layers *layers,
                      PyObject *in_flight) {
     Bytes start, end;
     if (!has_arguments(count, 3, 3) || !read_bytes(range[0], &start) || !read_bytes(range[1], &end))
@@ -161,7 +163,7 @@ PyObject *index_scan(KeyIndex *index, PyObject *const *range, Py_ssize_t count, 
     Scan *scan = is_reverse < 0 ? NULL : (Scan *)PyType_GenericAlloc(scan_type, 0);
     if (!scan) return NULL;
     scan->index = (KeyIndex *)kept(&index->base);
-    scan->values = kept(values), scan->in_flight = kept(in_flight);
+    scan->layers = (Layers *)kept((PyObject *)layers), scan->in_flight = kept(in_flight);
     scan->from = is_reverse ? end : start, scan->to = is_reverse ? start : end;
     Py_IncRef(start.object), Py_IncRef(end.object);
     scan->is_reverse = is_reverse, scan->edits = index->edits - 1;
@@ -178,7 +180,7 @@ static Bytes *step(Scan *scan) {
     Place *place = &scan->place;
     if (scan->edits != index->edits) {
         *place = place_of(index, &scan->from), scan->edits = index->edits;
-        place->slot += scan->has_begun && !scan->is_reverse && is_at(index, *place, &scan->from);
+        place->slot += scan->passed && !scan->is_reverse && is_at(index, *place, &scan->from);
     }
     if (scan->is_reverse) {
         if (!place->slot && !place->leaf) return NULL;
@@ -192,13 +194,31 @@ static Bytes *step(Scan *scan) {
     return index->leaves[place->leaf]->keys + place->slot++;
 }
 
+static PyObject *key_ahead(Scan *scan, Py_ssize_t by) {
+    Leaf **leaves = scan->index->leaves;
+    Py_ssize_t at = scan->place.leaf, slot = scan->place.slot + by;
+    while (at < scan->index->count && slot >= leaves[at]->count) slot -= leaves[at++]->count;
+    return at < scan->index->count ? leaves[at]->keys[slot].object : NULL;
+}
+
+/* A long scan mostly waits for memory: for each key, then for its slot, and then for its value. */
+static void prefetch(Scan *scan) {
+    Values *values = &scan->layers->values;
+    PyObject *key;
+    if ((key = key_ahead(scan, 3 * PREFETCH_GAP)))
+        __builtin_prefetch(key), __builtin_prefetch((char *)key + 64);
+    if ((key = key_ahead(scan, 2 * PREFETCH_GAP))) values_prefetch(values, key);
+    if ((key = key_ahead(scan, PREFETCH_GAP))) __builtin_prefetch(values_get(values, key));
+}
+
 static PyObject *scan_next(Scan *scan) {
     for (Bytes *key; (key = step(scan)) && (compare(key, &scan->to) >= 0) == scan->is_reverse;) {
         Py_DecRef(scan->from.object);
-        scan->from = *key, scan->has_begun = true;
+        scan->from = *key, scan->passed++;
         Py_IncRef(key->object);
-        if (!scan->values) return kept(key->object);
-        PyObject *value = newest_value(scan->values, scan->in_flight, key->object);
+        if (!scan->layers) return kept(key->object);
+        if (scan->passed > 4 * PREFETCH_GAP && !scan->is_reverse) prefetch(scan);
+        PyObject *value = newest_value(&scan->layers->values, scan->in_flight, key->object);
         if (value) {
             /* Making the pair may run the collector, and with it any code. */
             PyObject *pair = PyTuple_Pack(2, scan->from.object, kept(value));
@@ -232,7 +252,7 @@ static PyObject *take_pairs(PyObject *module, PyObject *const *given, Py_ssize_t
 
 static void scan_free(Scan *scan) {
     Py_DecRef(scan->from.object), Py_DecRef(scan->to.object);
-    Py_DecRef(scan->values), Py_DecRef(scan->in_flight), Py_DecRef(&scan->index->base);
+    Py_DecRef((PyObject *)scan->layers), Py_DecRef(scan->in_flight), Py_DecRef(&scan->index->base);
     free_object(&scan->base);
 }
 

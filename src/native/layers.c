@@ -1,15 +1,10 @@
 /* A group's applied values, the writes in flight above them, and a transaction's draft of more.
 
 The index holds just the keys that are in `values` or in `in_flight`. A write in flight is the pair
-of its revision and its value, which is None for a delete.
-
-`values` is a tuple of many dictionaries, because one stops everything while it grows. */
+of its revision and its value, which is None for a delete. */
 
 #include "native.h"
 
-#define SHARDS 256
-
-typedef struct { PyObject base, *values, *in_flight; KeyIndex *index; long long size; } Layers;
 /* `undo` has the writes in flight that it covered. */
 typedef struct { PyObject base, *revision, *writes, *undo; Layers *layers; long long edits; } Draft;
 
@@ -23,41 +18,30 @@ static bool is_dictionary(PyObject *object) {
     return object->ob_type == &PyDict_Type || wrong_type("expected a dict");
 }
 
-/* Not by the lowest bits of the hash, which the dictionary uses. */
-static PyObject *shard_of(PyObject *values, PyObject *key) {
-    return PyTuple_GetItem(values, ((size_t)PyObject_Hash(key) >> 24) % SHARDS);
-}
-
-static PyObject *applied_value(PyObject *values, PyObject *key) {
-    return look_up(shard_of(values, key), key);
-}
-
-PyObject *newest_value(PyObject *values, PyObject *in_flight, PyObject *key) {
+PyObject *newest_value(Values *values, PyObject *in_flight, PyObject *key) {
     PyObject *write = in_flight ? look_up(in_flight, key) : NULL;
-    PyObject *value = write ? PyTuple_GetItem(write, 1) : applied_value(values, key);
+    PyObject *value = write ? PyTuple_GetItem(write, 1) : values_get(values, key);
     return value == Py_None ? NULL : value;
 }
 
 /* For a key that has just left `in_flight`. */
 static bool unlist_if_absent(Layers *layers, PyObject *object) {
     Bytes key;
-    return applied_value(layers->values, object) ||
+    return values_get(&layers->values, object) ||
            (read_bytes(object, &key) && index_remove(layers->index, key));
 }
 
 static bool apply_one(Layers *layers, long long revision, PyObject *object, PyObject *value) {
     Bytes key;
     if (!read_bytes(object, &key)) return false;
-    PyObject *shard = shard_of(layers->values, object);
-    PyObject *write = look_up(layers->in_flight, object), *old = look_up(shard, object);
+    PyObject *write = look_up(layers->in_flight, object), *old = values_get(&layers->values, object);
     bool was_listed = write || old;
     bool stays_in_flight = write && PyLong_AsLongLong(PyTuple_GetItem(write, 0)) != revision;
     if (write && !stays_in_flight && PyDict_DelItem(layers->in_flight, object) < 0) return false;
-    layers->size += (value != Py_None) - (old != NULL);
     if (value != Py_None)
-        return PyDict_SetItem(shard, object, value) == 0 &&
+        return values_put(&layers->values, object, value) &&
                (was_listed || index_add(layers->index, key));
-    if (old && PyDict_DelItem(shard, object) < 0) return false;
+    if (old) values_remove(&layers->values, object);
     return !was_listed || stays_in_flight || index_remove(layers->index, key);
 }
 
@@ -80,23 +64,19 @@ static PyObject *discard_in_flight(Layers *layers, PyObject *nothing) {
 }
 
 static PyObject *scan_applied(Layers *layers, PyObject *const *range, Py_ssize_t count) {
-    return index_scan(layers->index, range, count, layers->values, NULL);
+    return index_scan(layers->index, range, count, layers, NULL);
 }
 
 static PyObject *get_applied(Layers *layers, PyObject *key) {
     if (key->ob_type != &PyBytes_Type) return wrong_type("expected bytes");
-    PyObject *value = applied_value(layers->values, key);
+    PyObject *value = values_get(&layers->values, key);
     return kept(value ? value : Py_None);
 }
 
 static bool fill(Layers *layers, PyObject *values) {
-    for (Py_ssize_t at = 0; at < SHARDS; at++) {
-        PyObject *shard = PyDict_New();
-        if (!shard || PyTuple_SetItem(layers->values, at, shard) < 0) return false;
-    }
     PyObject *key, *value;
-    for (Py_ssize_t at = 0; PyDict_Next(values, &at, &key, &value); layers->size++)
-        if (PyDict_SetItem(shard_of(layers->values, key), key, value) < 0) return false;
+    for (Py_ssize_t at = 0; PyDict_Next(values, &at, &key, &value);)
+        if (!values_put(&layers->values, key, value)) return false;
     return true;
 }
 
@@ -106,26 +86,26 @@ static PyObject *layers_new(PyTypeObject *type, PyObject *arguments, PyObject *k
     Layers *layers = (Layers *)PyType_GenericAlloc(type, 0);
     if (!layers) return NULL;
     if ((layers->in_flight = PyDict_New()) && (layers->index = index_of(values)) &&
-        (layers->values = PyTuple_New(SHARDS)) && fill(layers, values))
+        fill(layers, values))
         return &layers->base;
     Py_DecRef(&layers->base);
     return NULL;
 }
 
 static void layers_free(Layers *layers) {
-    Py_DecRef(layers->values), Py_DecRef(layers->in_flight), Py_DecRef((PyObject *)layers->index);
+    values_free(&layers->values), Py_DecRef(layers->in_flight), Py_DecRef((PyObject *)layers->index);
     free_object(&layers->base);
 }
 
 static PyObject *get(Draft *draft, PyObject *key) {
     if (key->ob_type != &PyBytes_Type) return wrong_type("expected bytes");
-    PyObject *value = newest_value(draft->layers->values, draft->layers->in_flight, key);
+    PyObject *value = newest_value(&draft->layers->values, draft->layers->in_flight, key);
     return kept(value ? value : Py_None);
 }
 
 static PyObject *scan_newest(Draft *draft, PyObject *const *range, Py_ssize_t count) {
     Layers *layers = draft->layers;
-    return index_scan(layers->index, range, count, layers->values, layers->in_flight);
+    return index_scan(layers->index, range, count, layers, layers->in_flight);
 }
 
 static PyObject *draft_write(Draft *draft, PyObject *object, PyObject *value) {
@@ -136,7 +116,7 @@ static PyObject *draft_write(Draft *draft, PyObject *object, PyObject *value) {
     PyObject *covered = look_up(layers->in_flight, object);
     bool is_done = covered ? look_up(draft->writes, object) ||
                                  PyDict_SetItem(draft->undo, object, covered) == 0
-                           : applied_value(layers->values, object) || index_add(layers->index, key);
+                           : values_get(&layers->values, object) || index_add(layers->index, key);
     is_done = is_done && PyDict_SetItem(layers->in_flight, object, write) == 0 &&
               PyDict_SetItem(draft->writes, object, value) == 0;
     Py_DecRef(write);
@@ -211,7 +191,7 @@ static PyObject *record_changes(PyObject *module, PyObject *const *given, Py_ssi
         PyObject *feed = look_up(followed, table);
         Py_DecRef(table);
         if (!feed) continue;
-        PyObject *before = applied_value(((Layers *)given[4])->values, object);
+        PyObject *before = values_get(&((Layers *)given[4])->values, object);
         if ((before && !read_bytes(before, &old)) || (after != Py_None && !read_bytes(after, &new)))
             return NULL;
         if (before && after != Py_None) {
@@ -240,7 +220,7 @@ bool add_layers(PyObject *module) {
                                            {0}};
     static PyMemberDef layers_members[] = {MEMBER("in_flight", T_OBJECT_EX, Layers, in_flight),
                                            MEMBER("index", T_OBJECT_EX, Layers, index),
-                                           MEMBER("size", T_LONGLONG, Layers, size),
+                                           MEMBER("size", T_LONGLONG, Layers, values.size),
                                            {0}};
     static PyMethodDef draft_methods[] = {METHOD("get", get, METH_O),
                                           METHOD("between", scan_newest, METH_FASTCALL),

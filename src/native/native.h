@@ -36,15 +36,29 @@ void free_object(PyObject *self);
 /* Takes a prefix, and then the parts. */
 PyObject *pack_key(PyObject *module, PyObject *const *arguments, Py_ssize_t count);
 
+#define SHARDS 256
+typedef struct Slot Slot;
+typedef struct { Slot *slots; unsigned capacity, count; } Shard;
+/* All zeros are an empty one. Its keys must be exactly bytes. */
+typedef struct { long long size; Shard shards[SHARDS]; } Values;
+/* A borrowed reference, or NULL. */
+PyObject *values_get(Values *values, PyObject *key);
+void values_prefetch(Values *values, PyObject *key);
+bool values_put(Values *values, PyObject *key, PyObject *value);
+/* The key must be there. */
+void values_remove(Values *values, PyObject *key);
+void values_free(Values *values);
+
 typedef struct KeyIndex KeyIndex;
+typedef struct { PyObject base, *in_flight; KeyIndex *index; Values values; } Layers;
 KeyIndex *index_of(PyObject *keys);
 bool index_add(KeyIndex *index, Bytes key);
 bool index_remove(KeyIndex *index, Bytes key);
-/* Takes (start, end, reverse). With `values` it yields pairs, and looks in `in_flight` first. */
-PyObject *index_scan(KeyIndex *index, PyObject *const *range, Py_ssize_t count, PyObject *values,
+/* Takes (start, end, reverse). With `layers` it yields pairs, and looks in `in_flight` first. */
+PyObject *index_scan(KeyIndex *index, PyObject *const *range, Py_ssize_t count, Layers *layers,
                      PyObject *in_flight);
 /* A borrowed reference, or NULL if the key has no value. `in_flight` may be NULL. */
-PyObject *newest_value(PyObject *values, PyObject *in_flight, PyObject *key);
+PyObject *newest_value(Values *values, PyObject *in_flight, PyObject *key);
 
 bool add_clock(PyObject *module);
 bool add_index(PyObject *module);

@@ -32,6 +32,7 @@ def test_it_stays_sorted_while_it_grows_to_many_leaves_and_shrinks_to_nothing(se
                 apply(layers, values, {name(chance): b""})
             elif present:
                 apply(layers, values, {present.pop(): None})
+        assert dict(layers.scan(b"", b"\xff" * 9, False)) == values
         ordered = sorted(values)
         for start, end in [(b"", b"\xff" * 9), *((name(chance), name(chance)) for _ in range(40))]:
             inside = ordered[bisect_left(ordered, start) : bisect_left(ordered, end)]
