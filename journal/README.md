@@ -142,6 +142,9 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Quiet links: bursts, hedges, and the gap to the model](design/quiet-links.md)
 - [Forwarding between sites](design/forwarding.md). *Superseded by [one way across](design/one-way-across.md).*
 - [API workers](design/api-workers.md)
+- [A follower's writes in batches](design/batches.md)
+- [Agents' exchanges through followers](design/couriers.md)
+- [A large store that does not stall](design/large-store.md)
 - [A cheaper leader](design/cheaper-leader.md)
 - [A cheaper path for a request](design/request-path.md)
 - [One hot site: 2,000 launches a second on one core](design/hot-site.md). *From before a node had workers, or a leader paced its commits.*
