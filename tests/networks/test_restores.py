@@ -5,12 +5,15 @@ from types import SimpleNamespace
 import pytest
 
 from simulation.knobs import deposits_lost
+from skerry.networks.home import DIGESTS_KEPT
+from skerry.recovery.deposits import trustee
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import SSH, address_of, in_groups, on
 
 FAR = "site-004"
+RULE = "security_group_rule"
 IN_PLAN = ("security_group", "network", "router")
 
 
@@ -138,8 +141,7 @@ def test_without_its_deposits_a_region_takes_the_latest_plan_that_a_site_has(fle
     neutron.delete("network", network).expect(409)
 
 
-@pytest.mark.xfail(strict=True, reason="Only the region and its trustees had the plan")
-def test_without_its_deposits_a_region_keeps_a_plan_that_no_site_has(fleet, neutron):
+def test_a_region_takes_a_plan_that_no_site_has_from_too_few_trustees(fleet, neutron):
     region = SimpleNamespace(fleet=fleet, name=fleet.regions[0])
     backup = back_up(region)
     router = neutron.make("router")
@@ -147,3 +149,55 @@ def test_without_its_deposits_a_region_keeps_a_plan_that_no_site_has(fleet, neut
         restore(region, backup)
         fleet.world.run_for(60)
     neutron.get("router", router).expect(200)
+
+
+@pytest.fixture
+def lose_every_deposit(fleet, monkeypatch):
+    def go_back(backup):
+        with deposits_lost(), monkeypatch.context() as patch:
+            patch.setattr(trustee, "first_page", lambda *_: [])
+            restore(SimpleNamespace(fleet=fleet, name=fleet.regions[0]), backup)
+            fleet.heal()
+            fleet.world.run_for(60)
+
+    return go_back
+
+
+def test_what_was_closed_stays_closed_when_every_copy_of_that_is_lost(
+    fleet, neutron, lose_every_deposit
+):
+    web, router = neutron.make("security_group", name="web"), neutron.router()
+    ssh, gone = neutron.allow(web, **SSH).json[RULE], neutron.network()
+    backup = back_up(SimpleNamespace(fleet=fleet, name=fleet.regions[0]))
+    for rule in (ssh, *neutron.named("security_group", "default")["security_group_rules"]):
+        neutron.delete(RULE, rule).expect(204)
+    neutron.delete("network", gone).expect(204)
+    neutron.put("router", router, external_gateway_info={}).expect(200)
+    neutron.set_limits(network=0).expect(200)
+    rules, later = neutron.ids(RULE), neutron.make("security_group", name="later")
+    lose_every_deposit(backup)
+    assert neutron.ids(RULE) == rules
+    neutron.get("network", gone).expect(404)
+    assert neutron.show("router", router)["external_gateway_info"] is None
+    neutron.post("network").expect(409)
+    neutron.allow(later, **SSH).expect(201)
+
+
+def test_a_site_whose_copy_is_far_behind_keeps_its_networks_and_rules(
+    fleet, site, neutron, lose_every_deposit
+):
+    backup = back_up(SimpleNamespace(fleet=fleet, name=fleet.regions[0]))
+    network, web = neutron.network(site=FAR), neutron.make("security_group", name="web")
+    neutron.router(network)
+    ping = neutron.allow(web, protocol="icmp").json[RULE]
+    neutron.allow(web, **SSH).expect(201)
+    site.tenant.boot(**in_groups("web") | on(network))
+    fleet.world.run_for(5)
+    fleet.cut(FAR)
+    for count in range(DIGESTS_KEPT + 1):
+        neutron.set_limits(router=count + 1).expect(200)
+    neutron.delete(RULE, ping).expect(204)
+    before = state_of(neutron, IN_PLAN)
+    lose_every_deposit(backup)
+    assert state_of(neutron, IN_PLAN) == before
+    assert len(neutron.listed("port", f"network_id={network['id']}")) == 2

@@ -172,6 +172,8 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     digest: bytes = b""
     # Of the plans before it, the latest first. A site's copy may lag.
     earlier_digests: tuple[bytes, ...] = ()
+    # They say what is still in the plan, should a restore find only an older one.
+    marks: bytes = b""
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])
@@ -180,6 +182,21 @@ class StoredPlan(Record, kw_only=True, frozen=True):
     plan: Plan = Plan()
     # The least of `plan.closing`, so that a deletion that nobody finished can be found.
     closes_since: int | None = None
+
+
+@model("plan_loss", home="region", key=("region",))
+class PlanLoss(Record, kw_only=True, frozen=True):
+    """The region went back and found too few deposits, so any stored plan may be outdated."""
+
+    region: str
+
+
+@model("found_plan", home="region", key=("project_id",))
+class FoundPlan(Record, kw_only=True, frozen=True):
+    """From a deposit that was left. It has yet to be compared with the directory."""
+
+    project_id: str
+    plan: Plan
 
 
 @model("network_join", home="region", key=("project_id", "site"))

@@ -86,9 +86,9 @@ def edited(before: Plan, edit: Edit, now_ms: int) -> Plan:
             raise Conflict(f"The id {item.id} is taken. Nothing was done.")
         if isinstance(item, Network):
             item = replace(item, number=_free_number(plan))
-        _put(plan, replace(item, created_at=now_ms, updated_at=now_ms))
+        put(plan, replace(item, created_at=now_ms, updated_at=now_ms))
     for item_id, fields in edit.patch.items():
-        _put(plan, replace(_patched(required(plan, Item, item_id), fields), updated_at=now_ms))
+        put(plan, replace(_patched(required(plan, Item, item_id), fields), updated_at=now_ms))
     for network_id, (seen_at, site) in edit.place.items():
         if required(plan, Network, network_id).site == seen_at:
             _move(plan, network_id, site)
@@ -169,7 +169,7 @@ def _patched(item: Any, fields: dict[str, Any]) -> AnyItem:
     return patched
 
 
-def _put(plan: Plan, item: AnyItem) -> None:
+def put(plan: Plan, item: AnyItem) -> None:
     match item:
         case Group():
             _check_group(item)

@@ -16,20 +16,22 @@ from skerry.models.directory import Project, Role
 from skerry.models.plans import (
     ALLOWED_KINDS,
     Allowed,
+    FoundPlan,
     Group,
     Join,
     Network,
     NetworkNames,
     Plan,
+    PlanLoss,
     Router,
     StoredPlan,
 )
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
-from skerry.networks import edits, ids, protocol
+from skerry.networks import edits, ids, protocol, remains
 from skerry.networks.allowances import allowance_of, highest, with_more
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
-from skerry.networks.recovery import PLANS, digest_of, digests_in, recover_plans
+from skerry.networks.recovery import PLANS, digest_of, digests_in, plan_in, recover_plans
 from skerry.recovery import DEPOSITS, Deposits
 from skerry.runtime.errors import Elsewhere, Forbidden, Invalid, SkerryError, Unavailable
 
@@ -160,8 +162,7 @@ class PlanHome:
 
     def _plan(self, reader: Reader, project_id: str) -> Plan:
         self._require_home(reader, project_id)
-        stored, names = reader.get(StoredPlan, project_id), reader.get(NetworkNames, project_id)
-        return replace(stored.plan if stored else Plan(), version=names.sequence if names else 0)
+        return plan_in(reader, self._homes.group, project_id)
 
     def _joins(self, reader: Reader, project_id: str) -> list[Join]:
         find, joins = self._homes.topology.find, reader.query(Join).where(project_id=project_id)
@@ -188,6 +189,7 @@ class PlanHome:
             limits=plan.limits,
             digest=digest,
             earlier_digests=tuple(earlier)[:DIGESTS_KEPT],
+            marks=remains.marks_of(plan),
             has_ports=any(join.has_ports for join in self._joins(reader, project_id)),
         )
 
@@ -197,7 +199,7 @@ class PlanHome:
         if homes.local.restored_at:
             while log.is_restoring(homes.local) or PLANS.is_pending(homes.local):
                 await asyncio.sleep(RETRY_S)
-            for kind in (StoredPlan, NetworkNames):
+            for kind in (StoredPlan, NetworkNames, FoundPlan):
                 rows = resumable(homes.local.query(kind))
                 found = (row.project_id for row in rows)  # type: ignore[attr-defined]
                 due |= dict.fromkeys(await homes.runtime.long_work.collect("", found), 0)
@@ -207,6 +209,12 @@ class PlanHome:
                 with suppress(SkerryError):
                     await homes.write_now(partial(self._mend, project_id, through))
                     del due[project_id]
+            if not due and (loss := homes.local.get(PlanLoss, homes.group)):
+                try:
+                    await homes.write_now(partial(_forget, loss))
+                except SkerryError:
+                    await asyncio.sleep(RETRY_S)
+                    continue
             self._has_news.clear()
             closing = homes.local.query(StoredPlan).where(closes_since__gte=0)
             due |= {stored.project_id: stored.plan.version for stored in closing}
@@ -216,5 +224,13 @@ class PlanHome:
         plan, names = self._plan(tx, project_id), tx.get(NetworkNames, project_id)
         closing = {key: at for key, at in plan.closing.items() if at > reopens_through}
         is_named = names and replace(names, revision=0) == self._names_of(tx, project_id, plan)
-        if closing != plan.closing or not is_named:
+        stored = tx.get(StoredPlan, project_id)
+        is_stored = stored and digest_of(stored.plan) == digest_of(plan)
+        if (stored or names) and (closing != plan.closing or not (is_named and is_stored)):
             self._store(tx, project_id, replace(plan, closing=closing))
+        if found := tx.get(FoundPlan, project_id):
+            tx.delete(found)
+
+
+def _forget(loss: PlanLoss, tx: Transaction) -> None:
+    tx.delete(loss)

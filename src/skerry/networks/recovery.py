@@ -1,22 +1,33 @@
 """Plans and joins are deposited. If those copies are lost too, a restored region asks every site.
 
-A site's plan is taken only if the directory has its digest, so none can forge a rule.
+A copy is taken whole only if the directory has its digest, so no site can forge a rule.
 """
 
 import hashlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
+from functools import partial
 from itertools import takewhile
 
 import msgspec
 
 from skerry.directory import log, project_region
 from skerry.directory.home import require_restored
-from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.plans import Join, NetworkNames, Plan, PlanCopy, Share, StoredPlan
+from skerry.mapper import Homes, Procedure, Reader, Record, Transaction, replace
+from skerry.models.plans import (
+    FoundPlan,
+    Join,
+    NetworkNames,
+    Plan,
+    PlanCopy,
+    PlanLoss,
+    Share,
+    StoredPlan,
+)
 from skerry.net.rpc import regions
+from skerry.networks import remains
 from skerry.networks.allowances import highest
 from skerry.networks.shares import as_join
-from skerry.recovery import DEPOSITS, Deposits, Resource, recover
+from skerry.recovery import DEPOSITS, Deposits, Found, Resource, Taking, recover
 from skerry.runtime.batches import until_full
 
 PLANS = Resource(
@@ -38,6 +49,16 @@ def digest_of(plan: Plan) -> bytes:
 def digests_in(names: NetworkNames | None) -> tuple[bytes, ...]:
     """The latest first."""
     return (names.digest, *names.earlier_digests) if names else ()
+
+
+def plan_in(reader: Reader, region: str, project_id: str) -> Plan:
+    """As its region has it, once every holder of a copy has answered."""
+    plan, names = _stored(reader, project_id), reader.get(NetworkNames, project_id)
+    if names and reader.row(PlanLoss, region):
+        found = reader.get(FoundPlan, project_id)
+        plan = found.plan if found and _is_later(found.plan, plan, names) else plan
+        plan = plan if digest_of(plan) == names.digest else remains.trimmed(plan, names)
+    return replace(plan, version=names.sequence if names else 0)
 
 
 def serve_shares(homes: Homes) -> None:
@@ -67,11 +88,20 @@ def recover_plans(homes: Homes, deposits: Deposits) -> None:
 
     def every_site(reader: Reader) -> list[str]:
         """But none if no project of this region has ever had a plan."""
+        if not reader.row(PlanLoss, homes.group):
+            return []
         own = (project_region(homes.topology, n.project_id) for n in reader.query(NetworkNames))
         may_have_any = log.is_restoring(reader) or homes.group in own
         return [site.name for site in homes.topology.served_sites() if may_have_any]
 
-    deposits.add(StoredPlan, Join, settles=PLANS)
+    def salvage(reader: Reader, found: Found) -> Iterator[Taking]:
+        yield partial(_put, PlanLoss(region=homes.group))
+        for row in found.records(StoredPlan):
+            is_news = row.plan != _stored(reader, row.project_id)
+            kept = FoundPlan(project_id=row.project_id, plan=row.plan)
+            yield partial(_put, kept) if is_news else None
+
+    deposits.add(StoredPlan, Join, PlanLoss, salvage=salvage)
     recover(homes, PLANS, every_site, collect, _merge, after=DEPOSITS)
 
 
@@ -85,8 +115,23 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
         granted=highest(known.granted, said.granted),
         returned=highest(known.returned, said.returned),
     )
-    own = digest_of((tx.get(StoredPlan, project_id) or StoredPlan(project_id=project_id)).plan)
-    later = takewhile(lambda digest: digest != own, digests_in(tx.get(NetworkNames, project_id)))
-    if plan and digest_of(plan) in later:
+    own, names = _stored(tx, project_id), tx.get(NetworkNames, project_id)
+    if plan and names and _is_later(plan, own, names):
         since = min(plan.closing.values(), default=None)
         tx.put(StoredPlan(project_id=project_id, plan=plan, closes_since=since))
+    elif plan and names and digest_of(own) not in digests_in(names):
+        plan = remains.with_items_of(site, plan, own, names)
+        tx.put(StoredPlan(project_id=project_id, plan=plan))
+
+
+def _is_later(copy: Plan, own: Plan, names: NetworkNames) -> bool:
+    return digest_of(copy) in takewhile(digest_of(own).__ne__, digests_in(names))
+
+
+def _stored(reader: Reader, project_id: str) -> Plan:
+    stored = reader.get(StoredPlan, project_id)
+    return stored.plan if stored else Plan()
+
+
+def _put(row: Record, tx: Transaction) -> None:
+    tx.put(row)

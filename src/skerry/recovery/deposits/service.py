@@ -39,6 +39,7 @@ class Deposits:
         self._now = homes.runtime.clock.monotonic
         self._kinds: list[type[Record]] = []
         self._merges: list[Merge] = []
+        self._salvages: list[Merge] = []
         self._settled: list[Resource] = []
         self._senders: dict[str, Sender] = {}
         self._sites: Sites = ()
@@ -51,9 +52,17 @@ class Deposits:
         homes.while_leading(self._lead)
 
     def add(
-        self, *kinds: type[Record], merge: Merge | None = None, settles: Resource | None = None
+        self,
+        *kinds: type[Record],
+        merge: Merge | None = None,
+        settles: Resource | None = None,
+        salvage: Merge | None = None,
     ) -> None:
-        """Deposit these tables. `settles` is how they are recovered if the copies are lost."""
+        """Deposit these tables. `settles` is how they are recovered if the copies are lost.
+
+        `salvage` is then given the best copy that is left, which may be outdated or empty.
+        """
+        self._salvages += [salvage] if salvage else []
         self._kinds += kinds
         self._merges += [merge] if merge else [partial(newer_wins, kind) for kind in kinds]
         self._settled += [settles] if settles else []
@@ -126,7 +135,7 @@ class Deposits:
     async def _lead(self) -> None:
         homes = self._homes
         try:
-            await TakingBack(homes, self._merges, self._settled).run()
+            await TakingBack(homes, self._merges, self._salvages, self._settled).run()
             while True:
                 with suppress(SkerryError):
                     if trustees := homes.local.get(Trustees, homes.group):

@@ -82,8 +82,10 @@ def newer_wins(kind: type[Record], reader: Reader, found: Found) -> Iterator[Tak
 
 
 class TakingBack:
-    def __init__(self, homes: Homes, merges: list[Merge], settled: list[Resource]) -> None:
-        self._homes, self._merges, self._settled = homes, merges, settled
+    def __init__(
+        self, homes: Homes, merges: list[Merge], salvages: list[Merge], settled: list[Resource]
+    ) -> None:
+        self._homes, self._merges, self._salvages, self._settled = homes, merges, salvages, settled
         known = homes.local.get(Trustees, homes.group)
         self._known = known.sites if known else ()
         self._shown: dict[str, Deposit] = {}
@@ -131,8 +133,12 @@ class TakingBack:
             if has_heard_all or held.trustees == self._known or to_show(held.trustees) > 1
         }
         if source := fullest_copy(credible):
-            await self._take(source, credible[source])
+            await self._take(self._merges, await self._read(source))
+            await homes.write_now(partial(self._finish, credible[source]))
         elif has_heard_all:
+            left = [(held.through, site) for site, held in credible.items() if held.trustees]
+            found = await self._read(max(left)[1]) if left else Found(Deposit(region=""), {})
+            await self._take(self._salvages, found)
             await homes.write_now(partial(self._finish, None))
         elif silent and waited_s >= FIRST_TRY_S:
             state = DEPOSITS.state(homes.local)
@@ -152,21 +158,22 @@ class TakingBack:
                 await asyncio.sleep(2 * RETRY_S)
         self._news.set()
 
-    async def _take(self, site: str, head: Deposit) -> None:
-        homes, tables = self._homes, defaultdict[bytes, list[bytes]](list)
+    async def _read(self, site: str) -> Found:
+        homes, head, tables = self._homes, self._shown[site], defaultdict[bytes, list[bytes]](list)
         place = Place(head.generation, head.through, b"")
         while page := await homes.read(site, READ, place, TIMEOUT_S):
             for key, row in page:
                 tables[key[: key.find(b"\0") + 1]].append(row)
             place = replace(place, after=page[-1][0])
-        for merge in self._merges:
+        return Found(head, tables)
+
+    async def _take(self, merges: list[Merge], found: Found) -> None:
+        homes = self._homes
+        for merge in merges:
             reader = Reader(homes.replica.view.frozen(), homes.rpc.identity)
-            steps = await homes.runtime.long_work.collect(
-                DEPOSITS.name, merge(reader, Found(head, tables))
-            )
+            steps = await homes.runtime.long_work.collect(DEPOSITS.name, merge(reader, found))
             for first in range(0, len(steps), ITEMS_AT_ONCE):
                 await asyncio.gather(*map(homes.write_now, steps[first : first + ITEMS_AT_ONCE]))
-        await homes.write_now(partial(self._finish, head))
 
     def _finish(self, head: Deposit | None, tx: Transaction) -> None:
         trustees = Trustees(region=self._homes.group, sites=head.trustees if head else ())

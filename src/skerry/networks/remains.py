@@ -1,0 +1,83 @@
+"""Making the best of outdated copies of a plan, by what the directory says of its latest version.
+
+The directory has a mark for each item, and for each switch that is on. That cannot bring an item
+back, but it shows what has been removed or switched off. Nothing here does any I/O.
+"""
+
+import hashlib
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from skerry.models.plans import (
+    AnyItem,
+    Group,
+    GroupRule,
+    Interface,
+    Network,
+    NetworkNames,
+    Plan,
+    Subnet,
+)
+from skerry.networks import edits
+from skerry.runtime.errors import SkerryError
+
+MARK_BYTES = 8
+_SWITCHES = ("is_up", "has_security", "has_dhcp", "has_gateway", "has_snat")
+
+
+def marks_of(plan: Plan) -> bytes:
+    return b"".join(
+        _mark(item, switch)
+        for item in plan.items.values()
+        for switch in ("", *_SWITCHES)
+        if not switch or getattr(item, switch, False)
+    )
+
+
+def trimmed(old: Plan, names: NetworkNames) -> Plan:
+    """It admits nothing that the latest did not. A group that `old` lacks has no rules."""
+    items = _lasting(old, names)
+    for group_id, name in names.groups.items():
+        items[group_id] = replace(items.get(group_id) or Group(id=group_id), name=name)
+    return Plan(items=items, limits=names.limits)
+
+
+def with_items_of(site: str, copy: Plan, own: Plan, names: NetworkNames) -> Plan:
+    """For a copy that no digest vouches for. A site is believed only about its own networks."""
+    plan, marks = Plan(items=_lasting(own, names)), _marks_in(names)
+    for item in copy.items.values():
+        if item.id not in plan.items and _mark(item) in marks:
+            with suppress(SkerryError):
+                if names.networks.get(_network_of(plan, item), site) == site:
+                    edits.put(plan, item)
+    return plan
+
+
+def _lasting(old: Plan, names: NetworkNames) -> dict[str, AnyItem]:
+    marks, items = _marks_in(names), dict[str, AnyItem]()
+    for item in (item for item in old.items.values() if _mark(item) in marks):
+        fields: dict[str, Any] = {s: _mark(item, s) in marks for s in _SWITCHES if hasattr(item, s)}
+        if isinstance(item, Network):
+            fields["site"] = names.networks[item.id]
+        items[item.id] = replace(item, **fields)
+    return items
+
+
+def _network_of(plan: Plan, item: AnyItem) -> str:
+    if isinstance(item, Interface):
+        item = edits.required(plan, Subnet, item.subnet_id)
+    return item.network_id if isinstance(item, Subnet) else item.id
+
+
+def _mark(item: AnyItem, switch: str = "") -> bytes:
+    """A rule never changes, so its mark covers all of it, and no site can forge one."""
+    ends = (item.router_id, item.subnet_id) if isinstance(item, Interface) else ()
+    said = item if isinstance(item, GroupRule) else (item.kind(), item.id, *ends, switch)
+    return hashlib.sha256(msgspec.msgpack.encode(said)).digest()[:MARK_BYTES]
+
+
+def _marks_in(names: NetworkNames) -> set[bytes]:
+    return {names.marks[at : at + MARK_BYTES] for at in range(0, len(names.marks), MARK_BYTES)}
