@@ -7,12 +7,13 @@ from contextlib import ExitStack
 
 import pytest
 
+from skerry.agent.guard.protocol import TAP_PREFIX
 from skerry.lab.catalog import BOOTABLE_IMAGE
 from skerry.lab.client import SERVERS
 from skerry.networks.ids import EXTERNAL_NETWORK
 from tests.agent.machines import need_networks, need_real_guests
 from tests.lab.guests import SITE
-from tests.lab.test_isolation import AGENTS, HOSTS, Site
+from tests.lab.test_isolation import AGENTS, HOSTS, MACHINES, Site
 from tests.lab.waiting import eventually
 
 pytestmark = pytest.mark.slow
@@ -158,3 +159,21 @@ def test_networks_groups_and_floating_addresses_hold_through_a_cut_and_restarts(
     }
     site.send("red", "DELETE", f"{nics}/{made.json['interfaceAttachment']['port_id']}").expect(202)
     site.expect(red1=APART["red1"])
+
+
+def test_a_guest_that_was_saved_before_it_let_go_of_a_nic_resumes(make_real_fleet, tmp_path):
+    need_real_guests(), need_networks()
+    with ExitStack() as stack:
+        site = TenantSite(make_real_fleet(sites=1, hosts=2, driver="libvirt"), stack, tmp_path)
+        site.make("red", "security_group", name="web")
+        site.launch_on("red", 1, site.subnet("red", "192.168.1.0/24"))
+        tenant, server_id = site.servers["red1"]
+        path = f"{SERVERS}/{server_id}"
+        # It is still booting, and so does not hear that its NIC is to go.
+        site.send("red", "DELETE", f"{path}/os-interface/{site.port_of('red1')}").expect(202)
+        site.send("red", "POST", f"{path}/action", {"suspend": None}).expect(202)
+        tenant.wait_for(SITE, server_id, "SUSPENDED")
+        lists = [[*site.inside(each), "ip", "link"] for each in MACHINES.values()]
+        eventually(lambda: not any(TAP_PREFIX in str(subprocess.check_output(c)) for c in lists))
+        site.send("red", "POST", f"{path}/action", {"resume": None}).expect(202)
+        tenant.wait_for(SITE, server_id, "ACTIVE")

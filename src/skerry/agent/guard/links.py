@@ -54,17 +54,18 @@ def listed() -> dict[str, Any]:
     return {link["ifname"]: link for link in json.loads(run("ip", "-json", "link"))}
 
 
-def connect(site_bridge: str, filters: Filters) -> dict[str, int]:
+def connect(site_bridge: str, filters: Filters, saved_taps: frozenset[str]) -> dict[str, int]:
     """Make the links match, and return their MTUs. One joins a bridge only once it has its gate."""
     found = listed()
     if site_bridge not in found:
         raise ToolFailure(f"It has no bridge {site_bridge}")
     places = _places(site_bridge, found[site_bridge]["mtu"], filters)
+    places |= dict.fromkeys(sorted(saved_taps - places.keys()), places[INNER_END])
     # Any user could attach to a tap that has no owner.
     made = {
         BRIDGE: f"link add {BRIDGE} type bridge nf_call_iptables 1 mcast_snooping 0",
         INNER_END: f"link add {INNER_END} type veth peer name {OUTER_END} address {LAST_MAC}",
-    } | {tap: f"tuntap add {tap} mode tap user 0" for tap in map(tap_of, filters.ports)}
+    } | {tap: f"tuntap add {tap} mode tap user 0" for tap in places if tap.startswith(TAP_PREFIX)}
     changes = [command for name, command in made.items() if name not in found]
     changes += [f"link delete {name}" for name in found.keys() - places if _is_spare(found[name])]
     _batch("ip", changes)

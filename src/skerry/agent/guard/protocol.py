@@ -18,6 +18,7 @@ ANSWER_WITHIN_S = 10.0
 DEFAULT_SOCKET = Path("/var/lib/skerry-guard/socket")
 
 LinkName = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._-]{1,15}\Z")]
+TapName = Annotated[str, msgspec.Meta(pattern=rf"\A{TAP_PREFIX}[0-9a-f]{{12}}\Z")]
 
 
 class Order(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -28,6 +29,8 @@ class Order(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     kept: frozenset[str] = frozenset()
     # The host's end of its tunnels, if its routes are not to choose that.
     tunnel_address: str | None = None
+    # A saved guest needs these to resume. Those that are no port's pass nothing.
+    saved_taps: frozenset[TapName] = frozenset()
 
     def __post_init__(self) -> None:
         if self.tunnel_address is not None:

@@ -107,7 +107,8 @@ class Guard:
                 self._generation = before + 1
             self._tunnels.match(filters.networks, order.tunnel_address, set(_indexes()))
             self._routers.make_links(filters.routers, set(_indexes()))
-            self._routers.set_up(filters.routers, links.connect(order.site_bridge, filters))
+            mtus = links.connect(order.site_bridge, filters, order.saved_taps)
+            self._routers.set_up(filters.routers, mtus)
             self.dhcp.match(filters, _indexes())
             if not links.BRIDGE_HOOKS.exists():
                 raise ToolFailure("Its kernel has not loaded br_netfilter")

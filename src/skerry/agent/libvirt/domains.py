@@ -207,6 +207,18 @@ class Domains:
             if self._find(server_id) and domain.isPersistent():
                 domain.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_MANAGED_SAVE)
 
+    def saved_taps(self, host: str, server_id: str) -> frozenset[str]:
+        """Those of the NICs that it had when its memory was saved, if it was."""
+        domain = self._own(host, server_id)
+        if domain is None or domain.isActive() or not domain.hasManagedSaveImage():
+            return frozenset()
+        # Saved memory that cannot be read is for its start to deal with.
+        with contextlib.suppress(libvirt.libvirtError):
+            saved = ElementTree.fromstring(domain.managedSaveGetXMLDesc())
+            targets = saved.findall("devices/interface/target[@managed='no']")
+            return frozenset(target.get("dev", "") for target in targets)
+        return frozenset()
+
     def replug(self, host: str, server_id: str, ports: StoredPorts) -> bool:
         """Whether it needs no more. One that is off gets its NICs when it starts."""
         domain = self._own(host, server_id)

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 
 from msgspec.structs import replace
 
@@ -44,6 +45,7 @@ class Ports:
         self._news: FilterNews | None = None
         self._outcome = Outcome()
         self._turn = asyncio.Lock()
+        self._saved_taps: frozenset[str] = frozenset()
 
     @property
     def trouble(self) -> str | None:
@@ -59,6 +61,18 @@ class Ports:
     def follow(self, rpc: Rpc, hosts: list[str]) -> None:
         if self._settings.bridge:
             self._runtime.spawn(self._follow(rpc, frozenset(hosts)), "follow filters")
+
+    @asynccontextmanager
+    async def providing(self, taps: frozenset[str]) -> AsyncIterator[None]:
+        """A guest may have been saved before it let go of a NIC that was detached."""
+        self._saved_taps |= taps
+        try:
+            deadline = (now := self._runtime.clock.monotonic)() + PORT_WITHIN_S
+            while taps and not await self._enforce() and now() < deadline:
+                await asyncio.sleep(RETRY_S)
+            yield
+        finally:
+            self._saved_taps -= taps
 
     async def require(self, guest: Guest) -> Guest:
         """Return once its filters are in force, so that it may start, with the ports that it has.
@@ -113,7 +127,7 @@ class Ports:
             news, before = self._news, self.trouble
             if news is not None:
                 kept = frozenset(self._held() - news.barred)
-                order = replace(order, filters=news.filters, kept=kept)
+                order = replace(order, filters=news.filters, kept=kept, saved_taps=self._saved_taps)
             self._outcome = await enforce(self._settings.guard, order)
             if self.trouble != before:
                 log.warning("filtering: %s", self.trouble or "works again")

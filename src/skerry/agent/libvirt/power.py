@@ -53,6 +53,7 @@ class PowerSwitch:
             await self.cut(key)
         if key in self._calls:
             raise Stuck
+        is_starting, taps = False, frozenset[str]()
         within_s, turns = CHANGE_WITHIN_S + guest.shape.ram_mb / LEAST_MB_PER_S, None
         if await self._daemon.call(Domains.has_qemu, *key):
             if await self._daemon.call(Domains.power, *key) == guest.power:
@@ -60,10 +61,13 @@ class PowerSwitch:
             if not await _take(turns := self._changes, within_s):
                 raise GuestFailure("Its host is held up by other guests. Nothing was done.")
         elif guest.power != "stopped":
-            guest = await self._ports.require(guest)
-        call = self._begin(key, turns, Domains.set_power, key[0], guest, files, before_running)
-        call.add_done_callback(lambda _: self._hotplug.forget(guest.server_id))
-        await self._finish(call, lambda waited_s: waited_s >= within_s)
+            is_starting, taps = True, await self._daemon.call(Domains.saved_taps, *key)
+        async with self._ports.providing(taps):
+            if is_starting:
+                guest = await self._ports.require(guest)
+            call = self._begin(key, turns, Domains.set_power, key[0], guest, files, before_running)
+            call.add_done_callback(lambda _: self._hotplug.forget(guest.server_id))
+            await self._finish(call, lambda waited_s: waited_s >= within_s)
 
     async def shut_down(self, key: Key, is_wanted: Callable[[], bool]) -> None:
         """The button is pressed again and again, as a guest that is still booting ignores it.
