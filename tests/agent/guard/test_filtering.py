@@ -1,5 +1,6 @@
 """What a guard lets through, frame by frame."""
 
+import re
 import signal
 import socket
 
@@ -154,6 +155,31 @@ def test_a_connection_outlives_a_change_of_other_ports(wire):
     assert wire.send("wire", packet(ROUTER, RED_1, port=5000, source_port=53)) == {"red1"}
 
 
+def test_a_change_leaves_other_groups_rules_alone_and_ends_as_a_whole_load_does(wire):
+    def listed(options=""):
+        text = wire.shell(f"nft {options} list ruleset")
+        return sorted(re.findall(r"^\t\w.*?^\t}", text, re.MULTILINE | re.DOTALL))
+
+    def large_chains():
+        """Their handles show whether they have been written again."""
+        return [chain for chain in listed("--handle") if "port 1999" in chain]
+
+    large = with_red_2_in(*(Rule("ingress", TCP, (n, n)) for n in range(1900, 2000)))
+    wire.order(large)
+    assert (before := large_chains())
+    red, without_blue = GROUPS["red"], {k: p for k, p in large.ports.items() if k != "blue"}
+    for ports, groups in (
+        (large.ports, {"a": red, "red": replace(red, senders=((7, "10.1.0.0/24"),))}),
+        (without_blue, {"red": replace(red, members=(RED_1,), senders=((7, "10.1.0.0/25"),))}),
+        (without_blue, {"red": replace(red, senders=((7, "10.1.0.0/25"), (8, "10.1.0.9/32")))}),
+    ):
+        assert not wire.order(Filters(ports, large.groups | groups)).error
+        assert large_chains() == before
+    by_steps = listed()
+    wire.shell("nft flush ruleset")
+    eventually(lambda: listed() == by_steps)
+
+
 def test_a_member_that_sends_to_another_by_way_of_the_gateway_reaches_it(wire):
     """As one does that was built before its network grew."""
     routed = packet(RED_1, replace(RED_2, mac=ROUTER.mac))
@@ -195,8 +221,8 @@ def test_a_guest_sends_only_as_itself(wire):
     honest = packet(BLUE, flooded)
     assert {"open", "wire"} <= wire.send("blue", honest) & wire.send("blue", arp(BLUE, OPEN))
     for forged in (
-        packet(replace(BLUE, address=RED_1.address), flooded),
-        packet(replace(BLUE, mac=RED_1.mac), flooded),
+        *(packet(replace(BLUE, address=RED_1.address), to) for to in (OPEN, flooded)),
+        *(packet(replace(BLUE, mac=RED_1.mac), to) for to in (OPEN, flooded)),
         arp(BLUE, OPEN, claimed=replace(BLUE, address=ROUTER.address)),
         arp(BLUE, OPEN, claimed=replace(BLUE, mac=RED_1.mac)),
         arp(replace(BLUE, mac=RED_1.mac), OPEN, claimed=BLUE),

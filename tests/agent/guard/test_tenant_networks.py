@@ -74,6 +74,8 @@ class Site:
             ip link set site0 address 02:00:00:00:00:fb""")
         for wire, end in zip(wires, ENDS, strict=True):
             wire.shell(f"ip address add {end}/24 dev site0; ip link set cable up master site0")
+        # Or a tunnel's first packet may wait a second for the hosts to ask for each other again.
+        wires[0].shell(f"timeout 20 sh -c 'until busybox ping -c 1 -W 1 {ENDS[1]}; do :; done'")
 
     def order(self, floating=None, own=None, **changes):
         """`changes` give some guests' ports other fields. `own` is a group that they may name."""

@@ -35,12 +35,10 @@ class ToolFailure(Exception):
     pass
 
 
-def run(*command: str, lines: Iterable[str] = ()) -> str:
+def run(*command: str, lines: Iterable[str] = (), within_s: float = TOOL_TIMEOUT_S) -> str:
     text = "".join(f"{line}\n" for line in lines)
     try:
-        done = subprocess.run(
-            command, input=text, capture_output=True, text=True, timeout=TOOL_TIMEOUT_S
-        )
+        done = subprocess.run(command, input=text, capture_output=True, text=True, timeout=within_s)
     except (OSError, subprocess.TimeoutExpired) as error:
         raise ToolFailure(f"Its guard cannot run `{command[0]}`: {error}") from None
     if done.returncode:

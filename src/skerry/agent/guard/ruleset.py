@@ -9,11 +9,13 @@ when the rule that allowed it goes. The tracker knows a connection by addresses,
 project to another, so each is signed by the guest that began it, and only that guest gets replies.
 """
 
+import hashlib
 from collections.abc import Iterable, Iterator
 from ipaddress import IPv4Address, IPv4Network
 
 from skerry.agent.guard import names
 from skerry.agent.guard.links import PASSED
+from skerry.agent.guard.loading import Part, Parts
 from skerry.agent.guard.names import INNER_END, OUTER_END
 from skerry.agent.guard.protocol import TAP_PREFIX, tap_of
 from skerry.models.filters import (
@@ -55,20 +57,19 @@ def zones_for(filters: Filters, old: dict[int, int]) -> dict[int, int]:
     return zones
 
 
-def ruleset(filters: Filters, zones: dict[int, int]) -> str:
-    """One transaction, which replaces both tables."""
+def ruleset(filters: Filters, zones: dict[int, int]) -> Parts:
     open_ports = [(tap_of(key), port) for key, port in sorted(filters.ports.items()) if port.groups]
     slots = dict(enumerate(open_ports, UPLINK_SLOT + 1))
-    numbers = {name: number for number, name in enumerate(sorted(filters.groups))}
+    # A group keeps its number, so that its chains stay as they are when others come and go.
+    numbers = {
+        name: int.from_bytes(hashlib.sha256(name.encode()).digest()[:16])
+        for name in sorted(filters.groups)
+    }
     tables = {
         "bridge": _bridge_table(slots, filters, numbers),
         "ip": _ip_table(slots, filters, numbers, zones),
     }
-    lines = []
-    for family, body in tables.items():
-        table = f"table {family} skerry"
-        lines += [table, f"delete {table}", f"{table} {{", *body, "}"]
-    return "\n".join(lines) + "\n"
+    return {Part.of(family, text): text for family, body in tables.items() for text in body}
 
 
 def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> Iterator[str]:

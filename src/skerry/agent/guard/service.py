@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 from pyroute2 import NetlinkError
 
-from skerry.agent.guard import links
+from skerry.agent.guard import links, loading
 from skerry.agent.guard.announcements import announce
 from skerry.agent.guard.dhcp import Dhcp
 from skerry.agent.guard.links import ToolFailure
@@ -42,8 +42,10 @@ class Guard:
         self._tunnels, self._routers, self.dhcp = Tunnels(), Routers(), Dhcp()
         # The ports whose guests have been announced since they last started.
         self._announced: set[str] = set()
-        # The firewall's generation just after it took those filters. None if it has yet to.
+        # The firewall's generation just after it took `_loaded`. None if it has yet to.
         self._generation: int | None = None
+        self._loaded: loading.Parts = {}
+        self._loaded_filters: Filters | None = None
         self._error: str | None = None
         # The file may be cut short. No port is open then, until the agent's next order.
         with suppress(FileNotFoundError, msgspec.DecodeError):
@@ -67,7 +69,7 @@ class Guard:
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
             return Outcome(f"Its guard refuses the order: {error}")
         if (order := replace(order, filters=filters, kept=frozenset())) != self._order:
-            self._order, self._generation = order, None
+            self._order = order
             self._save(order)
         self._apply(order)
         known = {
@@ -98,13 +100,18 @@ class Guard:
         except OSError as error:
             log.warning("cannot save the filters: %s", error)
 
+    def _load(self, filters: Filters) -> None:
+        is_untouched = (before := _generation()) == self._generation
+        if not is_untouched or filters != self._loaded_filters:
+            self._generation, self._zones = None, zones_for(filters, self._zones)
+            parts = ruleset(filters, self._zones)
+            self._generation = before + loading.load(parts, self._loaded if is_untouched else {})
+            self._loaded, self._loaded_filters = parts, filters
+
     def _apply(self, order: Order) -> None:
         error, filters = None, self._filters
         try:
-            if (before := _generation()) != self._generation:
-                self._generation, self._zones = None, zones_for(filters, self._zones)
-                links.run("nft", "-f", "-", lines=[ruleset(filters, self._zones)])
-                self._generation = before + 1
+            self._load(filters)
             self._tunnels.match(filters.networks, order.tunnel_address, set(_indexes()))
             self._routers.make_links(filters.routers, set(_indexes()))
             mtus = links.connect(order.site_bridge, filters, order.saved_taps)
