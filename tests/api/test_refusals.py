@@ -7,10 +7,14 @@ import pytest
 
 from skerry.compute.protocol import HOLD_S
 from skerry.compute.sessions import ROUND_S
+from skerry.directory.log import entry_key
 from skerry.models.directory import LogEntry
 from skerry.models.hosts import Host
+from skerry.models.plans import Join, NetworkNames, Plan
+from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.quota import Ledger
 from skerry.models.servers import Server
+from skerry.networks.recovery import digest_of, digests_in
 from skerry.runtime.admission import Admission
 from tests.api.route_table import CASES
 from tests.api.things import Things
@@ -18,9 +22,18 @@ from tests.api.things import Things
 CHANGES = [case for case in CASES if case.method not in ("GET", "HEAD") and case.status < 300]
 
 
+def only_notes_ports(local, entry):
+    """Lists are told of a site before its first port. A refusal must take that back."""
+    names = entry.kind == NetworkNames.schema.name and local.get(NetworkNames, *entry_key(entry))
+    return names and digests_in(names) == (digest_of(Plan()),)
+
+
 def state(fleet):
     return [
-        [local.query(kind).all() for kind in (Server, Host, LogEntry)]
+        [local.query(kind).all() for kind in (Server, Host, PortRow, FloatingRow)]
+        + [entry for entry in local.query(LogEntry) if not only_notes_ports(local, entry)]
+        + [names.project_id for names in local.query(NetworkNames) if names.has_ports]
+        + [(join.project_id, join.site) for join in local.query(Join) if join.has_ports]
         + [(ledger.limit, ledger.reserves) for ledger in local.query(Ledger)]
         for local in (fleet.leader(group).program.homes.local for group in fleet.groups)
     ]
@@ -31,8 +44,8 @@ def state(fleet):
 def test_a_change_that_is_shed_part_way_is_refused_only_if_nothing_was_done(
     make_fleet, case, monkeypatch, request
 ):
-    if str(case) in ("POST /network/v2.0/ports", "POST /network/v2.0/floatingips"):
-        reason = "The region first logs that the project may have ports"
+    if str(case) == "POST /network/v2.0/ports":
+        reason = "Its network has no hint, and is first given a site"
         request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     replicas = 3 if "{staged_image}" in case.path else 1  # An upload needs two machines.
     fleet = make_fleet(sites=4, regions=2, replicas=replicas, workers=1)

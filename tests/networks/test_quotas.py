@@ -50,3 +50,15 @@ def test_what_a_cut_site_may_hold_is_neither_given_out_nor_called_used_up(fleet,
     fleet.world.run_for(15)
     statuses = [begin_at(neutron, site, "port").result().status for site in (FAR, "site-002", FAR)]
     assert statuses == [201, 201, 409]
+
+
+@pytest.mark.parametrize("kind", ["port", "floatingip"])
+def test_no_list_goes_on_asking_a_site_that_refused_the_first(fleet, neutron, kind):
+    fleet.tenant.boot(site="site-001", networks="auto")
+    before = neutron.ids(kind)
+    neutron.set_limits(**{kind: 0}).expect(200)
+    begin_at(neutron, FAR, kind).result().expect(409)
+    fleet.world.run_for(10)
+    fleet.cut(FAR)
+    fleet.world.run_for(10)
+    assert neutron.ids(kind) == before

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from skerry.directory import Tokens, project_region
-from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
+from skerry.mapper import Homes, Reader, Record, RecordChange, Transaction, replace
 from skerry.mapper.ages import some_of
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
@@ -34,6 +34,7 @@ from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
 from skerry.networks.allowances import has_room, highest, idle_in, with_more
 from skerry.networks.protocol import Inquiry, Readiness, Standing, Statement, Want
+from skerry.runtime import errands
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
@@ -92,6 +93,8 @@ class Copier:
     async def _prepare(self, _: Identity, asked: tuple[str, Readiness]) -> str | None:
         token, (project_id, kind) = asked[0], (asked[1].project_id, asked[1].needs_room_for)
         await self._admit(token, project_id)
+        if asked[1].for_ports and not shares.share_of(self._homes.local, project_id).ports_at:
+            self._homes.runtime.spawn(self._undo_if_unused(project_id), "await a first port")
         await self._homes.write_now(lambda tx: shares.join(tx, project_id, asked[1].for_ports))
         if (project_id, kind) not in self._next_rounds:
             self._homes.runtime.spawn(self._run_rounds(project_id, kind), "prepare for a project")
@@ -102,6 +105,20 @@ class Copier:
         if refusal is None or isinstance(refusal, Unavailable):
             return refusal.message if refusal else None
         raise refusal
+
+    async def _undo_if_unused(self, project_id: str) -> None:
+        """Lists must ask a site before it stores a first port, and that port may yet be refused."""
+
+        def undo(tx: Transaction) -> None:
+            self._holders.require_all_known(tx)
+            share, names = shares.share_of(tx, project_id), shares.names_in(tx, project_id)
+            is_used = share.used or _has_any(tx, project_id, PortRow, FloatingRow)
+            if share.ports_at and not (is_used or self._homes.site in names.networks.values()):
+                tx.put(share, ports_at=0, turn=tx.revision, returned=share.granted)
+
+        await asyncio.sleep(errands.TIMEOUT_S)
+        with suppress(SkerryError):
+            await self._homes.write_now(undo)
 
     async def _run_rounds(self, project_id: str, kind: Allowed | None) -> None:
         """One exchange at a time, which serves all who began to wait before it."""
@@ -311,11 +328,14 @@ class Copier:
 
     def _leave(self, project_id: str, tx: Transaction) -> None:
         self._holders.require_all_known(tx)
-        kinds = (Use, PortRow, FloatingRow, ChangedItem)
-        is_used = any(tx.query(kind).where(project_id=project_id).first() for kind in kinds)
+        is_used = _has_any(tx, project_id, Use, PortRow, FloatingRow, ChangedItem)
         if not (is_used or self._is_meant(shares.names_in(tx, project_id))):
             share = shares.share_of(tx, project_id)
             tx.put(share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted)
+
+
+def _has_any(reader: Reader, project_id: str, *kinds: type[Record]) -> bool:
+    return any(reader.query(kind).where(project_id=project_id).first() for kind in kinds)
 
 
 def _take(turn: int, standing: Standing, tx: Transaction) -> None:

@@ -32,6 +32,7 @@ from skerry.networks import edits, ids, protocol, remains
 from skerry.networks.allowances import allowance_of, highest, with_more
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
 from skerry.networks.recovery import PLANS, digest_of, digests_in, plan_in, recover_plans
+from skerry.networks.shares import names_in
 from skerry.recovery import DEPOSITS, Deposits
 from skerry.runtime.errors import Elsewhere, Forbidden, Invalid, SkerryError, Unavailable
 
@@ -146,8 +147,8 @@ class PlanHome:
         # A project that never existed gets no rows.
         if join != before and (plan.version or tx.row(Project, project_id)):
             tx.put(join)
-            names = tx.get(NetworkNames, project_id)
-            if join.has_ports and not (names and names.has_ports):
+            has_ports = any(each.has_ports for each in (join, *others))
+            if has_ports != names_in(tx, project_id).has_ports:
                 plan = self._store(tx, project_id, plan)
         news = None if plan.version == statement.version else plan
         overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)

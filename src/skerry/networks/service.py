@@ -19,7 +19,7 @@ from skerry.networks.allowances import allowance_of
 from skerry.networks.copier import STEP_S, recall
 from skerry.networks.edits import Edit
 from skerry.networks.protocol import Awaited, Change, Clearance, Inquiry, Readiness
-from skerry.networks.recovery import digest_of
+from skerry.networks.recovery import digest_of, digests_in
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, SkerryError, Unavailable
 
@@ -28,6 +28,7 @@ T = TypeVar("T")
 # With less time left, a write could only end in doubt.
 LAST_TRY_S = 1.0
 MAX_KEPT_PLANS = 64
+_NEVER_EDITED = (digest_of(Plan()),)
 
 
 class Networks:
@@ -55,9 +56,9 @@ class Networks:
     async def plan(self, caller: Caller, project_id: str) -> Plan:
         """As recent as `names`."""
         caller.require("reader", project_id)
-        homes, version = self._homes, self.names(project_id).sequence
-        if not version:
-            return Plan()
+        homes, names = self._homes, self.names(project_id)
+        if not (version := names.sequence) or digests_in(names) == _NEVER_EDITED:
+            return Plan(version=version)
         plan = self._kept.get(project_id)
         if plan is None or plan.version < version:
             plan = shares.copy_of(homes.local, project_id)
