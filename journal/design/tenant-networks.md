@@ -59,6 +59,12 @@ A namespace is held by the guard's descriptor, and not by a mount, so nothing is
 Two guesses were wrong. Announcing a moved guest on the uplink was not enough, as the host's own bridge had learned the old place too. And a router's port that showed `DOWN`
 while its router was down made Tempest wait for five minutes, so it is always `ACTIVE`.
 
+## Large rule sets
+
+At first every change replaced both of a host's tables. With one group of 1,000 rules that name a remote group, `nft` took 0.4 s on a busy machine. Three such projects took 1.2 s,
+and ten took 4.6 s, where the guard gave up at 8 s. Writing single ports without braces gained nothing (4.3 s). Merging rules into sets was not built, as rules that
+differ in both prefix and port do not merge. Now a group's chains are named by a hash of its name, and the guard loads only the chains and sets that differ.
+
 ## Lists of ports
 
 A port with no server is in no index, so a list asks each site that holds the project's, after asking the region which those are. That is two round trips where a listing of
