@@ -136,7 +136,7 @@ class Reads:
         if reply.status == 404:
             self.not_found(server_id, began)
         elif reply.status == 200 and reply.server["status"] == "UNKNOWN":
-            self._check_row(reply.server, self._as_of(reply.server["skerry:age_ms"], began))
+            self._check_row(reply.server, self._as_of(reply, reply.server["skerry:age_ms"], began))
         elif reply.status == 200:
             self._check_row(reply.server, began, "reads are linearizable")
 
@@ -153,14 +153,14 @@ class Reads:
             raise Violation("a listing is within its bound", str(freshness))
         if len(rows) != len(reply.json["servers"]):
             raise Violation("a listing has each server once", str(reply))
-        as_of = self._as_of(freshness["age_ms"], began)
+        as_of = self._as_of(reply, freshness["age_ms"], began)
         for row in rows.values():
             is_unavailable = row["OS-EXT-AZ:availability_zone"] in freshness["unavailable_sites"]
             if row["status"] == "UNKNOWN" and not is_unavailable:
                 raise Violation("a listing names its unavailable sites", f"{row} in {freshness}")
             if row["tenant_id"] != project_id:
                 raise Violation("a listing keeps to its project", str(row))
-            row_as_of = self._as_of(row["skerry:age_ms"], began)
+            row_as_of = self._as_of(reply, row["skerry:age_ms"], began)
             self._check_row(row, row_as_of if is_unavailable else max(row_as_of, as_of))
         # A page that has a next one answers for every id from its last on.
         oldest = min(rows, default=None) if reply.json.get("servers_links") else ""
@@ -205,9 +205,9 @@ class Reads:
         evidence = f"{wanted} on top of {records.total_use(project_id)} got {reply}"
         raise Violation("403 means that the quota is used up", evidence)
 
-    def _as_of(self, age_ms: int, began: float) -> float:
+    def _as_of(self, reply: Reply, age_ms: int, began: float) -> float:
         """An age of 0 means linearizable: true at some moment while the client waited."""
-        return self._world.now - age_ms / 1000 if age_ms else began
+        return min(reply.sent_at, self._world.now) - age_ms / 1000 if age_ms else began
 
     def _check_row(self, row: dict[str, Any], since: float, promise: str = "ages are true") -> None:
         shown = row["name"], row["flavor"]["vcpus"], row["locked"]

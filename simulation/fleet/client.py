@@ -1,6 +1,7 @@
 """A user of the HTTP API, without the sockets."""
 
 import asyncio
+import math
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
@@ -32,6 +33,8 @@ class Reply:
     status: int
     body: bytes
     headers: dict[str, str] = field(repr=False)
+    # When the node sent it. On a starved core its client, which shares that core, gets it later.
+    sent_at: float = field(default=math.inf, repr=False, compare=False)
 
     @cached_property
     def json(self) -> Any:
@@ -219,12 +222,12 @@ async def _handle(fleet: "Fleet", process: Process, request: Request) -> Reply:
         inflow.end()
         request.body = b""
     door = process if process.parent else fleet.crews[process.name].pool
-    door.handle(request, lambda r: answered.done() or answered.set_result(r))
-    response = await answered
+    door.handle(request, lambda r: answered.done() or answered.set_result((r, fleet.world.now)))
+    response, sent_at = await answered
     if isinstance(response, Outflow):
         try:
             response.body += b"".join([piece async for piece in response.rest])
         except SkerryError as error:
             raise ConnectionResetError(f"the download was broken off: {error}") from None
     headers = {name.lower(): value for name, value in response.headers.items()}
-    return Reply(response.status, response.body, headers)
+    return Reply(response.status, response.body, headers, sent_at)
