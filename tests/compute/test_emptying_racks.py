@@ -187,6 +187,20 @@ def test_a_group_keeps_its_new_disks_if_their_host_is_fenced_as_it_starts_there(
     site.assert_books_balance()
 
 
+def test_a_host_that_a_group_has_yet_to_reach_can_be_unfenced(office, site):
+    ids = group_on(site, HOST_1, "c1", "c2")
+    site.misbehave(change_ms=5000)
+    site.run(site.hosts.drain(None, site.host(HOST_1)))
+    site.world.run_for(0.5)
+    move = site.store.get(Server, ids[0]).move
+    assert move.stage == "leaving_together"
+    for is_fenced in (True, False):
+        site.change(move.target, fenced=is_fenced)
+    site.world.run_for(60)
+    assert len({tuple(site.powers_of(each).items()) for each in ids}) == 1
+    site.assert_books_balance()
+
+
 def test_an_evacuated_group_finds_memory_for_all_its_members(office, site):
     ids = group_on(site, HOST_1, "c4", new_flavor(site.fleet, "large", 1, 40 << 10))
     other = boot_on(site, HOST_4)

@@ -13,6 +13,7 @@ from skerry.directory import log
 from skerry.mapper import Reader
 from skerry.models.directory import ServerGroup
 from skerry.models.group_moves import GroupMove
+from skerry.models.group_moves import GroupMove
 from skerry.models.hosts import Claim, Stranded
 from skerry.models.servers import GroupRule, Server, WaitingBoot
 from skerry.runtime.errors import Conflict
@@ -106,12 +107,15 @@ def left_behind(reader: Reader, host: str) -> list[str]:
     members = (server for _, server in grouped.join("server_id", Server))
     bound = [server for server in members if is_bound_elsewhere(reader, server, host)]
     group_ids = {server.group.id for server in bound if server.group}
-    whole = {each for each in group_ids if _all_rest_on(reader, each, host)}
+    whole = {each for each in group_ids if _is_whole(reader, each, host)}
     return [server.id for server in bound if server.group_id not in whole]
 
 
-def _all_rest_on(reader: Reader, group_id: str, host: str) -> bool:
-    """Other hosts then have only the older disks of unconfirmed moves."""
+def _is_whole(reader: Reader, group_id: str, host: str) -> bool:
+    """It is still on its way there as one, or other hosts have only its older disks."""
+    party = reader.get(GroupMove, group_id)
+    if party and party.target == host and party.verdict != "on":
+        return True
     held = reader.query(Claim).where(group_id=group_id).join("server_id", Server)
     return all(server.host == host and not (server.move and server.task) for _, server in held)
 
