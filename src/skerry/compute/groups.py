@@ -13,7 +13,6 @@ from skerry.directory import log
 from skerry.mapper import Reader
 from skerry.models.directory import ServerGroup
 from skerry.models.group_moves import GroupMove
-from skerry.models.group_moves import GroupMove
 from skerry.models.hosts import Claim, Stranded
 from skerry.models.servers import GroupRule, Server, WaitingBoot
 from skerry.runtime.errors import Conflict
