@@ -61,3 +61,8 @@ The profile is flat, and half of it is transactions' bodies and their frame. The
 5%. The search for a spare address took 2% in two profiles, and is now skipped when that table is empty. Only moving the
 bodies to workers can halve the rest. A prepared transaction can travel as one more field of `Batched`, and a write that
 the leader doubts already has what it needs to run there.
+
+`experiments/leader_profile/show.py` divides the leader's time by job under the whole mix of calls. At 330 launches a
+second on four crowded cores, with one worker at each node, a life cost 1,304 µs. Bodies and their frame took 481, TLS,
+calls and the event loop 349, agents' sessions 108, Raft 104, applying 90 and its worker 81. That is one run, and a leader
+with more workers will differ.
