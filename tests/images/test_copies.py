@@ -55,6 +55,15 @@ def test_a_cut_site_boots_an_image_that_is_staged_there_and_no_other(fleet):
     assert "Stage an image" in tenant.wait_for(second, "ERROR", 60).server["fault"]["message"]
 
 
+def test_a_file_that_has_gone_is_not_counted_as_a_copy_and_is_fetched_again(fleet):
+    settled(fleet, image_id := uploaded(fleet.tenant))
+    node = fleet.nodes("site-001")[0]
+    del node.drive.files[files_on(node, image_id)[0]]
+    for copies in 2, 3:
+        assert fleet.tenant.get(staging_url(image_id, "site-001")).json["site"]["copies"] == copies
+        fleet.world.run_for(10)
+
+
 def test_each_staged_site_counts_against_the_quota_until_it_is_unstaged(fleet):
     tenant = fleet.tenant
     site = settled(fleet, image_id := uploaded(tenant))

@@ -132,6 +132,8 @@ def test_a_bad_file_is_refused_with_its_cause_and_nothing_is_kept(fleet):
         ("raw", blank, b"it is a qcow2 file"),
         ("qcow2", blank[:15] + b"\x70" + blank[16:], b"refers to another file"),
         ("qcow2", blank[:1000], b"cut short"),
+        # Its refcounts say that it has a fifth cluster.
+        ("qcow2", blank[:1033] + b"\1" + blank[1034:], b"cut short"),
         ("vmdk", b"KDMV", b"qcow2 or raw"),
     ):
         image_id = new_image(tenant, disk_format)
@@ -141,8 +143,9 @@ def test_a_bad_file_is_refused_with_its_cause_and_nothing_is_kept(fleet):
 
 
 def test_a_flavor_smaller_than_the_disk_in_the_file_is_refused_at_the_launch(fleet):
-    head = bytearray(blank_qcow2())
-    head[20:32] = (16).to_bytes(4) + (11 << 30).to_bytes(8)
+    l1_entries = 11 << 15
+    head = bytearray(blank_qcow2() + bytes(8 * l1_entries))
+    head[24:32], head[36:40] = (11 << 30).to_bytes(8), l1_entries.to_bytes(4)
     upload(fleet.tenant, image_id := new_image(fleet.tenant, "qcow2"), bytes(head)).expect(204)
     assert b"11 GB of disk" in fleet.tenant.launch(imageRef=image_id).expect(400).body
     fleet.tenant.boot(cores=2, imageRef=image_id)

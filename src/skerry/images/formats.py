@@ -5,6 +5,7 @@ docs/interop/qcow2.rst.
 """
 
 import struct
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from skerry.runtime.errors import Invalid
@@ -26,6 +27,8 @@ _NOT_RAW = {
     b"PK\x03\x04": "zip",
 }
 _QCOW2 = struct.Struct(">4sIQIIQIIQQIIQQ")
+# QEMU opens no file with a larger one.
+_MAX_REFCOUNT_TABLE_BYTES = 8 << 20
 _DIRTY, _CORRUPT, _DATA_FILE, _COMPRESSION, _SUBCLUSTERS = 1, 2, 4, 8, 16
 
 
@@ -58,10 +61,31 @@ def virtual_size(head: bytes, disk_format: str, file_size: int) -> int:
         raise Invalid(f"The image is registered as {disk_format}, but it is a {kind} file.")
     if kind == "raw":
         return file_size
-    header = _Header(*_QCOW2.unpack_from(head.ljust(_QCOW2.size, b"\0")))
+    header = _header(head)
     if flaw := _flaw_in(header, file_size):
         raise Invalid(f"The image {flaw}.")
     return header.virtual_size
+
+
+async def check_qcow2_end(
+    head: bytes, file_size: int, read: Callable[[int, int], Awaitable[bytes]]
+) -> None:
+    """The file must reach the last cluster that it counts as used. QEMU reads zeros past its end.
+
+    The header has been checked. `read` takes an offset and a length.
+    """
+    header = _header(head)
+    cluster = 1 << header.cluster_bits
+    bits = 1 << min(int.from_bytes(head[96:100]), 6) if header.version == 3 else 16
+    length = min(header.refcounts_clusters * cluster, _MAX_REFCOUNT_TABLE_BYTES)
+    table = await read(header.refcounts_offset, length)
+    if (index := (len(table.rstrip(b"\0")) - 1) // 8) < 0:
+        return
+    offset = int.from_bytes(table[8 * index : 8 * index + 8])
+    last_bit = int.from_bytes(await read(offset, cluster), "little").bit_length() - 1
+    last_used = (8 * index * cluster + last_bit) // bits * cluster if last_bit >= 0 else 0
+    if max(offset, last_used) >= file_size:
+        raise Invalid("The image has been cut short. `qemu-img check` shows what it lacks.")
 
 
 def blank_qcow2() -> bytes:
@@ -69,6 +93,10 @@ def blank_qcow2() -> bytes:
     header = _Header(b"QFI\xfb", 2, 0, 0, 9, 1 << 20, 0, 32, 3 * 512, 512, 1, 0, 0, 0)
     clusters = _QCOW2.pack(*header), (2 * 512).to_bytes(8), (1).to_bytes(2) * 4, b""
     return b"".join(cluster.ljust(512, b"\0") for cluster in clusters)
+
+
+def _header(head: bytes) -> _Header:
+    return _Header(*_QCOW2.unpack_from(head.ljust(_QCOW2.size, b"\0")))
 
 
 def _flaw_in(header: _Header, file_size: int) -> str | None:

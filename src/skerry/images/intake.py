@@ -2,6 +2,7 @@
 
 import hashlib
 from dataclasses import dataclass, field
+from functools import partial
 
 from skerry.directory import image_rules
 from skerry.directory.copy import Copy
@@ -87,6 +88,9 @@ class Intake:
             if draft.sha256.hexdigest() != file.sha256:
                 raise Unavailable("It received other bytes than were sent.")
             size = formats.virtual_size(draft.head, draft.image.disk_format or "", file.size)
+            if draft.image.disk_format == "qcow2":
+                read = partial(self._shelf.read_bytes, file)
+                await formats.check_qcow2_end(draft.head, file.size, read)
             await self._shelf.seal(file := replace(file, virtual_size=size))
         finally:
             self._drafts.pop(file.name, None)

@@ -51,7 +51,7 @@ class Shelf:
         if self._is_open:
             return
         try:
-            names = sorted(await self._disk.names())
+            names = dict.fromkeys(sorted(await self._disk.names()))
         except OSError as error:
             raise _failure(error) from None
         for name in dict.fromkeys(each[0] for n in names if (each := re.match(FILE_NAME, n))):
@@ -59,7 +59,7 @@ class Shelf:
                 seal = msgspec.msgpack.decode(await self._disk.read(name + _SEAL), type=ImageFile)
             except (OSError, msgspec.DecodeError, UnicodeDecodeError):
                 seal = None
-            self.files.setdefault(name, seal)
+            self.files.setdefault(name, seal if name in names else None)
         self._is_open = True
 
     def require_open(self) -> None:
@@ -77,8 +77,12 @@ class Shelf:
             return b""
         try:
             stored = memoryview(await self._disk.read(name, first * _STRIDE, count * _STRIDE))
-        except OSError:
+        except OSError as error:
             stored = memoryview(b"")
+            # It is begun anew, or its blocks would be mended in a file that has no name any more.
+            if isinstance(error, FileNotFoundError) and self.files.get(name):
+                await self.remove(name)
+                self.on_change()
         sound = []
         for start in range(0, len(stored), _STRIDE):
             block = stored[start + _CHECK_BYTES : start + _STRIDE]
@@ -89,6 +93,10 @@ class Shelf:
             self.damaged.add(name)
             self.on_change()
         return b"".join(sound)
+
+    async def read_bytes(self, file: ImageFile, offset: int, length: int) -> bytes:
+        first, skipped = divmod(offset, BLOCK_BYTES)
+        return (await self.read(file, first, blocks_in(skipped + length)))[skipped:][:length]
 
     async def write(self, name: str, first: int, data: bytes) -> None:
         parts: list[bytes | memoryview] = []

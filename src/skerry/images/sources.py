@@ -126,6 +126,8 @@ class Sources:
 
     async def _is_whole(self, _: Identity, name: str) -> bool:
         self._shelf.require_open()
+        if file := self._shelf.files.get(name):  # It may have gone, or been cut short.
+            await self._shelf.read(file, blocks_in(file.size) - 1, 1)
         return self._shelf.is_whole(name)
 
     async def _has_room(self, _: Identity, size: int) -> bool:
