@@ -9,12 +9,11 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A busy node's listing waited past its deadline for a shared answer](shared-answer-outlasted-a-page.md)
 - [A busy site refused the launches that an election had held up](election-backlog-taken-for-overload.md)
 - [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
-- [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
+- [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
 - [A copy of the directory counted as settled past a change that it had skipped](settled-past-a-skipped-change.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](old-copy-misses-an-agent.md)
 - [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)
-- [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
 - [A credential or a grant outlived the deletion that should have ended it](cascade-skipped.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
@@ -29,6 +28,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A follower failed the reads that met its disk filling up](reads-at-a-filling-disk.md)
 - [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
+- [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
 - [A guest that died before its move was confirmed read as running](dead-guest-awaits-confirmation.md)
 - [A guest that panics without saying so stays ACTIVE](unreported-panic.md)
 - [A guest was started on a disk that had gone half of the way back](half-reverted-disk.md)
@@ -135,6 +135,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A site with no server kept a project's whole quota](empty-site-keeps-the-quota.md)
 - [A site with no server kept half of the spare quota](empty-site-keeps-half.md)
 - [A site's founders were told different voters](founders-told-different-voters.md)
+- [A site's restore changed its usage reports](restore-changed-usage.md)
 - [A snapshot made a power cut pass for a loss of writes](snapshot-shows-a-false-loss.md)
 - [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
 - [A survivor's backup lacked its last write](salvage-drops-last-write.md)

@@ -6,6 +6,8 @@ from simulation.fleet.client import IMAGE_ID
 from skerry.agent import deletes
 from skerry.agent.deletes import DeleteLog
 from skerry.compute.protocol import Deleted
+from skerry.models.servers import Shape
+from skerry.models.usage import UsedSpan
 from tests.compute.sites import HOST_1, HOST_2, cores_used
 from tests.compute.test_adoption import go_back, shown
 from tests.compute.test_restore import back_up, kinds
@@ -119,7 +121,7 @@ def test_a_guest_that_is_missing_does_not_pass_for_deleted(site):
 
 
 def test_deletes_outlive_their_process_a_torn_line_and_a_full_file(tmp_path, monkeypatch):
-    monkeypatch.setattr(deletes, "FILE_BYTES", 50)
+    monkeypatch.setattr(deletes, "FILE_BYTES", 66)
     path, told = tmp_path / "deletes", [Deleted(f"server-{n}", n) for n in range(1, 5)]
     DeleteLog(path).add(told[:2])
     path.write_bytes(path.read_bytes() + b'["torn \xe5')
@@ -136,3 +138,13 @@ def test_deletes_that_a_disk_refused_are_saved_with_the_next(tmp_path):
     path.parent.mkdir()
     log.add(told[1:])
     assert list(DeleteLog(path).after(0)) == [told]
+
+
+def test_long_deletes_do_not_shorten_what_a_host_remembers(tmp_path, monkeypatch):
+    monkeypatch.setattr(deletes, "FILE_BYTES", 10 * deletes.BYTES_A_DELETE)
+    log = DeleteLog(tmp_path / "deletes")
+    names = dict.fromkeys(("project_id", "server_id", "name", "flavor"), "a" * 32)
+    span = UsedSpan(**names, started_at=1, ended_at=2, shape=Shape(), was_deleted=True)
+    for count in range(1, 50):
+        log.add([Deleted("a" * 36, count, used=(span,) * 3)])
+        assert min(count, 10) <= sum(map(len, log.after(0))) <= 25

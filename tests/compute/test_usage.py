@@ -133,6 +133,61 @@ def test_a_server_that_a_restore_forgot_is_billed_once_from_its_launch(fleet):
     assert core_seconds(tenant) == pytest.approx(fleet.world.now - began_at, abs=1)
 
 
+@pytest.mark.parametrize(
+    "story",
+    [
+        "boot backup 2",
+        "boot backup 2 confirmResize",
+        "boot backup 2 revertResize",
+        "boot 2 backup revertResize",
+        "boot 2 confirmResize backup 4 confirmResize 2 confirmResize",
+        "backup boot 2 confirmResize 4 confirmResize",
+        "boot backup delete",
+        "boot 2 confirmResize backup delete",
+        "boot backup 2 confirmResize delete",
+    ],
+)
+def test_a_restore_changes_no_line_of_a_server_that_the_backup_or_a_host_has(fleet, story):
+    check_lines_through_restore(fleet, story)
+
+
+@pytest.mark.xfail(strict=True, reason="no host keeps the usage of a server that is gone")
+def test_a_restore_keeps_the_usage_of_a_server_that_came_and_went_since_the_backup(fleet):
+    check_lines_through_restore(fleet, "backup boot delete")
+
+
+def check_lines_through_restore(fleet, story):
+    """A number in the story is a resize to so many vCPUs."""
+    tenant = fleet.tenant
+    for step in story.split():
+        if step == "boot":
+            server_id = tenant.boot(site="site-003")
+        elif step == "backup":
+            backup = back_up(fleet, "site-003")
+        elif step == "delete":
+            tenant.destroy(server_id).expect(204)
+        elif step.isdigit():
+            tenant.resize(server_id, int(step)).expect(202)
+        else:
+            tenant.act(server_id, step).expect(202, 204)
+        fleet.world.run_for(10)
+    period = between(0, now_ms(fleet) - 1000)
+    before = usage(tenant, period)["server_usages"]
+    restore(fleet, "site-003", backup)
+    fleet.world.run_for(20)
+    after = usage(tenant, period).get("server_usages", [])
+    assert [
+        (row["vcpus"], row["ended_at"] and row["state"], 3600 * row["hours"]) for row in after
+    ] == [
+        (
+            row["vcpus"],
+            row["ended_at"] and row["state"],
+            pytest.approx(3600 * row["hours"], abs=0.5),
+        )
+        for row in before
+    ]
+
+
 def test_pages_give_every_server_once_and_their_totals_add_up(fleet):
     clients = fleet.tenant, fleet.new_tenant("other")
     ids = [live(clients[n % 2], 1, site=fleet.sites[n % 3]) for n in range(7)]

@@ -18,8 +18,8 @@ from skerry.runtime.disk import private_opener
 
 log = logging.getLogger(__name__)
 
-# About a million deletes. A full file replaces the one before it.
-FILE_BYTES = 64 << 20
+# A file is full with so many bytes and a million deletes. It then replaces the one before it.
+FILE_BYTES, BYTES_A_DELETE = 64 << 20, 64
 # While the disk takes none, this many of the newest wait in memory.
 MAX_UNSAVED = 100_000
 
@@ -32,6 +32,8 @@ class DeleteLog:
         """With no path it is only in memory."""
         self.paths = (path.with_name(f"{path.name}.old"), path) if path else ()
         self._unsaved: list[Deleted] = []
+        # The size at which the file's deletes are next counted, as their lengths differ.
+        self._count_at = 0
 
     def add(self, deletes: list[Deleted]) -> None:
         """What a full disk refuses is saved with the next, as a delete makes room."""
@@ -43,10 +45,13 @@ class DeleteLog:
         try:
             with open(path, "ab", opener=private_opener) as file:
                 file.write(b"\n" + _encode(self._unsaved))  # The last line may be torn.
-                is_full = file.tell() >= FILE_BYTES
+                size = file.tell()
             self._unsaved = []
-            if is_full:
-                path.replace(older)
+            if size >= max(FILE_BYTES, self._count_at):
+                lacking = FILE_BYTES // BYTES_A_DELETE - _count(path)
+                self._count_at = size + FILE_BYTES // 2 if lacking > 0 else 0
+                if lacking <= 0:
+                    path.replace(older)
         except OSError as error:
             log.warning("cannot save which servers were deleted: %s", error)
 
@@ -57,6 +62,11 @@ class DeleteLog:
             with suppress(OSError), path.open("rb") as file:
                 yield from _batches(file, revision)
         yield from _batches(BytesIO(lines), revision)
+
+
+def _count(path: Path) -> int:
+    with path.open("rb") as file:
+        return sum(part.count(b"]\n") for part in iter(lambda: file.read(1 << 20), b""))
 
 
 def _batches(file: BinaryIO, revision: int) -> Iterator[list[Deleted]]:

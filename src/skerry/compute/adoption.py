@@ -78,9 +78,10 @@ class Adoption:
         tx, kept = self._tx, self._kept.get(guest.server_id)
         if kept is None or kept.server.generation < guest.generation:
             return server
-        server = meter.as_kept(tx, server, kept.server)
+        flavor = _flavor_of(kept.server, self._host, guest)
+        server = meter.as_kept(tx, server, kept.server, kept.used, flavor or server.flavor)
         built = replace(server, evacuated_from=kept.server.evacuated_from)
-        if flavor := _flavor_of(kept.server, self._host, guest):
+        if flavor:
             move = server.move and replace(server.move, old_flavor=flavor, new_flavor=flavor)
             built = replace(built, flavor=flavor, move=move)
             if more := built.charge.beyond(server.charge):
@@ -134,6 +135,8 @@ class Adoption:
         bare = replace(bare, launched_at=server.launched_at or server.created_at)
         tx.put(take_back(tx, self._with_setup(bare, kept), server).stamped(tx.now_ms))
         self._books.quota.charge(tx, server.project_id, bare.charge)
+        for span in kept.used:
+            tx.put(span)
         if kept.key:
             held = tx.get(LaunchKey, server.project_id, kept.key.key)
             key = held if held and held.reservation_id == kept.key.reservation_id else kept.key

@@ -11,10 +11,12 @@ import msgspec
 from skerry.compute import claims
 from skerry.compute.lifecycle import DELETING
 from skerry.compute.protocol import Deleted, Keepsake
+from skerry.compute.usage import meter
 from skerry.listing import rows
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest
 from skerry.models.servers import GuestSetup, LaunchKey, Server
+from skerry.models.usage import UsedSpan
 from skerry.net.topology import Group
 
 
@@ -24,6 +26,8 @@ class Kept(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key: LaunchKey | None = None
     # Without the password, which is erased once the guest has it.
     setup: GuestSetup | None = None
+    # Its use of earlier flavors.
+    used: tuple[UsedSpan, ...] = ()
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -46,8 +50,17 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
             setup = replace(setup, sealed_password=None)
     deleted = None
     if server.task == DELETING:
-        deleted = Deleted(server_id, claim.revision, bool(server.evacuated_from or server.move))
-    return Keepsake(host, server_id, claim.revision, _encode(Kept(server, key, setup)), deleted)
+        deleted = delete_of(
+            reader, server, claim.revision, bool(server.evacuated_from or server.move)
+        )
+    kept = Kept(server, key, setup, meter.earlier_spans(reader, server))
+    return Keepsake(host, server_id, claim.revision, _encode(kept), deleted)
+
+
+def delete_of(reader: Reader, server: Server, revision: int, may_have_copy: bool) -> Deleted:
+    last = meter.span_of(server, server.updated_at) if server.flavor_since else None
+    used = (*meter.earlier_spans(reader, server), replace(last, was_deleted=True)) if last else ()
+    return Deleted(server.id, revision, may_have_copy, server.updated_at, used)
 
 
 def is_kept(claim: Claim) -> bool:
@@ -62,8 +75,7 @@ def lacking(reader: Reader, host: str, revisions: dict[str, int]) -> list[str]:
 
 def edited(tx: Transaction, server: Server) -> Server:
     """After a change to what only its record holds."""
-    for claim in claims.claims_of(tx, server):
-        tx.put(claim)
+    claims.touch(tx, server)
     return replace(server, edited_at=tx.revision)
 
 
@@ -80,6 +92,9 @@ def opened(bodies: dict[str, bytes], guests: list[Guest], site: Group) -> dict[s
                 and rows.is_well_formed(rows.pack(server), site.number)
                 and (key is None or key.project_id == server.project_id)
                 and (setup is None or setup.server_id == server.id)
+                and all(
+                    (s.project_id, s.server_id) == (server.project_id, server.id) for s in kept.used
+                )
             ):
                 found[server.id] = kept
     return found

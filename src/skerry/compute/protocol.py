@@ -13,6 +13,7 @@ from skerry.models.hosts import Guest, HostImages, Ratios
 from skerry.models.images import ImageFile
 from skerry.models.ports import NicSetup
 from skerry.models.servers import Power
+from skerry.models.usage import UsedSpan
 from skerry.net.rpc import Method
 
 MAX_REPORTS = 256
@@ -55,6 +56,10 @@ class Deleted(msgspec.Struct, frozen=True, array_like=True, gc=False):
     revision: int
     # A fenced host may still have a guest of it.
     may_have_copy: bool = False
+    # When it was deleted, by its site's clock.
+    at_ms: int | None = None
+    # Its use of each flavor, if it had several.
+    used: tuple[UsedSpan, ...] = ()
 
 
 class Keepsake(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -8,6 +8,7 @@ from skerry.compute.lifecycle import DELETING
 from skerry.compute.protocol import Deleted
 from skerry.compute.steps import delete, engine
 from skerry.compute.steps.books import Books
+from skerry.compute.usage import meter
 from skerry.mapper import Reader, Transaction
 from skerry.models.deletions import RecalledDelete
 from skerry.models.hosts import Host
@@ -40,6 +41,10 @@ def redo(tx: Transaction, books: Books, hosts: list[str], told: list[Deleted]) -
             continue
         if deleted.may_have_copy:
             tx.put(RecalledDelete(server_id=deleted.server_id))
+        if server and deleted.at_ms is not None:
+            server = tx.put(
+                meter.as_deleted(tx, server, deleted.used, deleted.at_ms).stamped(tx.now_ms)
+            )
         if server and server.task != DELETING:
             engine.save(tx, books, delete.start(tx, server))
     return list(rest)
