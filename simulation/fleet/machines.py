@@ -160,6 +160,9 @@ class Domains:
     def has_qemu(self, _host: str, server_id: str) -> bool:
         return self.powers.get(server_id) in ("running", "paused")
 
+    def saved_taps(self, _host: str, _server_id: str) -> frozenset[str]:
+        return frozenset()
+
     def size(self, host: str, server_id: str) -> Shape | None:
         return self.shapes[server_id] if self.has_qemu(host, server_id) else None
 
