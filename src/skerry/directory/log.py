@@ -97,6 +97,8 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its LogTrim's, until it is settled past that; then 0."""
     previewed: int | None = None
     """How far past `sequence` it has had previews. None if it wants none."""
+    sets_aside: bool = False
+    """Only a source of 0.6.0 reads this. It then sends nothing past what a restore has lost."""
     unconfirmed_after: int | None = None
     swept_to: bytes | None = None
     """Its LogTrim's, with `floor`. None from a reader of 0.6.0."""
@@ -109,7 +111,8 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True, gc=False):
         ahead = max(held.previewed - held.sequence, 0) if wants_preview else None
         unsettled = held.sequence - held.settled
         floor, swept_to = (trim.floor, trim.swept_to) if trim.floor > held.settled else (0, b"")
-        return cls(origin, held.sequence, unsettled, floor, ahead, held.unconfirmed_after, swept_to)
+        cursor = cls(origin, held.sequence, unsettled, floor, ahead)
+        return replace(cursor, unconfirmed_after=held.unconfirmed_after, swept_to=swept_to)
 
     @classmethod
     def past_the_end(cls, reader: Reader, origin: int) -> "Cursor":
@@ -174,6 +177,8 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     early: list[EarlyEntry] = []
     previewed: int = 0
     """In a preview: `early` has every urgent entry that the reader lacked, up to this sequence."""
+    gaps: object = None
+    """Unused. A node of 0.6.0 sends and expects its own field in this place."""
     horizon: int = 0
     """How far the source, or any of its own sources, had got. A source of 0.6.0 does not say."""
     confirmed: int = END
