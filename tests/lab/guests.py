@@ -46,11 +46,12 @@ class Guests:
     def emulators(self, server_id=""):
         return qemus(self.lab.processes(MACHINE)[0].pid, server_id)
 
-    def assert_only(self, *server_ids):
+    def assert_only(self, *server_ids, is_cut=False):
         """By the processes, by libvirt, by the disks and by the site's books."""
         libvirt = domains_at(socket_in(self.lab.folder.machines / MACHINE)).connection
         assert {domain.UUIDString() for domain in libvirt.listAllDomains()} == set(server_ids)
         assert {path.name for path in self.directory.glob("*")} == set(server_ids)
         assert len(self.emulators()) == len(server_ids)
-        hosts = self.admin.get("/compute/v2.1/os-hypervisors/detail").json["hypervisors"]
+        path = "/compute/v2.1/os-hypervisors/detail" + "?partial=true" * is_cut
+        hosts = self.admin.get(path).expect(200).json["hypervisors"]
         assert sum(host["vcpus_used"] for host in hosts) == len(server_ids)

@@ -97,7 +97,7 @@ def test_a_cut_site_boots_a_second_guest_from_its_cache(make_guests):
     assert "refused" in guests.fault(third)
     for server_id in (first, third):
         guests.tenant.delete(SITE, server_id)
-    guests.assert_only(booted, cached)
+    guests.assert_only(booted, cached, is_cut=True)
 
 
 def test_after_a_power_cut_only_the_guests_that_ran_come_back(make_guests):

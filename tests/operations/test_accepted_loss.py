@@ -2,6 +2,7 @@ import shutil
 
 import pytest
 
+from skerry.mapper.ages import some_of
 from tests.lab.waiting import eventually
 from tests.operations.desk import free_address
 
@@ -49,15 +50,17 @@ def test_a_region_that_is_vouched_for_says_whom_it_awaits(make_desk):
     desk, region = make_desk(sites=4, hosts=1), "region-01"
     nodes = [f"{region}/node-{number}" for number in (1, 2, 3)]
     housing = {node["site"] for node in desk.lab.cluster["regions"][0]["nodes"]}
-    (silent,) = {site["name"] for site in desk.lab.cluster["sites"]} - housing
-    absent = [f"{silent}/node-{number}" for number in (1, 2, 3)]
+    (outsider,) = {site["name"] for site in desk.lab.cluster["sites"]} - housing
+    # It can do without one of its trustees, but not without two.
+    silent = sorted([outsider, max(housing)])
+    absent = [f"{site}/node-{number}" for site in silent for number in (1, 2, 3)]
     desk.lab.kill(*nodes, *absent)
     desk.lab.start(*nodes[:2], rebooted=True)
-    assert desk.run("group", "vouch", region, "--yes")["unheard"] == [silent]
+    assert desk.run("group", "vouch", region, "--yes")["unheard"] == silent
 
     def status():
         return desk.attempt("group", "status", region).stdout
 
-    eventually(lambda: f"To recover its quota rights, it waits for {silent}." in status())
+    eventually(lambda: f"To recover its deposits, it waits for {some_of(silent)}." in status())
     desk.lab.start(*absent)
     eventually(lambda: "To recover" not in status())
