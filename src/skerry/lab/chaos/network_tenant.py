@@ -137,7 +137,10 @@ class NetworkTenant:
 
     def audit(self, has_a_site_gone_back: bool) -> Audit:
         """Once the faults have ended. It raises Wrong, and leaves the project empty."""
-        found = yield from _everything()
+        # A lab keeps one site cut. Only servers and their ports can be listed from old rows: any
+        # other list is refused while a site that holds some of it is silent.
+        query = "?complete=true" if self._server else ""
+        found = yield from _everything(query)
         for kind, made in self._made.items():
             # A restore loses the ports that had no server, and brings deleted ones back.
             if kind == "server" or (kind in _AT_SITES and has_a_site_gone_back):
@@ -163,19 +166,17 @@ class NetworkTenant:
             statuses += [
                 (yield Call("POST", path_of("port"), {"port": {"network_id": network_id}}))[0]
             ]
-        found = yield from _everything()
+        found = yield from _everything(query)
         if len(found["port"]) != LIMITS["port"]:
             raise Wrong("leaks", f"an empty project's ports were answered with {statuses}")
         yield from _delete_all(found)
 
 
-def _everything() -> Generator[Call, tuple[int, Any], dict[str, dict[str, Row]]]:
+def _everything(query: str) -> Generator[Call, tuple[int, Any], dict[str, dict[str, Row]]]:
     """The project's own rows, by kind and id."""
     found = {}
     for kind in ("server", *LIMITS):
-        _, body = yield Call(
-            "GET", path_of(kind) + "/detail" * (kind == "server") + "?complete=true"
-        )
+        _, body = yield Call("GET", path_of(kind) + "/detail" * (kind == "server") + query)
         own = (row for row in body[f"{kind}s"] if row["tenant_id"] and row.get("name") != "default")
         found[kind] = {row["id"]: row for row in own}
     return found
