@@ -114,6 +114,8 @@ class GroupCall(Generic[Reply]):
             # A call can meet a frozen door, relay and member in turn, so from now on it hurries.
             if is_stuck:
                 longest_s = PATIENCE_S / 2
+            # The round may have ended at a frozen leader, whose attempt will not fail in time.
+            self._begins_another_round()
         # An attempt whose answer cannot come in time would only turn a refusal into a doubt.
         if left_s < self._needed_s < math.inf:
             self._untried = []
@@ -185,13 +187,18 @@ class GroupCall(Generic[Reply]):
             self._untried.insert(0, error.hint)
         elif call.name in THROUGH_DOORS or (call.is_carried and not call.is_sent):
             self._shun(call, may_try_again=True)
-        if not self._untried and self._is_worth_another_round:
-            busy = [other.target for other in self._running]
-            self._untried = [member for member in self._members if member not in busy]
-            self._is_worth_another_round = False
+        if self._begins_another_round():
             # A group that is leaderless for longer than an election takes may stay so.
             pause_s = min(max(NEXT_ROUND_S, (now - self._began_at - PATIENCE_S) / 4), PATIENCE_S)
             self._next_at += pause_s * self._runtime.random.uniform(0.5, 1.5)
+
+    def _begins_another_round(self) -> bool:
+        if self._untried or not self._is_worth_another_round:
+            return False
+        busy = [call.target for call in self._running]
+        self._untried = [member for member in self._members if member not in busy]
+        self._is_worth_another_round = False
+        return True
 
     def _may_go_around(self, call: Call[Reply], error: Overloaded) -> bool:
         slow = slow_member_in(error)

@@ -29,6 +29,7 @@ from skerry.models.plans import (
 )
 from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import Server
+from skerry.net.channel import PATIENCE_S
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
@@ -67,7 +68,7 @@ async def recall(
 
     async def ask(site: str) -> bool | None:
         with suppress(SkerryError):
-            return await homes.rpc.call_group(site, protocol.RECALL, asked, STEP_S)
+            return await homes.rpc.call_group(site, protocol.RECALL, asked, STEP_S, PATIENCE_S)
         return None
 
     answers = await asyncio.gather(*map(ask, sites))
@@ -101,7 +102,8 @@ class Copier:
         next_round = self._next_rounds.get((project_id, kind)) or _Round()
         self._next_rounds[project_id, kind] = next_round
         next_round.tokens.append(token)
-        refusal = await asyncio.shield(next_round.outcome)
+        if refusal := await asyncio.shield(next_round.outcome):
+            self._require_leader()
         if refusal is None or isinstance(refusal, Unavailable):
             return refusal.message if refusal else None
         raise refusal

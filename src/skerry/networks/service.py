@@ -14,6 +14,7 @@ from skerry.directory.placement import UUID_ID, home_of
 from skerry.mapper import Homes
 from skerry.mapper.ages import some_of
 from skerry.models.plans import ALLOWED_KINDS, Join, Limits, NetworkNames, Plan
+from skerry.net.channel import PATIENCE_S
 from skerry.networks import ids, protocol, shares
 from skerry.networks.allowances import allowance_of
 from skerry.networks.copier import STEP_S, recall
@@ -66,7 +67,9 @@ class Networks:
             asked = caller.token, project_id
             region = self._region(project_id)
             try:
-                plan = await homes.rpc.call_group(region, protocol.PLAN, asked, 2 * STEP_S)
+                plan = await homes.rpc.call_group(
+                    region, protocol.PLAN, asked, 2 * STEP_S, PATIENCE_S
+                )
             except OutcomeUnknown as error:
                 raise Unavailable(f"Cannot read the project's networks: {error}") from None
         return self._keep(project_id, plan)
@@ -155,7 +158,9 @@ class Networks:
                 asked = caller.token, msgspec.convert(refusal.details["readiness"], Readiness)
             left_s = self._require_time()
             try:
-                if lack := await self._homes.rpc.call_group(site, protocol.PREPARE, asked, left_s):
+                if lack := await self._homes.rpc.call_group(
+                    site, protocol.PREPARE, asked, left_s, PATIENCE_S
+                ):
                     raise Unavailable(lack)
             except OutcomeUnknown as error:
                 raise Unavailable(f"Cannot prepare {site}: {error} Nothing was done.") from None
@@ -167,7 +172,9 @@ class Networks:
 
         async def ask(site: str) -> str | SkerryError | None:
             try:
-                return await rpc.call_group(site, protocol.FIND_HOLDER, inquiry, within_s)
+                return await rpc.call_group(
+                    site, protocol.FIND_HOLDER, inquiry, within_s, PATIENCE_S
+                )
             except SkerryError as error:
                 return error
 
