@@ -14,6 +14,7 @@ NETWORK, SERVERS = "/network/v2.0", "/compute/v2.1/servers"
 LIMITS = {"security_group": 5, "network": 4, "subnet": 5, "router": 2, "port": 9, "floatingip": 4}
 # Every call may get any of these, as what it names may have gone or be in use.
 ANSWERS = (200, 201, 202, 204, 400, 403, 404, 409)
+MAX_LOOKS = 200
 _AT_SITES = ("port", "floatingip")
 _WEIGHTS = {"make": 12, "delete": 6, "interface": 3, "bind": 3, "regroup": 2}
 _WEIGHTS_WITH_SERVERS = _WEIGHTS | {"launch": 5, "destroy": 3, "plug": 4}
@@ -137,10 +138,7 @@ class NetworkTenant:
 
     def audit(self, has_a_site_gone_back: bool) -> Audit:
         """Once the faults have ended. It raises Wrong, and leaves the project empty."""
-        # A lab keeps one site cut. Only servers and their ports can be listed from old rows: any
-        # other list is refused while a site that holds some of it is silent.
-        query = "?complete=true" if self._server else ""
-        found = yield from _everything(query)
+        found = yield from self._everything()
         for kind, made in self._made.items():
             # A restore loses the ports that had no server, and brings deleted ones back.
             if kind == "server" or (kind in _AT_SITES and has_a_site_gone_back):
@@ -166,20 +164,28 @@ class NetworkTenant:
             statuses += [
                 (yield Call("POST", path_of("port"), {"port": {"network_id": network_id}}))[0]
             ]
-        found = yield from _everything(query)
+        found = yield from self._everything()
         if len(found["port"]) != LIMITS["port"]:
             raise Wrong("leaks", f"an empty project's ports were answered with {statuses}")
         yield from _delete_all(found)
 
+    def _everything(self) -> Generator[Call, tuple[int, Any], dict[str, dict[str, Row]]]:
+        """The project's own rows, by kind and id.
 
-def _everything(query: str) -> Generator[Call, tuple[int, Any], dict[str, dict[str, Row]]]:
-    """The project's own rows, by kind and id."""
-    found = {}
-    for kind in ("server", *LIMITS):
-        _, body = yield Call("GET", path_of(kind) + "/detail" * (kind == "server") + query)
-        own = (row for row in body[f"{kind}s"] if row["tenant_id"] and row.get("name") != "default")
-        found[kind] = {row["id"]: row for row in own}
-    return found
+        A lab's spare site stays cut. Only a launch could have put something at such a site.
+        """
+        found, query = {}, "?complete=true" if self._server else "?freshness=true"
+        for kind in ("server", *LIMITS):
+            for _ in range(MAX_LOOKS):
+                _, body = yield Call("GET", path_of(kind) + "/detail" * (kind == "server") + query)
+                named = body.get("freshness", {}).get("unavailable_sites", ())
+                if self._site_networks.keys().isdisjoint(named):
+                    break
+            else:
+                raise Wrong("progress", f"the list of {kind}s still lacks {named}")
+            own = (r for r in body[f"{kind}s"] if r["tenant_id"] and r.get("name") != "default")
+            found[kind] = {row["id"]: row for row in own}
+        return found
 
 
 def _contradictions(found: dict[str, dict[str, Row]]) -> Iterator[str]:
