@@ -52,7 +52,7 @@ _STORED_AS_SHOWN = ("name", "description", "network_id", "mac_address")
 async def list_ports(walks: Walks, services: Services, request: Request) -> Response:
     search = _Search(services, request, walks)
     (ports, marker), freshness = await fleet_for(services, request).answer(search.page)
-    if not ports and "marker" not in request.args:
+    if not (ports or "marker" in request.args or wants_ages(request)):
         _refuse_to_guess(freshness)
     body: Row = {"ports": [_shown(request, port) for port in ports]}
     if marker:
