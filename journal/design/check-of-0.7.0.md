@@ -7,6 +7,8 @@ record against the promises, including five that are new in this release. The ch
 One run gave wrong answers, in a restored site's listing, and tracing them showed a second fault in the same lines. Both are mended. **The last run was not clean:** it had 12 refusals that came late, and those are open. `skerry lab chaos` found
 no violation in 165,891 more calls and 14 faults. The runs were short and had little idle CPU, and they restored only 13 groups, so rarer faults may remain.
 
+[A second check](#the-second-check) followed networks, images, usage and batches. It found refusals, and no loss or wrong answer.
+
 ## The problem
 
 Restores, keys with no site, the confirmation of directory changes and lists at a cut site were all rebuilt, and their tests were written with them.
@@ -104,3 +106,49 @@ We read every change since 0.6.0 to the chaos check, the bench, the simulator, `
 - Such a server took no room during any later delete. Now that holds only if the backup itself was deleting it.
 
 Fleet seeds 0 to 199 pass with both narrowed. Six planted bugs that had moved with the code are all still caught. The other changes are as strict as before, or follow a cost in the changelog.
+
+## The second check
+
+Seven runs made 469,936 calls about servers and the directory, and more about networks, images and usage. None lost a change or gave a wrong answer.
+Only two were clean. Each had four cores, and the first five shared those with other work.
+
+The recorder gained a tenant that races for groups, rules, networks, ports, floating addresses and image quota, and compares downloads with uploads. It also
+compares usage reports with each server's history, looks for deletes that a restore undid, and edits fast enough that followers send batches (at least 16,541 writes in one run).
+It lost two excuses: silent witnesses, and a key that another body had used. We spoiled a record in 15 new ways, and the checker saw each.
+
+| Faults | Seed | Calls | Idle | Found |
+|---|---|---|---|---|
+| Restores of regions, without the new checks | 405423 | 47,410 | 14% | Nothing |
+| Restores of sites | 76414 | 36,756 | 11% | 35 refused polls |
+| Leaders, with batches | 122013 | 72,012 | 15% | Two refused calls about networks |
+| `skerry lab chaos` | 809196 | 145,029 | 2% | It could not end, and 19 refusals had no excuse. |
+| Fences and drains | 886213 | 37,805 | 1% | One refused port |
+| Leaders, with batches, after the fixes | 122013 | 92,853 | 58% | Nothing |
+| Sick links and slow nodes over real TCP, after the fixes | 110222 | 38,071 | 47% | 25 refused polls |
+
+**Mended: a site's frozen or departing leader failed calls about networks.** Those calls had no hedge, and a leader that had handed over gave its own
+failure as the site's answer. A hedge alone did not mend every case. Any hedged call whose round ended at the frozen leader never began another round.
+Three tests of `tests/networks/test_lost_leaders.py` failed before these fixes.
+
+**Mended: `skerry lab chaos` could not end.** Its tenant of networks listed with `complete=true` while the spare site was cut. Nothing was then deleted, so 7,673 guests
+counted as leaks. Plain lists failed too, as one that finds no port is refused while any site is silent. So did `freshness=true`, against the manual.
+That now names the silent sites, and the audit requires that its tenant uses none of them.
+
+**Open: polls after a restore.** A site with an index node was cut as another site's restore ended, and polls got 503 for 12 s. A restored site marks every index node as untold for 13 s,
+and a marked node needs all of its peers. The simulator refuses polls in that case, but not if the cut comes 20 s later or spares the index nodes (`tests/listing/test_polls_after_a_restore.py`).
+
+**Open: polls while an index node's site drops large packets.** Healthy sites' polls got 503 after 6 s. The cases that we read fell within that fault. We did not trace it further.
+
+**Not explained.** The five of the chaos run's 19 refusals that we read were launches that did not gather their rights in time. The refused port waited 7 s while its
+project raced at its limit. Both runs had almost no idle CPU, where refusals are allowed, but we did not show that this was the cause.
+
+**Not checked:** fences through a BMC, a region's reboot while a site is cut, snapshots, servers with stored ports, upgrades, and networks or images across a region's restore.
+
+These promises are weaker than at the first check, and the changelog has each.
+
+- New rights, key claims and affinity pins need two trustees in reach, and one more round trip.
+- A site that is restored in a cut lets nobody in, not even `admin`, unless the restoring machine reaches the regions.
+- A poll's `Date` is safe only while most sites' clocks agree. In a split fleet, only the side with most sites answers polls.
+- A token that an unconfirmed change has ended gets 503, not 401.
+- A cut site's plain lists of hosts get 503. So does a list of ports while a site that holds some is silent.
+- A launch gets 409 if only a host whose agent is restarting has room.
