@@ -133,6 +133,9 @@ class Collection:
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         if upstream := self._peers.get(peer.name):
             upstream.notice_run(request.run)
+        own_site = self._rpc.topology.find(self._rpc.site)
+        lacks_it = own_site is not None and own_site.number in request.lacking
+        self.lateness.note_subscriber(peer.name, lacks_it)
         reply = self._publisher.subscribe(peer, request)
         reply.omissions = Omissions(retired_s=self.polls.retired_s())
         reply.walls = self.time.own_walls()
@@ -242,7 +245,7 @@ class Collection:
         self.notices.tend()
         lagging = {}
         if self.is_ready:
-            lateness.settle_doubts(self._site_of, hears_most)
+            lateness.settle_doubts(hears_most)
         # Every poll in the fleet makes up for a notice, so none is given for this node's own fault.
         if (
             self.is_ready
@@ -253,11 +256,7 @@ class Collection:
             for site, _ in lateness.owed(EVERY_PROJECT):
                 lagging.pop(site, None)
         silent = {lateness.live_sites[n] for n in lateness.lacking(LAGGING_S)} - {self._rpc.site}
-        self.notifier.tend(lagging, lambda name: hears_most and self._site_of(name) in silent)
-
-    def _site_of(self, name: str) -> str:
-        member = self._rpc.topology.member(name)
-        return member.site if member else ""
+        self.notifier.tend(lagging, lambda name: hears_most and lateness.site_of(name) in silent)
 
     def _tend_sites(self, now: float) -> None:
         runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S

@@ -8,11 +8,13 @@ until most of them have answered and none has offered a newer one.
 While a node was frozen, cut off or stopped, a site may have gone on and then fallen silent. Its old
 copy is then not the last that was listed. So it doubts such a copy until a peer that has no such
 doubt has nothing later, or no peer has.
+
+A faulty uplink may carry a peer's offers but none of its rows. Its site then counts as cut off once
+a third node is no better off, and that peer sends other sites' endpoints to the rest.
 """
 
 import math
-from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from typing import NamedTuple
 
@@ -21,6 +23,7 @@ from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import Mark
 from skerry.listing.endpoint.merge import UNKNOWN_AGE_S
 from skerry.listing.rounds import BOUND_S, DOUBTED_S, LEASE_S, ROUND_S, SILENT_S
+from skerry.net.topology import Topology
 from skerry.runtime import Clock
 
 # A copy is compared from this age.
@@ -30,6 +33,8 @@ NEARLY_DOUBTED_S = DOUBTED_S - 2 * ROUND_S
 PATIENCE_S = 2 * BOUND_S
 # For silent peers after a cut. Listings must be fresh in 10 s, and noticing a heal takes time.
 AFTER_A_CUT_S = 7.0
+# For the next part of a pull. A poll that has waited this long still has time for a notice.
+STALLED_S = 2 * SILENT_S
 
 
 class State(IntEnum):
@@ -46,11 +51,17 @@ class State(IntEnum):
     OUTDATED = auto()
 
 
-@dataclass(slots=True)
-class _Offer:
-    first_at: float
-    last_at: float
+class _Offer(NamedTuple):
+    at: float
     as_of: float
+
+
+@dataclass(slots=True)
+class _Offers:
+    first_at: float
+    # When a peer that made one last sent any rows. It stands still from the first stall on.
+    fed_at: float
+    by_peer: dict[str, _Offer] = field(default_factory=dict)
 
 
 class Reached(NamedTuple):
@@ -62,8 +73,8 @@ class Reached(NamedTuple):
 
 
 class Lateness:
-    def __init__(self, index: Index, clock: Clock) -> None:
-        self._index, self._now = index, clock.monotonic
+    def __init__(self, index: Index, clock: Clock, topology: Topology) -> None:
+        self._index, self._now, self._topology = index, clock.monotonic, topology
         self.live_sites: dict[int, str] = {}
         # The others hold no server yet, and nobody waits for them.
         self.served_sites: set[int] = set()
@@ -77,7 +88,13 @@ class Lateness:
         self._heard_at = -math.inf
         # When the last silence of each length ended.
         self._back_at = dict.fromkeys((SILENT_S, BOUND_S), -math.inf)
-        self._offers: dict[Key, _Offer] = {}
+        self._offers: dict[Key, _Offers] = {}
+        # When each peer last subscribed, and whether it lacked this node's own site.
+        self._lacks_here: dict[str, tuple[float, bool]] = {}
+
+    def site_of(self, name: str) -> str:
+        member = self._topology.member(name)
+        return member.site if member else ""
 
     def lacking(self, age_s: float = BOUND_S) -> list[int]:
         """The sites that this node has no copy of, or only an older one."""
@@ -134,7 +151,7 @@ class Lateness:
         held, oldest = self._index.watermarks, self._now() - UNKNOWN_AGE_S
         return [site for site in {*sites} - {*self.doubted()} if held.get(site, oldest) > oldest]
 
-    def settle_doubts(self, site_of: Callable[[str], str], hears_most: bool) -> None:
+    def settle_doubts(self, hears_most: bool) -> None:
         """An index that stands at a cut site has shown its later rows to no other site."""
         back_at = max(self._started_at, self._back_at[BOUND_S])
         for site in self.doubted():
@@ -144,7 +161,7 @@ class Lateness:
                 for peer, each in self.reached.items()
                 if each.asked_at >= back_at and each.revisions.get(site, math.inf) <= revision
             }
-            are_all = all(peer in level or site_of(peer) == name for peer in self.compared_at)
+            are_all = all(peer in level or self.site_of(peer) == name for peer in self.compared_at)
             if (are_all and (level or hears_most)) or any(level.values()):
                 self.confirmed_at[site] = self._now()
 
@@ -159,14 +176,29 @@ class Lateness:
     def _doubts_others(self, asking_site: str) -> bool:
         return any(self.live_sites[site] != asking_site for site in self.doubted())
 
-    def note_offer(self, key: Key, offer: Mark) -> None:
+    def note_subscriber(self, peer: str, lacks_own_site: bool) -> None:
+        self._lacks_here[peer] = self._now(), lacks_own_site
+
+    def is_shut_in(self) -> bool:
+        """Whether its own site's rows reach no peer, so that all of them list without those."""
+        lacks = [lacks for at, lacks in self._lacks_here.values() if at > self._now() - LEASE_S]
+        return len(lacks) > 1 and all(lacks)
+
+    def note_offer(self, key: Key, offer: Mark, peer: str) -> None:
         """A peer has a state that this node could not apply."""
         held, now = self._index.version(*key), self._now()
         # A restored site has gone back, so the rows that are held here leave out nothing listed.
         if held is None or offer.revision >= held.revision:
-            first_at = self._offers[key].first_at if self._owed_s(key) else now
-            as_of = max(offer.as_of, self._offers[key].as_of) if first_at < now else offer.as_of
-            self._offers[key] = _Offer(first_at, now, as_of)
+            if not (leads := self._leads(key)):
+                self._offers[key] = _Offers(now, now)
+            by_peer = self._offers[key].by_peer
+            as_of = max(offer.as_of, by_peer[peer].as_of) if peer in leads else offer.as_of
+            by_peer[peer] = _Offer(now, as_of)
+
+    def note_part(self, peer: str) -> None:
+        for offers in self._offers.values():
+            if peer in offers.by_peer and self._now() <= offers.fed_at + STALLED_S:
+                offers.fed_at = self._now()
 
     def must_compare_since(self, age_s: float = LAGGING_S) -> float:
         """A comparison that was sent after this time covered every copy of that age."""
@@ -216,16 +248,30 @@ class Lateness:
         return bool(self._owed_s((site, EVERY_PROJECT)))
 
     def forget_met_offers(self) -> None:
-        self._offers = {key: self._offers[key] for key in self.owed(None)}
+        self._offers = {key: self._offers[key] for key in self._offers if self._leads(key)}
 
     def _age_s(self, key: Key) -> float:
         held = self._index.version(*key)
         return self._now() - held.as_of if held else 0 if key[1] else math.inf
 
     def _owed_s(self, key: Key) -> float:
-        """How much older the copy is than a peer's, or 0 if that is little or the peer is gone."""
-        offer, now = self._offers.get(key), self._now()
-        if offer is None or now - offer.last_at > LEASE_S or key[0] not in self.live_sites:
-            return 0
-        owed_s = self._age_s(key) - (now - offer.as_of)
-        return owed_s if owed_s > ROUND_S else 0
+        """How much older the copy is than a peer's, or 0 if that peer is as good as cut off."""
+        leads, now = self._leads(key), self._now()
+        if len(leads) == 1 and now > self._offers[key].fed_at + STALLED_S:
+            site = self.site_of(*leads)
+            heard = {self.site_of(n) for n, at in self.compared_at.items() if at > now - LEASE_S}
+            if heard - {site} and site in map(self.live_sites.get, self.lacking(LAGGING_S)):
+                return 0
+        return max(leads.values(), default=0)
+
+    def _leads(self, key: Key) -> dict[str, float]:
+        """How much newer each peer's copy is, unless that is little or the peer is gone."""
+        if key not in self._offers or key[0] not in self.live_sites:
+            return {}
+        now = self._now()
+        held_as_of = now - self._age_s(key)
+        return {
+            peer: offer.as_of - held_as_of
+            for peer, offer in self._offers[key].by_peer.items()
+            if now - offer.at <= LEASE_S and offer.as_of - held_as_of > ROUND_S
+        }

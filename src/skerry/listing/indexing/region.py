@@ -353,6 +353,8 @@ class RegionListing:
             past_bound = self._clock.monotonic() - PATIENCE_S
             watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
             lagging, others = set(watermarks), math.inf
+        if asker.site != self._rpc.site and self._lateness.is_shut_in():
+            state = max(state, State.UNCOMPARED)
         sites, unsure_for_s = held.to_bytes(held.bit_length() // 8 + 1), self._lateness.unsure_for_s
         return _Standing(
             sites, watermarks, lagging, others, revisions, state, unsure_for_s(asker.site)

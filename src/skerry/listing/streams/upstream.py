@@ -51,7 +51,7 @@ class Intake:
         self.marks, self.time = publisher.marks, Consensus(rpc.runtime.clock)
         # This node publishes a whole number of rounds from this time.
         self.beat_at = rpc.runtime.clock.monotonic()
-        self.lateness = Lateness(index, rpc.runtime.clock)
+        self.lateness = Lateness(index, rpc.runtime.clock, rpc.topology)
         self.polls = Polls(index, rpc.runtime.clock, self.lateness.unheld)
         # For each copy that is being pulled: from whom.
         self.pulling: dict[Key, set[Upstream]] = {}
@@ -241,7 +241,7 @@ class Upstream:
 
     def _note_gap(self, key: Key, offer: Mark) -> None:
         if self._only_site is None:
-            self._intake.lateness.note_offer(key, offer)
+            self._intake.lateness.note_offer(key, offer, self.publisher)
         if key not in self._gaps:
             self._runtime.spawn(self._fill(key, self._gaps), "pull listing rows")
         self._gaps[key] = offer
@@ -338,6 +338,7 @@ class Upstream:
             async with self._part_ended:
                 self._part_ended.notify_all()
         self.pulled_at = self._now()
+        self._intake.lateness.note_part(publisher)
         is_slow = self.pulled_at - asked_at > ROUND_S and len(part.update) > SLOW_PART_BYTES
         # Handshakes would only slow a process that is short of time.
         if is_slow and not self._runtime.strain.was_late_lately:
