@@ -30,7 +30,9 @@ class Stream:
             random=SimpleNamespace(uniform=min),
             spawn=lambda work, _: self.tasks.append(asyncio.create_task(work)),
         )
-        rpc = SimpleNamespace(runtime=runtime, call=self.call, bulk_links=lambda _: 1)
+        rpc = SimpleNamespace(
+            topology=None, runtime=runtime, call=self.call, bulk_links=lambda _: 1
+        )
         self.source, self.copy, self.index = Index(clock), SiteCopy(1), Index(clock)
         self.source.hold(self.copy, self.now)
         self.index.apply(self.copy.whole())
