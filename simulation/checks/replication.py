@@ -92,6 +92,8 @@ class TrueLog:
         if values != self.values:
             differing = sorted({key for key, _ in values.items() ^ self.values.items()})
             raise Violation("replicas are equal", f"{process.name} differs at {differing[:5]}")
+        if replica.machine.tables.layers.size != len(values):
+            raise Violation("replicas are equal", f"{process.name} has keys that no scan finds")
 
     def _note_consent(self, replica: Replica) -> None:
         raft = replica.raft

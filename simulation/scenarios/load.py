@@ -11,6 +11,8 @@ from simulation.world import Pending
 log = logging.getLogger(__name__)
 
 LONGEST_ANSWER_S = 10.0
+# A request's deadline runs through these times, so waits for a core then cannot make it late.
+UNEXCUSED_S = (2.0, 8.0)
 NOT_SERVED = (429, 503, 504)
 
 Habit = Callable[[], None]
@@ -70,6 +72,9 @@ class Load:
         endpoint = self.fleet[client.endpoint]
         log.debug("%s -> %s", endpoint.name, what)
         loop, lacked_s = endpoint.loop, endpoint.loop.core_time.waited_s
+        midway: list[float] = []
+        for after_s in UNEXCUSED_S:
+            self.world.after(after_s, lambda: midway.append(loop.core_time.waited_s))
 
         def answered(_: Pending[Reply]) -> None:
             self.waiting -= 1
@@ -85,7 +90,8 @@ class Load:
             resumed_at = max(endpoint.resumed_at, pending.process.resumed_at)
             waited_s = self.world.now - max(pending.began_at, resumed_at)
             # The promise is for a node that has a core. Its waits for one count as a pause does.
-            waited_s -= loop.core_time.waited_s - lacked_s
+            if len(midway) == len(UNEXCUSED_S):
+                waited_s -= midway[0] - lacked_s + loop.core_time.waited_s - midway[1]
             if waited_s > LONGEST_ANSWER_S:
                 raise Violation("every request is answered in time", f"{what}: {waited_s:.1f} s")
             judge(pending.began_at, reply)

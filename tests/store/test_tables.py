@@ -51,8 +51,9 @@ def test_views_and_transactions_agree_with_plain_dictionaries(script):
         for view, then in frozen:
             assert_shows(view, then)
         assert list(tables.index.between(b"", b"\xff" * 99, False)) == sorted(
-            tables.copy().keys() | tables.in_flight.keys()
+            applied.keys() | tables.in_flight.keys()
         )
+        assert tables.layers.size == len(applied)
 
 
 @pytest.mark.parametrize("reverse", [False, True])
