@@ -178,8 +178,11 @@ class Copier:
             tx.put(share, returned=with_more(share.returned, kind, idle))
         return idle > 0
 
-    async def _find_holder(self, _: Identity, inquiry: Inquiry) -> str | None:
+    async def _find_holder(self, peer: Identity, inquiry: Inquiry) -> str | None:
         homes, project_id = self._homes, inquiry.project_id
+        if homes.leader and not (homes.is_leader or homes.rpc.own_group(peer)):
+            # A far site reaches this node by a door, but the leader only through the region.
+            return await homes.rpc.call(homes.leader, protocol.FIND_HOLDER, inquiry, STEP_S)
         await self._admit(inquiry.token, project_id)
         if (shares.copy_of(homes.local, project_id) or Plan()).version < inquiry.version:
             await homes.write_now(lambda tx: shares.join(tx, project_id))
