@@ -56,5 +56,5 @@ couriers again after those.
 ## What failed
 
 At first only an answer with instructions named a courier. But a guest's keepsake follows its report in an answer of its
-own, which sent the agent back to the leader. A test found that a third of its exchanges went directly. Only the last run
-above has that mended.
+own, which sent the agent back to the leader. A test found that a third of its exchanges went directly. The runs with the whole mix
+have that mended.

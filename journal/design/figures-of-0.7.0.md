@@ -28,6 +28,30 @@ The host kept the machine waiting for CPU for 47 s in the first run of 0.6.0, an
 
 Only the agents' cost is higher in every run. The likely cause is that they now keep each server's record.
 
+## With networks, images, deposits, batches and datagrams
+
+These features cost more than the first steps of the write path gained. Neither table shows a gain, and no cost is known for one feature alone.
+
+The first is `skerry bench --seed 88213 --warmup 5 --seconds 25`, on 30 sites with 1% loss.
+
+| | `421ae33` | 0.6.0 |
+|---|---|---|
+| Launch at its own site, p50 | 5.2, 5.1, 4.5 | 4.9, 4.9, 4.4 |
+| Its p99 | 55.7, 50.4, 48.9 | 50.4, 51.9, 48.9 |
+| In a burst of about 24 with rights in hand, p50 | 18.2, 15.8, 14.7 | 15.8, 13.5, 12.3 |
+| The machine's CPU seconds for the whole run, with its set-up | 672, 676, 608 | 620, 578, 564 |
+
+The second is `benchmarks/hot_site.py --rates 600 1200 --seconds 10 --go-on --cores 7 --senders 6`.
+
+| | `f9612a9` | 0.6.0 |
+|---|---|---|
+| At 600 launches a second: p50 | 18.0, 25.0, 15.0 | 12.9, 13.2, 19.9 |
+| Its p99 | 49.9, 92.8, 35.5 | 30.6, 30.3, 144.0 |
+| The site's CPU for a life | 8.24, 10.39, 7.82 | 7.69, 7.92, 9.18 |
+| A poll's p99 | 47, 111, 45 | 247, 235, 308 |
+| At 1,200 a second: p50 | 102, 211, 103 | 27, 119, 48 |
+| Launches that got 429 | 82, 1,630, 0 | 0, 627, 0 |
+
 ## Before those fixes
 
 This used seed 701 and 20 seconds. The host kept the machine waiting for 24 to 45 s in the first run of `5d7c476` and the last two of 0.6.0.
