@@ -70,7 +70,10 @@ def lost_by(reader: Reader, claim: Claim) -> list[str]:
 def flaws(reader: Reader) -> Iterator[tuple[str, str] | None]:
     """Each with its host. It yields None between reads."""
     for row in reader.query(HostLayout):
-        held = _held(reader, row.host)
+        held: dict[str, Pins] = {}
+        for claim in reader.query(Claim).where(host=row.host):
+            held |= _held_by([claim])
+            yield None
         if tuple(held.values()) != row.taken:
             yield row.host, "What it counts as pinned is not what its claims hold."
         for server_id, pins in held.items():
@@ -81,7 +84,10 @@ def flaws(reader: Reader) -> Iterator[tuple[str, str] | None]:
 
 
 def _held(reader: Reader, host: str) -> dict[str, Pins]:
-    claims = reader.query(Claim).where(host=host)
+    return _held_by(reader.query(Claim).where(host=host))
+
+
+def _held_by(claims: Iterable[Claim]) -> dict[str, Pins]:
     return {claim.server_id: claim.pins for claim in claims if claim.pins and not claim.tombstone}
 
 
