@@ -161,11 +161,17 @@ def test_a_new_project_gets_the_default_limits_and_is_cleaned_up(openstack):
     admin("project delete trial")
 
 
-def test_a_missing_feature_is_named(openstack, tmp_path):
-    (tmp_path / "disk.raw").write_bytes(bytes(3 << 20))
+def test_an_uploaded_image_comes_back_whole(openstack, tmp_path):
+    (tmp_path / "disk.raw").write_bytes(disk := bytes(range(256)) * (3 << 12))
+    openstack(f"image create --file {tmp_path}/disk.raw own")
+    openstack(f"image save --file {tmp_path}/saved.raw own")
+    openstack("image delete own")
+    assert (tmp_path / "saved.raw").read_bytes() == disk
+
+
+def test_a_missing_feature_is_named(openstack):
     for line, cause in (
         (f"{CREATE} --boot-from-volume 10 web", "no volumes"),
         (f"{CREATE} --hint different_host=any web", "scheduler hint 'different_host'"),
-        (f"image create --file {tmp_path}/disk.raw own", "no image data"),
     ):
         assert cause in openstack(line, fails=True)

@@ -63,7 +63,7 @@ def crowd():
         tenant, other = fleet.tenant, fleet.new_tenant("other")
         key_pair = {"keypair": {"name": "key", "public_key": PUBLIC_KEY}}
         tenant.post(f"{COMPUTE}/os-keypairs", key_pair).expect(201)
-        image = {"name": "second", "disk_format": "raw", "container_format": "bare"}
+        image = {"name": "second"}
         image_id = other.post("/image/v2/images", image).expect(201).json["id"]
         steps = []
         for owner, cores, site, fields, *step in [
