@@ -52,6 +52,9 @@ class Effects:
         batches = (ids for (made, _), ids in self._batches.items() if made == launch)
         batch = next((ids for ids in batches if reply.id in ids), None)
         if batch is None:
+            last = (data for tail in self._records.former_tails for data in tail.values())
+            if any(reply.id.encode() in data for data in last):
+                return
             raise Violation("what is acknowledged is committed", f"launch {launch} got {reply}")
         if not least <= len(batch) <= most:
             raise Violation("one request has one effect", f"launch {launch} made {batch}")

@@ -48,6 +48,9 @@ class TrueLog:
         self._consents: dict[int, int] = {}
         # Replicas whose commits are from before this term may hold an abandoned history.
         self._settled_term = 0
+        # Until a restore reaches them, the other replicas can commit more in the former life.
+        self.former_tail: dict[int, bytes] = {}
+        self._former_last = 0
 
     @property
     def terms_led(self) -> int:
@@ -61,6 +64,7 @@ class TrueLog:
         """The log of the same group, once it has begun again from a backup."""
         log = TrueLog(self._nodes, self._is_recovered, self._on_commit, self._on_loss)
         log.values, log._origin, start = values, revision - 1, Entry(revision, b"")
+        log._former_last = self.last
         log._apply(start, 0)
         log._ever_committed[revision, revision] = start, 0
         return log
@@ -68,6 +72,9 @@ class TrueLog:
     def observe(self, process: Process, replica: Replica) -> None:
         raft = replica.raft
         if raft.log.base.index < self._origin:
+            start = max(self._former_last, raft.log.base.index)
+            for index in range(start + 1, raft.log.commit + 1):
+                self.former_tail[index] = raft.log.entry(index).data
             return
         if raft.recovery is None:
             process.drive.was_tampered_with = False

@@ -206,6 +206,7 @@ class FleetScenario:
         after[RESTORED_AT] = b"%d" % revision
         after.pop(REVISION_LEAD, None)
         self.true_logs[group] = former.restored(after, revision)
+        self.records.former_tails.append(self.true_logs[group].former_tail)
         self._went_back(group, before, after)
 
     def _lost(self, group: str, undone: list[KeyChange]) -> None:
