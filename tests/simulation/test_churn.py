@@ -16,7 +16,7 @@ SMALL_LIMITS = {
     "listing.endpoint.forwarded.MAX_NOTES": 4,
     "monitoring.audit.receipts.BATCH": 2,
     "monitoring.audit.shelves.BLOCKS_IN_MEMORY": 1,
-    "net.replays.MOST_REMEMBERED": 8,
+    "net.replays.WINDOW_S": 1.0,
     "quota.mail.POSTS_REMEMBERED": 16,
     "store.compaction.KEPT_ENTRIES": 8,
     "store.feeds.MIN_KEPT_CHANGES": 4,
