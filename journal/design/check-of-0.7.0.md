@@ -152,3 +152,15 @@ These promises are weaker than at the first check, and the changelog has each.
 - A token that an unconfirmed change has ended gets 503, not 401.
 - A cut site's plain lists of hosts get 503. So does a list of ports while a site that holds some is silent.
 - A launch gets 409 if only a host whose agent is restarting has room.
+
+## Findings that are not yet traced
+
+Eight more runs used `64e4e0f`, each on four cores. Those with cuts and with batches held. None of the rest has been traced, so some may be faults of the checker.
+
+| Faults (seed) | Finding |
+|---|---|
+| Grey faults (356503) | A plain listing got 200 with three sites unavailable, and lacked a server that was 18 s old. |
+| A region and its trustees (139699) | One listing by name was out of order. 168 calls were refused by a region that was still recovering, with at most one site away. |
+| Hosts (732478), and region restores (598937) | In each, one floating address or port got 409 while quota was free. |
+| All kinds (581686) | A floating address and a poll each got 503 with no excuse. |
+| `lab chaos` (508740) | It had 5 violations in 170,901 calls, all of the promise that a site with a majority keeps serving. |
