@@ -23,7 +23,7 @@ from benchmarks.calls import AT_ONCE, HOSTS, PROJECTS, batched, fill, show, time
 from benchmarks.cpu_meter import CpuMeter
 from simulation.fleet import COMPUTE, PASSWORD, Fleet, Layout
 from simulation.world import World
-from skerry.compute.host_admin import HostAdmin
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.hosts import Address
 from tests.api.route_table import CASES
 from tests.api.things import IDENTITY, SITE, Things

@@ -6,7 +6,7 @@ from collections import Counter
 from statistics import pstdev
 
 from skerry.compute import claims
-from skerry.compute.placement import Need, Scheduler
+from skerry.compute.launching.placement import Need, Scheduler
 from skerry.mapper import Record, Transaction, model
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import ServerFlavor, Shape

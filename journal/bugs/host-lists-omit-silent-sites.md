@@ -1,6 +1,6 @@
 # An admin's lists of hosts left unreachable sites out
 
-**Decision.** Each site tells its region which hosts it has (`compute/rosters.py`). A list shows a silent site's hosts from there, with the
+**Decision.** Each site tells its region which hosts it has (`compute/site/rosters.py`). A list shows a silent site's hosts from there, with the
 `state` and `status` `UNKNOWN`. If the region cannot say either, the list gets 503, and so does the list of aggregates.
 
 **Result.** With one site cut, the lists of hypervisors, services and resource providers have the same ids as before the cut. Only a header used to say that some were missing.

@@ -8,7 +8,7 @@ answer where it had got 409. The guest had the first password.
 **Cause.** The password is left out of the key's fingerprint, so that no log or backup lets it be guessed. It is kept encrypted to the nodes' token
 keys instead. A rotation discarded those, and a password that could not be read counted as equal.
 
-**Fix.** `compute/key_passwords.py`. Whenever the site has a new token key, its leader encrypts each such password again. A node keeps its former
+**Fix.** `compute/idempotency/key_passwords.py`. Whenever the site has a new token key, its leader encrypts each such password again. A node keeps its former
 keys in memory for that, so it does not matter whether the sweep or the rotation ends first. A password that still cannot be read gives a 503 that names the server.
 
 | not taken | why |

@@ -16,7 +16,7 @@ its guests. A host that has not attached since its mark, and has seen that revis
 next begins as after a restore: it waits for every host or its fence, and recounts. One host is enough, so a silent one's neighbours speak for it.
 
 That still missed a loss that only silent hosts saw, as when the other agents' disks went back too. So a site's leader also tells its region its revision, at most every
-2 s (`compute/region_witness.py`). After a blackout it asks before it tells any more, and a revision at or past its mark proves a loss in the same way. Launches wait up to 5 s for
+2 s (`compute/restores/region_witness.py`). After a blackout it asks before it tells any more, and a revision at or past its mark proves a loss in the same way. Launches wait up to 5 s for
 the answer, and then go on, as the site may be cut.
 
 At first the site took that mark only along with a host's. So it did not ask if every host was still marked from an earlier blackout, and 19 guests ran under a

@@ -10,7 +10,7 @@ move confirmed itself onto a dead host, and a host that came back erased a guest
 - A revert between hosts is a move back: stop at the new host, start at the old, and only then erase. If the start fails,
   the guest starts again at the new host. It is stored as a move with its ends swapped, which a leader of 0.5.0 can finish.
 - A confirmation first repeats the new host's last instruction, which changes nothing, and erases once that is answered.
-- An evacuation's tombstone only stops the old guest until the new one is built (`compute/left_copies.py`). If none is, as
+- An evacuation's tombstone only stops the old guest until the new one is built (`compute/servers/left_copies.py`). If none is, as
   when the image was deleted, the server returns to the old disk once the fence is lifted.
 
 **Failed tries.** Refusing while the other host is down was not enough, as a dead host reads up for 15 to 20 s. It stays

@@ -11,7 +11,7 @@
 **Cause.** A restored site numbers its orders above every guest, so that none is taken for stale. Those numbers then also decided which copy
 was the newest, and which a removal meant, though they said nothing of what any guest had obeyed.
 
-**Fix.** When a host is first heard after a restore (`compute/reconcile.py`):
+**Fix.** When a host is first heard after a restore (`compute/restores/reconcile.py`):
 
 - A removal that was ordered meanwhile is carried out only if the server was deleted, or evacuated from there since the restore.
 - A guest that no claim accounts for becomes the server if that has no guest, or one that has obeyed less.

@@ -7,7 +7,7 @@ first host, by an evacuation or a second move. After the restore, the tenant's c
 on the source only raised the record's generation, so the removal outranked it.
 
 **Fix.** A guest belongs to the server of its id, on any host, and the copy with the highest generation is the server
-(`compute/reconcile.py`). Other copies are stopped and kept until `skerry host remove-guest`. A backup's tasks are
+(`compute/restores/reconcile.py`). Other copies are stopped and kept until `skerry host remove-guest`. A backup's tasks are
 dropped, except deletes, and no step starts until every host is heard or fenced anew. `restored_tasks.py`, which tried to
 carry each kind of task on, is gone.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Only the region's claim leads a repeat to the first site. Claims are not in the directory, so nothing gave them back.
 
-**Fix.** `compute/claim_recovery.py`. A site notes which of its keys named no site. A restored region outwaits the launches that are under way, asks every
+**Fix.** `compute/idempotency/claim_recovery.py`. A site notes which of its keys named no site. A restored region outwaits the launches that are under way, asks every
 site for those, and takes no claim until it has asked once. It goes on asking the silent.
 
 At first it took a site of 0.5.0 to have no such keys, though a newer endpoint may have claimed one and sent it there. Such a site is now asked until it is

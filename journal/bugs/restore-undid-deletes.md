@@ -1,7 +1,7 @@
 # A restore brought back every server that was deleted since its backup
 
 **Decision.** A host appends each delete that it is told of to a file (`agent/deletes.py`). A restored site asks for those before it compares any
-guest, and does them again (`compute/recalled_deletes.py`). A delete that no host carried out, as on a fenced host, goes to three other agents.
+guest, and does them again (`compute/restores/recalled_deletes.py`). A delete that no host carried out, as on a fenced host, goes to three other agents.
 
 **Result.** A deleted server stays gone and takes no quota, whichever of 23 steps the backup caught it in. It used to come back in ERROR.
 A delete adds about 50 bytes to a message that was sent anyway, and one append at the agent. The site stores nothing more.

@@ -1,7 +1,7 @@
 # A restored site blamed a host that had not had time to reconnect
 
 **Fix.** For the first 5 s after a site comes back, a change that needs a host's word waits for it. That was already so after a power cut, and
-one function now does it for a restore too (`_unless_soon` in `compute/settings.py`).
+one function now does it for a restore too (`_unless_soon` in `compute/site/settings.py`).
 
 **How it showed.** Once, on real processes, a rename just after `skerry group vouch` got 503, with advice to start a running agent or fence its host.
 

@@ -3,7 +3,7 @@
 *What it says of a server that was deleted after the backup is superseded: [hosts now remember deletes](../bugs/restore-undid-deletes.md).*
 
 **Decision.** Whenever a claim is written, the leader sends its host a *keepsake*: the server's row, its idempotency key and its user data. The agent
-appends it to a file and never reads it. At a host's first comparison after a restore, the site takes them back (`compute/keepsakes.py`, `compute/adoption.py`).
+appends it to a file and never reads it. At a host's first comparison after a restore, the site takes them back (`compute/restores/keepsakes.py`, `compute/restores/adoption.py`).
 
 **Result.** A server that was launched since the backup comes back with its name, key, address and quota. The site's log gains no row and no sync.
 

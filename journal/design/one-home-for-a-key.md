@@ -26,7 +26,7 @@ refuses every new key or accepts some repeat. A caller who names a zone has chos
 ## What had to stay
 
 A site of 0.6.0 may hold untold keys when it is upgraded. Dropping them would let a repeat through another site make a twin for as long as
-the server lives. `compute/untold_keys.py` claims them, and nothing writes new ones.
+the server lives. `compute/idempotency/untold_keys.py` claims them, and nothing writes new ones.
 
 A restored site learns keys back from its hosts. So until they have reported, it does not say that a key never landed there, neither to
 a rival attempt nor to its region.

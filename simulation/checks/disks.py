@@ -10,7 +10,7 @@ from simulation.checks import Violation
 from simulation.checks.answers import is_refusal
 from simulation.fleet import Reply
 from skerry.agent.fake import FakeHypervisor
-from skerry.compute.lifecycle import STEPS
+from skerry.compute.servers.lifecycle import STEPS
 from skerry.mapper import replace
 from skerry.models.hosts import Guest
 from skerry.models.operations import SET_ASIDE

@@ -2,7 +2,8 @@
 
 from simulation.checks.writes import KEPT
 from simulation.planted import Bugs
-from skerry.compute import claims, left_copies
+from skerry.compute import claims
+from skerry.compute.servers import left_copies
 from skerry.compute.steps import revert
 from skerry.mapper import replace
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from simulation.planted import Bugs
 from skerry.compute import claims
-from skerry.compute.placement import Scheduler
+from skerry.compute.launching.placement import Scheduler
 from skerry.models.quota import NOTHING, Pair
 from skerry.runtime.errors import NoCapacity, NotFound, OverQuota, Unavailable
 
@@ -74,12 +74,12 @@ def place_a_server_as_if_it_had_one_core(launch, *arguments):
         return launch(*arguments)
 
 
-@plant("compute.search.Search.refusal", "409 means that no site has room")
+@plant("compute.launching.search.Search.refusal", "409 means that no site has room")
 def answer_409_when_a_site_is_silent(refusal, search):
     return NoCapacity(refusal(search).message)
 
 
-@plant("compute.search.Search.site_with_room", "409 means that no site has room")
+@plant("compute.launching.search.Search.site_with_room", "409 means that no site has room")
 def give_up_after_the_nearest_site(site_with_room, search, deadline):
     search._ranked = search._ranked[:2]
     return site_with_room(search, deadline)

@@ -11,17 +11,17 @@ BUGS = Bugs("guests")
 plant = BUGS.plant
 
 
-@plant("compute.left_copies.keep", "no live disk is erased", "a disk is erased last")
+@plant("compute.servers.left_copies.keep", "no live disk is erased", "a disk is erased last")
 def erase_the_old_disk_before_a_new_one_is_built(_keep, tx, tombstone, found):
     claims.instruct(tx, tombstone, claims.removal_of(tx, found))
 
 
-@plant("compute.reconcile._needs_its_guest", "no blank disk replaces a lost one")
+@plant("compute.restores.reconcile._needs_its_guest", "no blank disk replaces a lost one")
 def let_a_waiting_step_make_a_blank_disk(*_):
     return False
 
 
-@plant("compute.reconcile.Reconciler.reconcile", "no quota is exceeded")
+@plant("compute.restores.reconcile.Reconciler.reconcile", "no quota is exceeded")
 def charge_a_guest_only_for_its_flavor(reconcile, *arguments):
     """Where hosts kept no records, as under 0.6.0. With one, a guest gets its true flavor back."""
 

@@ -2,13 +2,13 @@
 
 from simulation.planted import Bugs
 from simulation.scenarios.hosts import ASKED_FOR, CAPPED, ONCE, ONLY_THE_DEAD
-from skerry.compute import hosts
+from skerry.compute.site import hosts
 
 BUGS = Bugs("hosts")
 plant = BUGS.plant
 
 
-@plant("compute.boots.Boots.note_sent", ONCE)
+@plant("compute.agents.boots.Boots.note_sent", ONCE)
 def move_a_boot_that_was_sent(*_):
     pass
 

@@ -17,6 +17,6 @@ def count_no_port(_count, *_arguments):
     return None
 
 
-@plant("compute.adoption.take_back", "ports and their claims agree")
+@plant("compute.restores.adoption.take_back", "ports and their claims agree")
 def give_a_restored_server_its_ports_without_their_claims(_take_back, _tx, server, kept):
     return replace(server, ports=kept.ports)

@@ -13,8 +13,8 @@ from simulation.fleet import COMPUTE, Client, Reply
 from simulation.fleet.fleet import RAM_MB_PER_CORE
 from simulation.scenarios.load import Load
 from simulation.world import Pending
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostChange
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.directory import Flavor
 from skerry.models.hosts import Host
 from skerry.runtime.errors import SkerryError

@@ -14,7 +14,7 @@ from simulation.fleet import COMPUTE, Client, Fleet, Reply
 from simulation.fleet.fleet import RAM_MB_PER_CORE
 from simulation.scenarios.load import NOT_SERVED
 from simulation.world import Process
-from skerry.compute.host_admin import HostAdmin
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.hosts import Host
 from skerry.models.servers import AffinityPin
 from skerry.models.size import Size

@@ -12,8 +12,8 @@ from simulation.checks.writes import Writes
 from simulation.fleet import COMPUTE, Fleet, Layout, flavor_id
 from simulation.fleet.machines import Machine, modelled_drivers
 from simulation.world import World
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostChange, HostSpec
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.hosts import Host
 from skerry.net.topology import Topology
 

@@ -17,8 +17,8 @@ from simulation.fleet.desk import Desk
 from simulation.scenarios.disks import REAL_IMAGE
 from simulation.world import World
 from skerry.agent.fake import Faults
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostChange, SettingsChange
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import replace
 from skerry.models.hosts import Host, Hypervisor
 from skerry.models.servers import Server

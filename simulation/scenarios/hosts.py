@@ -13,9 +13,9 @@ from simulation.fleet.client import COMPUTE, IMAGE_ID
 from simulation.fleet.racks import RackHost, add_rack, modelled_bmcs
 from simulation.world import World
 from skerry.agent.fake import Faults
-from skerry.compute.history import actions_of
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostChange
+from skerry.compute.servers.history import actions_of
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import Reader, replace
 from skerry.models.hosts import Host
 from skerry.models.servers import Server

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from skerry.agent.fake import FakeHypervisor
 from skerry.agent.libvirt.settings import LibvirtSettings
-from skerry.compute.lifecycle import STEPS
+from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.orders import HostSpec
-from skerry.compute.protocol import Blueprint, Setup
+from skerry.compute.servers.lifecycle import STEPS
 from skerry.lab import real_guests
 from skerry.lab.guest_image import build_image
 from skerry.models.hosts import Guest

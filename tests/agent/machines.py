@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from skerry.compute.protocol import ImageSource
+from skerry.compute.agents.protocol import ImageSource
 from skerry.lab.real_guests import socket_in, why_no_real_guests
 from skerry.lab.switches import why_no_switches
 from tests.lab.waiting import eventually

@@ -7,8 +7,8 @@ import pytest
 from simulation.fleet.layout import member
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor, Faults
+from skerry.compute.agents.protocol import ATTACH, EXCHANGE, HELLO, News, Welcome
 from skerry.compute.orders import HostSpec
-from skerry.compute.protocol import ATTACH, EXCHANGE, HELLO, News, Welcome
 from skerry.models.hosts import Guest, Ratios
 from skerry.models.servers import Shape
 from skerry.net.rpc import Rpc

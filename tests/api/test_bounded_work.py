@@ -7,9 +7,9 @@ from ipaddress import ip_network
 import pytest
 
 from simulation.fleet import COMPUTE
-from skerry.compute import placement
-from skerry.compute.admin_calls import Signed
-from skerry.compute.host_admin import CROSS_CHECK
+from skerry.compute.launching import placement
+from skerry.compute.site.admin_calls import Signed
+from skerry.compute.site.host_admin import CROSS_CHECK
 from skerry.runtime import long_work
 from skerry.store import tables
 from tests.compute.sites import Site

@@ -14,7 +14,7 @@ from skerry.api.compute import flavors, server_groups
 from skerry.api.compute import images as proxy
 from skerry.api.identity import accounts
 from skerry.api.image import listing as glance
-from skerry.compute.host_admin import HostAdmin
+from skerry.compute.site.host_admin import HostAdmin
 from tests.api.lists import Listing
 from tests.api.things import IDENTITY, NETWORK, PUBLIC_KEY
 

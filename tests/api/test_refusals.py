@@ -5,8 +5,8 @@ from itertools import count
 
 import pytest
 
-from skerry.compute.protocol import HOLD_S
-from skerry.compute.sessions import ROUND_S
+from skerry.compute.agents.protocol import HOLD_S
+from skerry.compute.agents.sessions import ROUND_S
 from skerry.directory.log import entry_key
 from skerry.models.directory import LogEntry
 from skerry.models.hosts import Host

@@ -6,8 +6,8 @@ from typing import Any, TypeVar
 from simulation.fleet import Fleet
 from simulation.fleet.client import COMPUTE, Client
 from skerry.agent.fake import Faults
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Finding, HostChange, HostSpec, SettingsChange
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import Reader, replace
 from skerry.models.hosts import Guest, Host
 from skerry.models.servers import Shape

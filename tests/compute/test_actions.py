@@ -1,7 +1,7 @@
 from urllib.parse import quote
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from skerry.compute.history import MAX_ACTIONS
+from skerry.compute.servers.history import MAX_ACTIONS
 from tests.compute.sites import cores_used
 
 

@@ -7,8 +7,8 @@ import pytest
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.agent.keepsakes import Keepsakes
 from skerry.agent.witness import Witness
-from skerry.compute import region_witness
-from skerry.compute.protocol import Keepsake
+from skerry.compute.agents.protocol import Keepsake
+from skerry.compute.restores import region_witness
 from skerry.mapper import replace
 from skerry.runtime.errors import Conflict
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used, listed, new_flavor

@@ -1,7 +1,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.compute.sessions import ROUND_S, SILENT_ROUNDS
+from skerry.compute.agents.sessions import ROUND_S, SILENT_ROUNDS
 from skerry.mapper import replace
 from skerry.models.servers import Server
 from tests.compute.sites import cores_used, new_flavor

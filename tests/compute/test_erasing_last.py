@@ -6,7 +6,8 @@ import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.agent.driver import GuestFailure
-from skerry.compute import claims, left_copies
+from skerry.compute import claims
+from skerry.compute.servers import left_copies
 from skerry.mapper import replace
 from skerry.models.servers import Server
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used

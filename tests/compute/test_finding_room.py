@@ -3,7 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.compute.canvass import CALL_GAP_S
+from skerry.compute.launching.canvass import CALL_GAP_S
 from tests.compute.test_siting import fill, site_of
 
 keyed_or_not = pytest.mark.parametrize("key", [None, "k"])

@@ -3,9 +3,9 @@ import asyncio
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from skerry.compute.affinity import LEAVE, Leave
-from skerry.compute.groups import is_deleted
 from skerry.compute.launch import LAUNCH
+from skerry.compute.server_groups.affinity import LEAVE, Leave
+from skerry.compute.server_groups.groups import is_deleted
 from skerry.directory.placement import home_of
 from skerry.models.directory import ServerGroup
 from skerry.models.servers import GroupRule

@@ -3,8 +3,8 @@
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from skerry.compute.key_passwords import KeyPasswords
-from skerry.compute.keys import fingerprint
+from skerry.compute.idempotency.key_passwords import KeyPasswords
+from skerry.compute.idempotency.keys import fingerprint
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
 from skerry.models.hosts import GuestOptions

@@ -7,9 +7,9 @@ from skerry.agent.agent import MAX_ATTACHES_AT_ONCE, Agent
 from skerry.agent.fake import FakeHypervisor
 from skerry.agent.identity import FILE_NAME
 from skerry.agent.witness import SAVE_GAP_S
+from skerry.compute.agents.protocol import HOLD_S
+from skerry.compute.agents.sessions import ROUND_S
 from skerry.compute.orders import HostSpec
-from skerry.compute.protocol import HOLD_S
-from skerry.compute.sessions import ROUND_S
 from skerry.mapper import replace
 from skerry.models.hosts import Host, Hypervisor, SiteSettings
 from skerry.net.rpc import Rpc

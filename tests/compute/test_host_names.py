@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.compute.sessions import speaks_for
+from skerry.compute.agents.sessions import speaks_for
 from skerry.net.topology import Identity
 from skerry.node.install.spreadsheet import read_inventory
 from skerry.runtime.errors import Invalid

@@ -1,8 +1,8 @@
 import pytest
 
-from skerry.compute.host_admin import HostAdmin
+from skerry.compute.agents.sessions import ROUND_S, SILENT_ROUNDS
 from skerry.compute.orders import HostSpec
-from skerry.compute.sessions import ROUND_S, SILENT_ROUNDS
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import replace
 from skerry.models.hosts import Address, Claim
 from skerry.models.servers import Server, Shape

@@ -2,9 +2,9 @@
 
 import pytest
 
-from skerry.compute.admin_calls import AdminCalls
-from skerry.compute.images import AT_SITE, STAGE, UNSTAGE
-from skerry.compute.protocol import STOCK, Stock
+from skerry.compute.agents.images import AT_SITE, STAGE, UNSTAGE
+from skerry.compute.agents.protocol import STOCK, Stock
+from skerry.compute.site.admin_calls import AdminCalls
 from skerry.models.hosts import Download, HostImages
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 from tests.compute.sites import HOST_1, HOST_2, HOST_3

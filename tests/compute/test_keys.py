@@ -3,8 +3,8 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.compute import key_life
-from skerry.compute.key_life import KEY_LIFE_S
+from skerry.compute.idempotency import key_life
+from skerry.compute.idempotency.key_life import KEY_LIFE_S
 from skerry.models.servers import KeyClaim, LaunchKey, LaunchRoute
 from tests.compute.sites import listed
 from tests.compute.test_siting import fill, site_of

@@ -5,7 +5,7 @@ import pytest
 from simulation.fleet import COMPUTE
 from simulation.fleet.largest import largest_labels
 from skerry.agent.fake import Faults
-from skerry.compute.host_admin import HostAdmin
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from tests.quota.test_repair import back_up, restore

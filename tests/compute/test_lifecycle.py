@@ -1,6 +1,6 @@
 from pathlib import Path
 
-from skerry.compute.lifecycle import STEPS
+from skerry.compute.servers.lifecycle import STEPS
 
 MANUAL = Path(__file__).parents[2] / "docs/reference/lifecycle.md"
 

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from skerry.compute.key_claims import CLAIM
+from skerry.compute.idempotency.key_claims import CLAIM
 from skerry.quota.mail import Mail
 from skerry.store.routing import RoutingStore
 from tests.compute.test_finding_room import keyed_or_not

@@ -11,9 +11,9 @@ import pytest
 from simulation.fleet import Fleet, Layout
 from skerry.compute import upkeep
 from skerry.compute.attachments.addresses.network import default_network
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import SettingsChange
-from skerry.compute.settings import settings_of
+from skerry.compute.site.host_admin import HostAdmin
+from skerry.compute.site.settings import settings_of
 from skerry.mapper import replace
 from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import read_inventory

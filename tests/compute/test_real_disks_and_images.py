@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from skerry.compute.reconcile import CHANGED_IN_0_5_0
+from skerry.compute.restores.reconcile import CHANGED_IN_0_5_0
 from skerry.compute.steps.stage import in_error
 from skerry.models.hosts import Host
 from skerry.models.servers import Server, Shape
@@ -74,7 +74,7 @@ def test_a_fake_host_is_refused_an_image_with_data_that_has_not_reached_its_site
     site = make_site(sites=2)
     server_id, image = site.tenant.boot(1, site.name), real_image(site)
     # The home's own look for the image finds nothing.
-    monkeypatch.setattr("skerry.compute.drivers.Image", Host)
+    monkeypatch.setattr("skerry.compute.launching.drivers.Image", Host)
     rebuild = site.tenant.at("site-002").act(server_id, "rebuild", {"imageRef": image})
     assert "fake driver" in refusal(rebuild)
 

@@ -5,7 +5,7 @@ import pytest
 from simulation.fleet.client import IMAGE_ID
 from skerry.agent import deletes
 from skerry.agent.deletes import DeleteLog
-from skerry.compute.protocol import Deleted
+from skerry.compute.agents.protocol import Deleted
 from skerry.models.servers import Shape
 from skerry.models.usage import UsedSpan
 from tests.compute.sites import HOST_1, HOST_2, cores_used

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.compute.search import Search
+from skerry.compute.launching.search import Search
 from skerry.models.servers import WaitingBoot
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used, new_flavor
 from tests.compute.test_siting import fill

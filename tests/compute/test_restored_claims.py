@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.compute import claim_recovery
+from skerry.compute.idempotency import claim_recovery
 from skerry.models.servers import LaunchKey
 from tests.compute.sites import listed
 from tests.quota.test_mistaken_vouch import vouch_after

@@ -3,8 +3,9 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from skerry.compute import claims, region_witness
-from skerry.compute.settings import region_doubt
+from skerry.compute import claims
+from skerry.compute.restores import region_witness
+from skerry.compute.site.settings import region_doubt
 from skerry.mapper import replace
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape

@@ -3,8 +3,8 @@
 import pytest
 
 from benchmarks.lives import give_each_host_an_agent
-from skerry.compute import sessions
-from skerry.compute.protocol import (
+from skerry.compute.agents import sessions
+from skerry.compute.agents.protocol import (
     ATTACH,
     EXCHANGE,
     HELLO,
@@ -14,8 +14,8 @@ from skerry.compute.protocol import (
     Inventory,
     Report,
 )
-from skerry.compute.reports import REMOVALS_WAIT_S
-from skerry.compute.sessions import Session, Sessions
+from skerry.compute.agents.reports import REMOVALS_WAIT_S
+from skerry.compute.agents.sessions import Session, Sessions
 from skerry.models.servers import Server
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology

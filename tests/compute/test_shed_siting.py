@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.compute.attempts import ADVANCE
+from skerry.compute.idempotency.attempts import ADVANCE
 from skerry.compute.launch import LAUNCH
 from skerry.mapper import Homes
 from skerry.runtime.errors import Overloaded

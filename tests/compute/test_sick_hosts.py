@@ -7,7 +7,7 @@ import pytest
 from simulation.fleet.racks import add_rack
 from skerry.agent.driver import GuestFailure
 from skerry.agent.fake import Faults
-from skerry.compute.standing import LONGEST_REST_S, MOST_BOOTS
+from skerry.compute.site.standing import LONGEST_REST_S, MOST_BOOTS
 from skerry.compute.steps.books import MAX_TRIES
 from skerry.models.hosts import FAILING_AT, Claim, Host
 from skerry.models.servers import Server

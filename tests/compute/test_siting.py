@@ -3,10 +3,10 @@
 import pytest
 
 from simulation.fleet.client import IMAGE_ID
-from skerry.compute.key_life import KEY_LIFE_S
+from skerry.compute.idempotency.key_life import KEY_LIFE_S
 from skerry.compute.launch import LAUNCH, Launch
+from skerry.compute.launching.siting import Siting
 from skerry.compute.orders import LaunchOrder
-from skerry.compute.siting import Siting
 from skerry.models.servers import LaunchKey, LaunchRoute, ServerFlavor
 from tests.compute.sites import Site, cores_used, listed
 

@@ -5,8 +5,8 @@ import random
 import pytest
 
 from benchmarks import large_directory as large
-from skerry.compute.admin_calls import Signed
-from skerry.compute.images import STAGE
+from skerry.compute.agents.images import STAGE
+from skerry.compute.site.admin_calls import Signed
 from skerry.directory import log, sweeping, trimming, unconfirmed
 from skerry.mapper import homes
 from skerry.models.directory import KeyPair, Project

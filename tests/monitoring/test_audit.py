@@ -6,8 +6,8 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostChange
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.monitoring import request_log
 from skerry.monitoring.audit import shelves
 from skerry.monitoring.audit.search import Search, search_groups

@@ -1,7 +1,7 @@
 import pytest
 
 from skerry.agent.fake import Faults
-from skerry.compute.cross_check import STUCK_AFTER_S
+from skerry.compute.site.cross_check import STUCK_AFTER_S
 from skerry.mapper import replace
 from skerry.models.hosts import Host
 from skerry.models.quota import Ledger

@@ -1,8 +1,8 @@
 """`if-cut` knows everything that a launch at a cut site must pass."""
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import SettingsChange
+from skerry.compute.site.host_admin import HostAdmin
 from tests.compute.sites import Site
 from tests.compute.test_restore import back_up, restore
 from tests.monitoring.test_forecast import SITE, forecast, with_reserve

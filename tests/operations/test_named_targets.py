@@ -3,8 +3,8 @@
 import pytest
 
 from skerry.cli.quota import project_id_of
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostSpec
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.directory.placement import home_of
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import removal

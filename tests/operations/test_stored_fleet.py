@@ -12,7 +12,7 @@ from simulation.fleet.fleet import PASSWORD
 from simulation.world import World
 from skerry.agent.fake import FakeHypervisor
 from skerry.agent.record import FILE_NAME
-from skerry.compute.host_admin import HostAdmin
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.hosts import Guest
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology

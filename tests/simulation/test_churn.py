@@ -7,7 +7,7 @@ from simulation.leaks.churn import Churn
 
 SMALL_LIMITS = {
     "agent.deletes.MAX_UNSAVED": 4,
-    "compute.key_life.KEY_LIFE_S": 1.0,
+    "compute.idempotency.key_life.KEY_LIFE_S": 1.0,
     "compute.upkeep.ROUND_S": 1.0,
     "directory.tokens.MAX_CACHED_TOKENS": 8,
     "listing.polling.arrivals.MAX_MARKS": 8,

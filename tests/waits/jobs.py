@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from simulation.fleet.client import COMPUTE, Client
-from skerry.compute import key_life
+from skerry.compute.idempotency import key_life
 from skerry.directory import project_region, trimming
 from skerry.mapper import Reader
 from skerry.models.directory import LogEntry, Project

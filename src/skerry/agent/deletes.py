@@ -12,7 +12,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from skerry.compute.protocol import Deleted
+from skerry.compute.agents.protocol import Deleted
 from skerry.runtime.batches import BATCH_BYTES
 from skerry.runtime.disk import private_opener
 

@@ -5,8 +5,8 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.orders import HostSpec
-from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import Guest, Ratios
 from skerry.models.layouts import Layout, clashes
 from skerry.models.servers import Shape

@@ -10,8 +10,8 @@ import msgspec
 from skerry.agent.driver import GuestFailure, fits, pins_lacked
 from skerry.agent.fake_layout import fake_layout
 from skerry.agent.record import Event, RecordFile, read_events
+from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.orders import HostSpec
-from skerry.compute.protocol import Blueprint, Setup
 from skerry.images.formats import blank_qcow2
 from skerry.models.hosts import Guest, Ratios
 from skerry.models.servers import Shape

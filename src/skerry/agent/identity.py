@@ -1,6 +1,6 @@
 """What tells a host's data directory from any other, such as the empty one under its mount point.
 
-The site records it, and believes no agent that shows another (compute/host_identity.py).
+The site records it, and believes no agent that shows another (compute/agents/host_identity.py).
 """
 
 import logging

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from skerry.agent.deletes import DeleteLog
-from skerry.compute.protocol import Keepsake
+from skerry.compute.agents.protocol import Keepsake
 from skerry.runtime.disk import private_opener, sync_directory
 
 log = logging.getLogger(__name__)

@@ -7,7 +7,7 @@ from contextlib import aclosing
 from weakref import WeakValueDictionary
 
 from skerry.agent.driver import Driver, GuestFailure
-from skerry.compute.protocol import Blueprint
+from skerry.compute.agents.protocol import Blueprint
 from skerry.images import transfer
 from skerry.models.images import ImageFile
 from skerry.net.rpc import Rpc

@@ -10,8 +10,8 @@ from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option, progress
 from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with_crew, yes_option
 from skerry.compute.fencing import bmcs
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Emptied, HostChange
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.hosts import Host
 from skerry.node.config import parse_address
 from skerry.node.repair import emptying, removal, versions

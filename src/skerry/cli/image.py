@@ -10,8 +10,8 @@ from msgspec.structs import asdict
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import finish, wait_option_of, with_crew
-from skerry.compute.admin_calls import MAX_SITES_AT_ONCE, AdminCalls
-from skerry.compute.images import AT_SITE, STAGE, UNSTAGE, SiteImage
+from skerry.compute.agents.images import AT_SITE, STAGE, UNSTAGE, SiteImage
+from skerry.compute.site.admin_calls import MAX_SITES_AT_ONCE, AdminCalls
 from skerry.node.repair.crew import PATIENCE_S, Crew
 from skerry.runtime.errors import Conflict, NotFound, SkerryError
 

@@ -9,8 +9,8 @@ from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import confirm, finish, publishes_map, with_crew, yes_option
 from skerry.compute.attachments.addresses.network import usable
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import SettingsChange
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.node.repair import removal
 from skerry.node.repair.crew import Crew
 

@@ -4,14 +4,16 @@ from functools import partial
 
 import msgspec
 
-from skerry.compute import affinity, attachments, keys
+from skerry.compute import attachments
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.claims import host_named
-from skerry.compute.drivers import RunsOn, has_real_hosts
+from skerry.compute.idempotency import keys
+from skerry.compute.launching.drivers import RunsOn, has_real_hosts
+from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
-from skerry.compute.placement import Need, Scheduler
-from skerry.compute.settings import reconciled_settings
+from skerry.compute.server_groups import affinity
+from skerry.compute.site.settings import reconciled_settings
 from skerry.compute.steps.boot import CREATING
 from skerry.compute.steps.stage import guest_of, hold_for
 from skerry.directory import Caller, Tokens

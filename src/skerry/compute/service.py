@@ -5,30 +5,32 @@ from collections.abc import Awaitable
 from contextlib import suppress
 from typing import TypeVar
 
-from skerry.compute import actions, demands, drivers, keys
-from skerry.compute.actions import About, Act, Actions, no_such_server
-from skerry.compute.admin_calls import AdminGate, known_site
-from skerry.compute.affinity import Affinity
-from skerry.compute.aggregates import Aggregates, serve_aggregates
-from skerry.compute.blueprints import serve_blueprints
-from skerry.compute.consoles import CONSOLE, Consoles
-from skerry.compute.dead_boots import DeadBoots
+from skerry.compute.agents.blueprints import serve_blueprints
+from skerry.compute.agents.consoles import CONSOLE, Consoles
+from skerry.compute.agents.dead_boots import DeadBoots
+from skerry.compute.agents.images import serve_images
+from skerry.compute.agents.sessions import Sessions
 from skerry.compute.fencing.fencer import serve_fencing
 from skerry.compute.filters import FilterFeed
-from skerry.compute.host_admin import HostAdmin, serve_host_admin
-from skerry.compute.images import serve_images
-from skerry.compute.key_claims import KeyClaims
-from skerry.compute.key_life import KeyLife
-from skerry.compute.key_passwords import KeyPasswords
+from skerry.compute.idempotency import keys
+from skerry.compute.idempotency.key_claims import KeyClaims
+from skerry.compute.idempotency.key_life import KeyLife
+from skerry.compute.idempotency.key_passwords import KeyPasswords
 from skerry.compute.launch import Launch, Launches, Recall, recall_at
+from skerry.compute.launching import demands, drivers
+from skerry.compute.launching.placement import Scheduler
+from skerry.compute.launching.siting import MIN_ATTEMPT_S, Siting
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
-from skerry.compute.outlines import Outliner
-from skerry.compute.placement import Scheduler
-from skerry.compute.reconcile import Reconciler
-from skerry.compute.sessions import Sessions
-from skerry.compute.siting import MIN_ATTEMPT_S, Siting
-from skerry.compute.standing import Standing
+from skerry.compute.restores.reconcile import Reconciler
+from skerry.compute.server_groups.affinity import Affinity
+from skerry.compute.servers import actions
+from skerry.compute.servers.actions import About, Act, Actions, no_such_server
+from skerry.compute.site.admin_calls import AdminGate, known_site
+from skerry.compute.site.aggregates import Aggregates, serve_aggregates
+from skerry.compute.site.host_admin import HostAdmin, serve_host_admin
+from skerry.compute.site.outlines import Outliner
+from skerry.compute.site.standing import Standing
 from skerry.compute.steps.books import Books
 from skerry.compute.upkeep import Upkeep
 from skerry.compute.usage.at_site import serve_usage

@@ -7,7 +7,7 @@ from functools import partial
 
 from msgspec import Struct
 
-from skerry.compute.host_admin import HostAdmin
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.listing.protocol import SUMMARIES
 from skerry.mapper import Homes, replace
 from skerry.models.quota import NOTHING

@@ -8,11 +8,11 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from skerry.compute import images
+from skerry.compute.agents import images
 from skerry.compute.attachments.addresses.network import count_free, network_of
-from skerry.compute.demands import image_fits, minimum_of, promised
-from skerry.compute.placement import room_for
-from skerry.compute.settings import settings_of, unheard_host
+from skerry.compute.launching.demands import image_fits, minimum_of, promised
+from skerry.compute.launching.placement import room_for
+from skerry.compute.site.settings import settings_of, unheard_host
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, replace
 from skerry.mapper.large_tables import LocalIndex

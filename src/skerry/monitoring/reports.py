@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from skerry.compute.settings import doubted_hosts
+from skerry.compute.site.settings import doubted_hosts
 from skerry.mapper import Homes
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape

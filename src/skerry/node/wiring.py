@@ -13,15 +13,15 @@ from skerry.api.compute.server_rows import INDEX_STYLES
 from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
-from skerry.compute.affinity import serve_pins
 from skerry.compute.attachments.ports.serving import serve_ports
-from skerry.compute.canvass import serve_region_room
 from skerry.compute.fencing.neighbours import serve_knocks
-from skerry.compute.key_claims import serve_key_claims
-from skerry.compute.key_life import KeyLife
-from skerry.compute.outlines import serve_outlines
+from skerry.compute.idempotency.key_claims import serve_key_claims
+from skerry.compute.idempotency.key_life import KeyLife
+from skerry.compute.launching.canvass import serve_region_room
+from skerry.compute.server_groups.affinity import serve_pins
 from skerry.compute.service import Compute
-from skerry.compute.settings import SERVERS, awaited_host, unheard_host
+from skerry.compute.site.outlines import serve_outlines
+from skerry.compute.site.settings import SERVERS, awaited_host, unheard_host
 from skerry.compute.usage.users import serve_site_users
 from skerry.directory import Directory, Tokens, ticks
 from skerry.directory.taking_back import serve_taking_back

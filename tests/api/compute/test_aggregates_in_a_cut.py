@@ -4,7 +4,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.compute import aggregates
+from skerry.compute.site import aggregates
 
 URL, SITE = f"{COMPUTE}/os-aggregates", "site-004"
 

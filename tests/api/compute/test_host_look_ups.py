@@ -6,9 +6,9 @@ import pytest
 
 from simulation.fleet import COMPUTE, Fleet, Layout
 from simulation.fleet.layout import member
-from skerry.compute.aggregates import Aggregates
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import HostSpec
+from skerry.compute.site.aggregates import Aggregates
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.directory.feed import FeedReader
 from skerry.directory.membership import Memberships
 from skerry.mapper import replace

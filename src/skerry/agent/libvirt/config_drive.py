@@ -8,7 +8,7 @@ from typing import Any
 
 import pycdlib
 
-from skerry.compute.protocol import Blueprint, Setup
+from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.models.filters import ANYWHERE
 from skerry.models.hosts import Guest
 from skerry.models.ports import NicSetup

@@ -18,7 +18,7 @@ import msgspec
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.more_disks import make_ephemeral, make_swap
 from skerry.agent.libvirt.qemu_img import qemu_img, run_qemu_img
-from skerry.compute.protocol import MAX_CONSOLE_BYTES
+from skerry.compute.agents.protocol import MAX_CONSOLE_BYTES
 from skerry.images import formats
 from skerry.models.hosts import Guest
 from skerry.runtime.disk import sync_directory

@@ -40,9 +40,9 @@ from skerry.agent.libvirt.room import Room
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.snapshots import read_copy
 from skerry.agent.libvirt.staging import Staging
-from skerry.compute.drivers import beyond_libvirt
+from skerry.compute.agents.protocol import Blueprint, Setup
+from skerry.compute.launching.drivers import beyond_libvirt
 from skerry.compute.orders import HostSpec
-from skerry.compute.protocol import Blueprint, Setup
 from skerry.models.hosts import Guest, GuestOptions, Hypervisor, Ratios
 from skerry.models.operations import HARD_REBOOT, RETURN, SET_ASIDE, STOP
 from skerry.models.servers import Power, Shape

@@ -20,7 +20,7 @@ from pathlib import Path
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.downloads import FAILURES, Chunk, Source, checksum, download, from_web
 from skerry.agent.libvirt.patience import patiently
-from skerry.compute.protocol import ImageSource, Neighbour
+from skerry.compute.agents.protocol import ImageSource, Neighbour
 from skerry.models.images import ImageFile
 from skerry.runtime import Runtime
 

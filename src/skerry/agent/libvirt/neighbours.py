@@ -26,8 +26,8 @@ from skerry.agent.libvirt.downloads import (
 )
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.images import ImageCache, NoRoom
-from skerry.compute.protocol import BLUEPRINT, Blueprint, ImageSource, Neighbour
-from skerry.compute.sessions import is_agent_of, speaks_for
+from skerry.compute.agents.protocol import BLUEPRINT, Blueprint, ImageSource, Neighbour
+from skerry.compute.agents.sessions import is_agent_of, speaks_for
 from skerry.models.directory import Sha256
 from skerry.models.hosts import Guest
 from skerry.models.operations import RESIZE

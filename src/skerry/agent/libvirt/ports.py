@@ -11,8 +11,8 @@ from skerry.agent.driver import GuestFailure
 from skerry.agent.guard.protocol import Order, Outcome, enforce
 from skerry.agent.libvirt.domains import StoredPorts
 from skerry.agent.libvirt.settings import LibvirtSettings
+from skerry.compute.agents.protocol import HOLD_S, MAX_ERROR_LENGTH
 from skerry.compute.filters import FILTERS, FilterNews, FilterPoll
-from skerry.compute.protocol import HOLD_S, MAX_ERROR_LENGTH
 from skerry.models.filters import server_of
 from skerry.models.hosts import Guest, GuestOptions
 from skerry.net.rpc import Rpc

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.images import Demand, ImageCache, NoRoom
-from skerry.compute.protocol import MAX_ERROR_LENGTH, STOCK, StageOrder, Stock
+from skerry.compute.agents.protocol import MAX_ERROR_LENGTH, STOCK, StageOrder, Stock
 from skerry.models.hosts import Download, HostImages
 from skerry.net.rpc import Rpc
 from skerry.runtime.backoff import Backoff

@@ -9,7 +9,7 @@ from skerry.api.compute.silent_sites import note_silent_sites
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.orders import AggregateChange
-from skerry.compute.outlines import is_heard, named
+from skerry.compute.site.outlines import is_heard, named
 from skerry.models.hosts import Aggregate
 from skerry.runtime.errors import Invalid, NotFound
 

@@ -14,8 +14,8 @@ from skerry.api.compute.hypervisors import (
 )
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
-from skerry.compute.host_admin import number_in
 from skerry.compute.orders import HostChange
+from skerry.compute.site.host_admin import number_in
 from skerry.models.hosts import Host
 from skerry.runtime.errors import Invalid, NotFound
 

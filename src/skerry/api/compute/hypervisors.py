@@ -13,9 +13,9 @@ from skerry.api.compute.paging import Paged, page_of
 from skerry.api.compute.silent_sites import note_silent_sites
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
-from skerry.compute.host_admin import require_found
 from skerry.compute.orders import HostDetail
-from skerry.compute.rosters import is_last_known, last_known_hosts
+from skerry.compute.site.host_admin import require_found
+from skerry.compute.site.rosters import is_last_known, last_known_hosts
 from skerry.models.hosts import Host
 from skerry.runtime.errors import Invalid, NotFound, Unavailable
 

@@ -10,8 +10,8 @@ from skerry.api.compute.servers import fetch
 from skerry.api.messages import Response, json_response
 from skerry.api.network import model, port_changes, sites
 from skerry.api.routing import Access
-from skerry.compute.actions import no_such_server
 from skerry.compute.attachments.ports import orders
+from skerry.compute.servers.actions import no_such_server
 from skerry.models.ports import NicOrder
 from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict, Invalid, NotFound

@@ -17,8 +17,8 @@ from skerry.api.compute.server_view import (
 from skerry.api.messages import Response, json_response
 from skerry.api.network import groups
 from skerry.api.routing import Access
-from skerry.compute.actions import visible_server
 from skerry.compute.orders import Action, Edit
+from skerry.compute.servers.actions import visible_server
 from skerry.listing.query import Freshness
 from skerry.models.filters import FIXED_GROUPS
 from skerry.models.plans import Group

@@ -8,8 +8,8 @@ from skerry.api.compute.servers import act
 from skerry.api.image import document
 from skerry.api.image.routes import IMAGES
 from skerry.api.messages import Response, json_response
-from skerry.compute.lifecycle import allowed_step
 from skerry.compute.orders import Snapshot
+from skerry.compute.servers.lifecycle import allowed_step
 from skerry.images.settling import require_upgraded
 from skerry.models.directory import Image
 from skerry.runtime.errors import Refused, SkerryError

@@ -14,7 +14,7 @@ from skerry.api.compute.paging import Paged
 from skerry.api.messages import Response
 from skerry.api.network.selection import next_link
 from skerry.api.routing import Access
-from skerry.compute.admin_calls import known_site
+from skerry.compute.site.admin_calls import known_site
 from skerry.compute.usage.at_site import MAX_SERVERS, Line, Question
 from skerry.compute.usage.report import Report, gather
 from skerry.compute.usage.sums import HOUR_MS

@@ -11,7 +11,7 @@ from skerry.api.network.groups import item_row
 from skerry.api.network.requests import Labelled, New, labels_of, sent_fields
 from skerry.api.network.selection import Row, values_of
 from skerry.api.services import Services
-from skerry.compute.admin_calls import known_site
+from skerry.compute.site.admin_calls import known_site
 from skerry.models.plans import MAX_MTU, Item, Network, Plan
 from skerry.net.topology import Group
 from skerry.networks import edits

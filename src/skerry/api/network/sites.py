@@ -10,9 +10,9 @@ from skerry.api.messages import Request
 from skerry.api.network import model, requests
 from skerry.api.network.selection import Row, in_order, order_of, page_in, page_size
 from skerry.api.services import Services
-from skerry.compute.admin_calls import known_site
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.orders import Done, PortOrder
+from skerry.compute.site.admin_calls import known_site
 from skerry.directory.placement import UUID_ID
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.mapper import Procedure

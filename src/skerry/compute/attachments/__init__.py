@@ -3,10 +3,10 @@
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+from skerry.compute.agents.protocol import Blueprint
 from skerry.compute.attachments import addresses, ports
 from skerry.compute.attachments.interface import Attachment, Evict, SiteFacts
 from skerry.compute.orders import Finding, LaunchOrder
-from skerry.compute.protocol import Blueprint
 from skerry.mapper import Reader, Transaction
 from skerry.models.hosts import Guest
 from skerry.models.servers import Server, ServerFlavor

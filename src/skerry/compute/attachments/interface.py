@@ -5,8 +5,8 @@ from typing import Any, Protocol
 
 import msgspec
 
+from skerry.compute.agents.protocol import Blueprint
 from skerry.compute.orders import Finding, LaunchOrder
-from skerry.compute.protocol import Blueprint
 from skerry.mapper import Reader, Transaction
 from skerry.models.hosts import Guest, SiteSettings
 from skerry.models.servers import Server, ServerFlavor

@@ -4,9 +4,9 @@ from functools import partial
 
 import msgspec
 
-from skerry.compute import hosts
+from skerry.compute.agents.sessions import require_leader
 from skerry.compute.fencing import neighbours, outside
-from skerry.compute.sessions import require_leader
+from skerry.compute.site import hosts
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.fencing import Bmc

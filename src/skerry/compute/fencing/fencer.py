@@ -13,11 +13,11 @@ from datetime import UTC, datetime
 from functools import partial
 from typing import Any
 
-from skerry.compute import hosts
+from skerry.compute.agents.sessions import Sessions
 from skerry.compute.fencing import bmcs, neighbours, outside, rescues
 from skerry.compute.orders import HostChange
-from skerry.compute.sessions import Sessions
-from skerry.compute.settings import doubted_hosts, unheard_hosts
+from skerry.compute.site import hosts
+from skerry.compute.site.settings import doubted_hosts, unheard_hosts
 from skerry.compute.steps.books import Books
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Reader, Transaction, replace

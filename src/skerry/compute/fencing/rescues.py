@@ -1,7 +1,9 @@
 """Evacuating, from a host that its site has switched off, the servers that asked for it."""
 
-from skerry.compute import claims, emptying, groups, hosts
+from skerry.compute import claims
 from skerry.compute.orders import Emptied
+from skerry.compute.server_groups import groups
+from skerry.compute.site import emptying, hosts
 from skerry.compute.steps.books import Books
 from skerry.mapper import Reader, Transaction
 from skerry.models.hosts import Host

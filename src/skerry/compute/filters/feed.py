@@ -11,15 +11,15 @@ from typing import Any
 
 import msgspec
 
+from skerry.compute.agents.protocol import HOLD_S
+from skerry.compute.agents.sessions import is_agent_of, require_hosts
 from skerry.compute.attachments import addresses
 from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.claims import is_unheard
 from skerry.compute.filters import outlets
 from skerry.compute.filters.machine import MachineFilters
 from skerry.compute.filters.project import ProjectFilters, Wiring, wiring_of
-from skerry.compute.protocol import HOLD_S
-from skerry.compute.sessions import is_agent_of, require_hosts
-from skerry.compute.settings import settings_of
+from skerry.compute.site.settings import settings_of
 from skerry.directory import project_region
 from skerry.directory.standing import awaits
 from skerry.mapper import Homes, Reader, RecordChange

@@ -2,7 +2,7 @@
 
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.ports import making, rows
-from skerry.compute.settings import reconciled_settings
+from skerry.compute.site.settings import reconciled_settings
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.hosts import Address, Host
 from skerry.models.ports import Outlet

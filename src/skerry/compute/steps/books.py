@@ -1,8 +1,8 @@
 """What steps draw on at their site: quota, and room on hosts."""
 
 from skerry.compute import claims
-from skerry.compute.placement import Need, Scheduler
-from skerry.compute.strays import Strays
+from skerry.compute.launching.placement import Need, Scheduler
+from skerry.compute.restores.strays import Strays
 from skerry.mapper import Transaction
 from skerry.models.hosts import Host
 from skerry.models.servers import Server, ServerFlavor, Shape

@@ -6,8 +6,9 @@ while the host is still building others. If they fail too, the group is free to 
 
 from collections.abc import Iterator
 
-from skerry.compute import attachments, claims, drivers
-from skerry.compute.placement import Need
+from skerry.compute import attachments, claims
+from skerry.compute.launching import drivers
+from skerry.compute.launching.placement import Need
 from skerry.compute.steps import power
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (

@@ -1,6 +1,7 @@
 """Deleting: it interrupts any step, and ends when every copy of the guest is gone."""
 
-from skerry.compute import attachments, claims, history, left_copies
+from skerry.compute import attachments, claims
+from skerry.compute.servers import history, left_copies
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, Table, entering, guest_of, only_stage
 from skerry.listing import deletions

@@ -1,8 +1,9 @@
 """Carrying steps on: a report or a fence is an event, and the stage's table says what follows."""
 
-from skerry.compute import claims, left_copies
-from skerry.compute.lifecycle import AWAITING_IMAGE
-from skerry.compute.protocol import Report
+from skerry.compute import claims
+from skerry.compute.agents.protocol import Report
+from skerry.compute.servers import left_copies
+from skerry.compute.servers.lifecycle import AWAITING_IMAGE
 from skerry.compute.steps import (
     boot,
     confirm,

@@ -5,10 +5,12 @@ It goes back to a disk of its own if one is within reach, and is otherwise built
 
 from contextlib import suppress
 
-from skerry.compute import claims, groups, left_copies
-from skerry.compute.lifecycle import allowed_step
-from skerry.compute.restored_members import require_group_here
-from skerry.compute.settings import require_heard
+from skerry.compute import claims
+from skerry.compute.server_groups import groups
+from skerry.compute.server_groups.restored_members import require_group_here
+from skerry.compute.servers import left_copies
+from skerry.compute.servers.lifecycle import allowed_step
+from skerry.compute.site.settings import require_heard
 from skerry.compute.steps import boot, confirm, found, power, rebuild, revert
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import settled, starting

@@ -2,11 +2,12 @@
 
 from contextlib import suppress
 
-from skerry.compute import claims, drivers
+from skerry.compute import claims
 from skerry.compute.attachments.pins.wishes import wish_of
-from skerry.compute.lifecycle import allowed_step
-from skerry.compute.placement import Need, suitable
-from skerry.compute.settings import require_heard
+from skerry.compute.launching import drivers
+from skerry.compute.launching.placement import Need, suitable
+from skerry.compute.servers.lifecycle import allowed_step
+from skerry.compute.site.settings import require_heard
 from skerry.compute.steps import confirm, revert
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (

@@ -1,7 +1,7 @@
 """Steps that need only the guest where it is: stop, start, reboot, pause and suspend."""
 
 from skerry.compute import claims
-from skerry.compute.lifecycle import STEPS
+from skerry.compute.servers.lifecycle import STEPS
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (
     Answer,

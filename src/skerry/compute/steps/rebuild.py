@@ -6,10 +6,11 @@ its guest really has.
 
 from msgspec import UNSET
 
-from skerry.compute import claims, edits
+from skerry.compute import claims
+from skerry.compute.agents.protocol import Report
 from skerry.compute.limits import check_user_data
 from skerry.compute.orders import Rebuild
-from skerry.compute.protocol import Report
+from skerry.compute.servers import edits
 from skerry.compute.steps import power
 from skerry.compute.steps.stage import Table, instructed, only_stage, starting
 from skerry.directory.sealing import Sealed

@@ -3,7 +3,8 @@
 A revert that fails leaves both copies as they were, even if their hosts are fenced.
 """
 
-from skerry.compute import claims, left_copies
+from skerry.compute import claims
+from skerry.compute.servers import left_copies
 from skerry.compute.steps import confirm, found
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (

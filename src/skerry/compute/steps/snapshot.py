@@ -4,8 +4,8 @@ The step ends once the site's nodes have the file. `images/unfinished.py` then a
 or deletes it if they have none.
 """
 
-from skerry.compute import history
-from skerry.compute.lifecycle import NO_GUEST
+from skerry.compute.servers import history
+from skerry.compute.servers.lifecycle import NO_GUEST
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (
     Answer,

@@ -5,9 +5,10 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from skerry.compute import claims, history
+from skerry.compute import claims
 from skerry.compute.attachments.pins import books as pins
-from skerry.compute.lifecycle import STATUS_AT_REST, STEPS
+from skerry.compute.servers import history
+from skerry.compute.servers.lifecycle import STATUS_AT_REST, STEPS
 from skerry.compute.steps.books import MAX_HOSTS_TRIED, MAX_TRIES, Books
 from skerry.mapper import Transaction, replace
 from skerry.models.hosts import Claim, Guest, GuestOptions, Host

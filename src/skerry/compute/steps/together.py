@@ -7,8 +7,10 @@ arrived. So if one fails, the others go back to disks that they have not written
 from collections.abc import Generator, Iterator
 from contextlib import suppress
 
-from skerry.compute import claims, groups, history
-from skerry.compute.lifecycle import DELETING
+from skerry.compute import claims
+from skerry.compute.server_groups import groups
+from skerry.compute.servers import history
+from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.steps import confirm, move
 from skerry.compute.steps.books import MAX_TRIES, Books
 from skerry.compute.steps.stage import Answer, Stage, Table, entering, instructed, move_of

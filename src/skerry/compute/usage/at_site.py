@@ -7,7 +7,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from sortedcontainers import SortedDict
 
-from skerry.compute.settings import require_all_known
+from skerry.compute.site.settings import require_all_known
 from skerry.compute.usage.meter import span_of
 from skerry.compute.usage.sums import HOUR_MS, NOTHING, Amounts, Tally, plus, size_of, times
 from skerry.directory import Tokens

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from skerry.compute import hosts
+from skerry.compute.site import hosts
 from skerry.directory.taking_back import take_word
 from skerry.mapper import Homes, Transaction
 from skerry.models.restores import Briefed

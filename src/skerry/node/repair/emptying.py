@@ -3,9 +3,9 @@
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from skerry.compute.emptying import still_on
-from skerry.compute.host_admin import HostAdmin
 from skerry.compute.orders import Emptied
+from skerry.compute.site.emptying import still_on
+from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.hosts import Host
 from skerry.node.repair import removal, versions
 from skerry.node.repair.crew import Crew

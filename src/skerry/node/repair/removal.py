@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from skerry.compute.host_admin import HostAdmin, several_hosts
+from skerry.compute.site.host_admin import HostAdmin, several_hosts
 from skerry.models.hosts import Host
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with

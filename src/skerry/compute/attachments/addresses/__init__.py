@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
+from skerry.compute.agents.protocol import Blueprint
 from skerry.compute.attachments.addresses.network import (
     check_free,
     default_network,
@@ -9,9 +10,8 @@ from skerry.compute.attachments.addresses.network import (
     network_of,
 )
 from skerry.compute.attachments.interface import Evict, SiteFacts
-from skerry.compute.lifecycle import DELETING
 from skerry.compute.orders import Finding, LaunchOrder
-from skerry.compute.protocol import Blueprint
+from skerry.compute.servers.lifecycle import DELETING
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.filters import MAC_BLOCKS, mac_block
 from skerry.models.hosts import Address, Claim, Guest, MacBlock, SpareAddress

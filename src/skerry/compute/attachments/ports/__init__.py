@@ -4,13 +4,13 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from skerry.compute.agents.protocol import Blueprint
 from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.ports import making, memberships, rows
 from skerry.compute.attachments.ports.checks import check as check
 from skerry.compute.attachments.ports.recovery import recover as recover
 from skerry.compute.orders import LaunchOrder
-from skerry.compute.protocol import Blueprint
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
 from skerry.models.hosts import Guest

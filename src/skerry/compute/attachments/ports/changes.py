@@ -4,17 +4,17 @@ from ipaddress import IPv4Network
 
 from msgspec import UNSET
 
-from skerry.compute import drivers
-from skerry.compute.actions import visible_server
 from skerry.compute.attachments import ports
 from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.ports import floating, making, memberships, orders, rows
 from skerry.compute.attachments.ports.guards import labelled, own_row, require_changeable
 from skerry.compute.attachments.ports.orders import Done, PortFields, PortOrder
-from skerry.compute.lifecycle import DELETING
+from skerry.compute.launching import drivers
 from skerry.compute.limits import MAX_NICS
-from skerry.compute.settings import reconciled_settings, settings_of
+from skerry.compute.servers.actions import visible_server
+from skerry.compute.servers.lifecycle import DELETING
+from skerry.compute.site.settings import reconciled_settings, settings_of
 from skerry.directory import Caller, Tokens
 from skerry.mapper import Homes, Transaction, replace
 from skerry.models.filters import DEFAULT_GROUP

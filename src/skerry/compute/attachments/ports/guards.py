@@ -5,8 +5,8 @@ from typing import TypeVar
 from msgspec import UNSET
 
 from skerry.compute.attachments.ports.orders import Labels
-from skerry.compute.edits import require_enforcing_host
-from skerry.compute.settings import require_labels_known
+from skerry.compute.servers.edits import require_enforcing_host
+from skerry.compute.site.settings import require_labels_known
 from skerry.directory import Caller
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.ports import Floating, FloatingRow, Port, PortRow

@@ -5,7 +5,7 @@ from typing import TypeVar
 
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.orders import Bound, Found, Scan
-from skerry.compute.settings import require_all_known
+from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Reader, encode_record
 from skerry.models.plans import Counts

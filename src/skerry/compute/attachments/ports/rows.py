@@ -2,7 +2,7 @@
 
 from ipaddress import IPv4Address
 
-from skerry.compute import keepsakes
+from skerry.compute.restores import keepsakes
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Address
 from skerry.models.ports import FloatingRow, Outlet, Port, PortRow

@@ -5,7 +5,7 @@ from functools import partial
 from skerry.compute.attachments.ports.changes import serve_changes
 from skerry.compute.attachments.ports.reads import serve_reads
 from skerry.compute.attachments.ports.relabelling import relabel
-from skerry.compute.settings import require_all_known
+from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
 from skerry.mapper import Homes
 from skerry.networks.copier import Copier, Holders

@@ -1,0 +1,1 @@
+"""A site's side of all that it and its agents say to each other."""

@@ -1,0 +1,80 @@
+"""Committing agents' reports. Those that arrive together share one transaction, whoever sent them.
+
+An agent does not wait for the commit. If its reports are lost its session ends, and the next one
+makes up for them.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable, Container
+from functools import partial
+
+from skerry.compute.agents.protocol import Report
+from skerry.compute.steps import engine
+from skerry.compute.steps.books import Books
+from skerry.mapper import UNCONFIRMED, Homes, Transaction
+from skerry.runtime.errors import SkerryError, TooLarge
+
+# Reports wait for a client's write to share its commit, which is most of what either one costs.
+REPORTS_WAIT_S = 0.01
+REMOVALS_WAIT_S = 0.25
+
+
+class _Batch:
+    def __init__(self) -> None:
+        # Each with its session's number.
+        self.untaken: deque[tuple[int, Report]] = deque()
+        self.sessions: dict[int, None] = {}
+        self.wait_s = math.inf
+
+
+class Reports:
+    def __init__(
+        self, homes: Homes, books: Books, live: Container[int], end: Callable[[int], None]
+    ) -> None:
+        """`live` holds the sessions whose reports count, and `end` ends one of them."""
+        self._homes, self._books, self._live, self._end = homes, books, live, end
+        self._open = _Batch()
+
+    def add(self, session: int, reports: list[Report]) -> None:
+        batch, wait_s = self._open, REMOVALS_WAIT_S
+        batch.sessions[session] = None
+        for report in reports:
+            batch.untaken.append((session, report))
+            if report.power != "absent":
+                wait_s = REPORTS_WAIT_S
+        if wait_s < batch.wait_s:
+            batch.wait_s = wait_s
+            self._commit(batch, wait_s)
+
+    def _commit(self, batch: _Batch, wait_s: float) -> None:
+        taken = self._homes.write_soon(partial(self._take, batch), wait_s)
+        taken.add_done_callback(partial(self._carry_on, batch))
+
+    def _close(self, batch: _Batch) -> None:
+        if batch is self._open:
+            self._open = _Batch()
+
+    def _take(self, batch: _Batch, tx: Transaction) -> object:
+        self._close(batch)
+        untaken, live, books = batch.untaken, self._live, self._books
+        for _ in tx.while_room(range(len(untaken))):
+            session, report = untaken.popleft()
+            if session in live:
+                engine.take_report(tx, books, report)
+        return UNCONFIRMED
+
+    def _carry_on(self, batch: _Batch, taken: asyncio.Future[object]) -> None:
+        try:
+            taken.result()
+        except SkerryError as error:
+            if isinstance(error, TooLarge):
+                self._homes.runtime.report_bug(error, "taking agents' reports")
+            self._close(batch)
+            for session in batch.sessions:
+                if session in self._live:
+                    self._end(session)
+        else:
+            if batch.untaken:
+                self._commit(batch, 0.0)

@@ -1,0 +1,655 @@
+"""The leader's side of its agents' sessions: the feed of claims, reports, and liveness.
+
+A host has at most one session, and only that session's inventory and reports count. Sessions live
+in the leader's memory, so a heartbeat writes nothing and a new leader reconciles every host.
+"""
+
+import asyncio
+import math
+import re
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
+
+import msgspec
+
+from skerry.compute import claims
+from skerry.compute.agents import host_identity
+from skerry.compute.agents.boots import Boots
+from skerry.compute.agents.protocol import (
+    ATTACH,
+    EXCHANGE,
+    GIVE_BACK,
+    HELLO,
+    HOLD_S,
+    SETUP,
+    TELL_DELETES,
+    Deleted,
+    Exchange,
+    Greeting,
+    Inventory,
+    Keepsake,
+    News,
+    Setup,
+    Welcome,
+)
+from skerry.compute.agents.reports import Reports
+from skerry.compute.restores import keepsakes, recalled_deletes
+from skerry.compute.restores.reconcile import Pair, Reconciler, put_off, to_compare
+from skerry.compute.site import hosts, silence
+from skerry.compute.site.settings import has_forgotten, settings_of
+from skerry.compute.site.standing import ASKS_AGAIN_S, RETURNS_S, Contact
+from skerry.compute.steps.books import Books
+from skerry.directory import Tokens
+from skerry.listing import deletions
+from skerry.mapper import Homes, Parked, Postponed, RecordChange, Transaction, replace
+from skerry.models.deletions import Deletion
+from skerry.models.hosts import REFUSALS, Claim, Guest, Host, Ratios, Refusal
+from skerry.models.servers import GuestSetup, Server
+from skerry.net.rpc import Allow, Method, nodes_and_operators
+from skerry.net.topology import Identity
+from skerry.runtime import batches
+from skerry.runtime.budget import Budget
+from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, Unavailable
+
+# Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
+ROUND_S = 5.0
+SILENT_ROUNDS = 3
+# An exchange may be answered this much early, so that one wake-up serves many.
+HOLD_SLACK_S = 0.2
+# An answer with news and the next exchange cost the leader about as much as a launch. Past this
+# many, agents wait their turn, and each answer carries more (journal/design/request-path.md).
+NEWS_PER_S, NEWS_BURST, NEWS_STEP_S = 1000, 500, 0.01
+# More than any instruction takes that has no options.
+PLAIN_GUEST_BYTES = 2048
+# So many agents are told of a delete that no host carried out.
+STAND_INS = 3
+RECHECK_WAIT_S = 4.0
+RECHECK_POLL_S = 0.05
+# An agent that is connected has this long to show that it is alive. It is less than a hello's time.
+PROBE_S, PROBE_POLL_S = 2.5, 0.02
+
+# Makes every agent attach again, so that the claims are compared with the guests afresh.
+# Returns the hosts that count as up but did not.
+RECHECK = Method[None, list[str]]("compute.recheck", None, list[str])
+
+
+@dataclass
+class Session:
+    number: int
+    agent: str
+    revision: int
+    hosts: frozenset[str]
+    unattached: set[str]
+    contact: Contact
+    # As its agent's greeting had them.
+    directory: str = ""
+    run: int = 0
+    since: int = 0
+    stepped_at: int = 0
+    # How often its agent has asked for news.
+    polls: int = 0
+    # Hosts whose comparison with their claims is committed.
+    reconciled: set[str] = field(default_factory=set)
+    is_heard: bool = True
+    # Servers whose guests must be compared again once their moves have ended.
+    put_off: list[str] = field(default_factory=list)
+    # The latest instruction for each guest, by host and server, until a reply has room for it.
+    unsent: dict[tuple[str, str], Guest] = field(default_factory=dict)
+    # Its hosts' claims that have changed since the revision that the agent last said it has.
+    changed: dict[tuple[str, str], Claim] = field(default_factory=dict)
+    # Its exchanges that wait for news, each with the revision that the agent has.
+    held: dict[asyncio.Future[News], int] = field(default_factory=dict)
+    # The guests whose keepsakes its agent lacks, by host and server, with the delete of any gone.
+    unkept: dict[tuple[str, str], Deleted | None] = field(default_factory=dict)
+    # The bodies that each host has given back, by server, until it attaches.
+    given_back: dict[str, dict[str, bytes]] = field(default_factory=dict)
+
+    def may_have_news(self, after: int) -> bool:
+        for claim in self.changed.values():
+            if claim.instructed_at > after:
+                return True
+        return bool(self.unsent or self.unkept)
+
+    def instructions(self, after: int) -> list[tuple[str, Guest]]:
+        changed, unsent = self.changed, self.unsent
+        for key, claim in list(changed.items()):
+            if claim.instructed_at <= after:
+                del changed[key]
+            elif claim.guest and claim.is_for_agent:
+                unsent[key] = claim.guest
+        return self.send(list(unsent)) if unsent else []
+
+    def send(self, keys: list[tuple[str, str]]) -> list[tuple[str, Guest]]:
+        """As many of those unsent instructions as suit one reply."""
+        taken, room = [], batches.BATCH_BYTES
+        for key in keys:
+            taken.append(item := (key[0], guest := self.unsent.pop(key)))
+            room -= len(msgspec.msgpack.encode(item)) if guest.options else PLAIN_GUEST_BYTES
+            if room <= 0:
+                break
+        return taken
+
+
+class Sessions:
+    def __init__(self, homes: Homes, tokens: Tokens, books: Books, reconciler: Reconciler) -> None:
+        self._tokens, self._acceptance = tokens, tokens.copy.standing.acceptance
+        self._homes, self._books, self._reconciler = homes, books, reconciler
+        self._sessions: dict[int, Session] = {}
+        self._standing, self._now = books.scheduler.standing, homes.runtime.clock.monotonic
+        self.boots = Boots(self._standing)
+        self._reports = Reports(
+            homes, books, self._sessions, lambda number: self._end([self._sessions[number]])
+        )
+        self._of_host: dict[str, Session] = {}
+        # Each host's latest session under this leader, even if that has ended.
+        self._latest: dict[str, Session] = {}
+        # The rounds since an agent of each host was last refused.
+        self._refused: dict[str, int] = {}
+        self._contenders = host_identity.Contenders(homes.runtime.clock, SILENT_ROUNDS * ROUND_S)
+        # What each `Host.stepped_at` is to become. It is written once a round, and at an attach.
+        self._steps: dict[str, int] = {}
+        # Whether a host's agent answered, while the transaction that asked is run again.
+        self._probed: dict[str, bool] = {}
+        self._news_budget = Budget(homes.runtime.clock, NEWS_PER_S, NEWS_BURST)
+        # The sessions that may have news for a held exchange, in the order of their turns.
+        self._due: dict[int, Session] = {}
+        self._is_pacing = False
+        self._next_recheck = 0.0
+        # Every held exchange, oldest first, with the time at which it gets an empty answer.
+        self._held: dict[asyncio.Future[News], tuple[Session, float]] = {}
+        self._loop = asyncio.get_running_loop()
+        self._timer: asyncio.TimerHandle | None = None
+        homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
+        homes.rpc.serve(GIVE_BACK, self._take_back, is_agent_of(homes.site))
+        homes.rpc.serve(TELL_DELETES, self._redo_deletes, is_agent_of(homes.site))
+        homes.rpc.serve(ATTACH, self._attach, is_agent_of(homes.site))
+        homes.rpc.serve_promptly(EXCHANGE, self._exchange, is_agent_of(homes.site))
+        homes.rpc.serve(SETUP, self._setup, is_agent_of(homes.site))
+        homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
+        homes.rpc.on_disconnect(self._note_closed)
+        self._is_watching = False
+        homes.while_leading(self._watch_liveness)
+
+    def reattach(self, host: str) -> None:
+        """Make the host's agent compare its guests with their claims afresh."""
+        if session := self._of_host.get(host):
+            self._end([session])
+
+    def check_liveness(self, tx: Transaction, name: str) -> None:
+        """Postpones the transaction until the host's `up` is exact, and not 20 s late.
+
+        A trouble that its agent reported is forgotten if that agent no longer answers.
+        """
+
+        async def probe(parked: Parked) -> None:
+            self._probed[name] = await self._answers(name)
+            try:
+                if not parked.done:
+                    parked.retry()
+            finally:
+                del self._probed[name]
+
+        def hold(parked: Parked) -> None:
+            self._homes.runtime.spawn(probe(parked), "probe an agent")
+
+        host = hosts.existing(tx, name)
+        machine = host.hypervisor
+        if host.up or (machine and machine.trouble):
+            if name not in self._probed:
+                raise Postponed(hold)
+            if not self._probed[name]:
+                tx.put(
+                    replace(host, up=False, hypervisor=machine and replace(machine, trouble=None))
+                )
+                self.reattach(name)
+
+    async def _answers(self, host: str, newcomer: tuple[str, int] = ("", -1)) -> bool:
+        """Whether the host has a live agent, other than the one of that name and run."""
+        clock, (name, run) = self._homes.runtime.clock, newcomer
+        deadline = clock.monotonic() + PROBE_S
+        first_polls: dict[int, int] = {}
+        while clock.monotonic() < deadline:
+            if latest := self._latest.get(host):
+                if latest.run == run or self._is_gone(latest, latest.agent == name):
+                    return False
+                # One exchange may have been on its way when its agent died, but not two.
+                if latest.polls >= first_polls.setdefault(latest.number, latest.polls) + 2:
+                    return True
+                for reply, after in list(latest.held.items()):
+                    self._release(reply, latest.instructions(after))
+            elif name and self._homes.rpc.links_from(name) <= 1:
+                return False
+            await asyncio.sleep(PROBE_POLL_S)
+        return False
+
+    def _is_gone(self, session: Session, has_namesake: bool) -> bool:
+        """Whether its agent's connection has closed, or that agent has restarted without a host."""
+        if self._homes.rpc.links_from(session.agent) <= has_namesake:
+            return True
+        others = self._sessions.values()
+        return any(each.agent == session.agent and each.run != session.run for each in others)
+
+    async def _refuse(self, peer: Identity, names: list[str], refusal: Refusal) -> Conflict:
+        if self._contenders.are_two(peer.name):
+            refusal = "second_agent"
+        self._refused |= dict.fromkeys(names, 0)
+        local = self._homes.local
+        if any((host := local.get(Host, name)) and host.refusal != refusal for name in names):
+            note = partial(host_identity.note_refusal, names=names, refusal=refusal)
+            await self._homes.write_now(note)
+        return Conflict(f"{names[0]} is refused. {REFUSALS[refusal]}. See `skerry doctor`.")
+
+    async def _vet(self, peer: Identity, specs: list[Greeting]) -> bool:
+        """Raises if it has another data directory. Returns False if it has a copy of the right one,
+        whose own agent answers."""
+        reader, directory, run = await self._homes.sync(), specs[0].directory, specs[0].run
+        names = [spec.name for spec in specs]
+        wrong = [name for name in names if host_identity.is_another(reader, name, directory)]
+        self._contenders.note(peer.name, run)
+        if not wrong and self._contenders.is_copy(peer.name, run):
+            await self._refuse(peer, names, "second_agent")
+            return False
+        taken = {self._latest[name].number: name for name in names if name in self._latest}
+        for name in taken.values() or wrong[:1]:
+            if await self._answers(name, (peer.name, run)):
+                rival = self._latest.get(name)
+                shared = [each for each in names if rival and each in rival.hosts] or [name]
+                refused = await self._refuse(peer, shared, "second_agent")
+                if rival and rival.directory == directory and 0 < specs[0].since <= rival.since:
+                    # Its own copy was believed while it was silent, or reached a new leader first.
+                    if self._contenders.unmask(rival.agent, run, rival.run):
+                        self.reattach(name)
+                    raise refused
+                if wrong or not directory:
+                    raise refused
+                return False
+        if wrong:
+            raise await self._refuse(peer, wrong, "another_disk")
+        return True
+
+    async def _hello(self, peer: Identity, specs: list[Greeting]) -> Welcome:
+        homes = self._homes
+        names = frozenset(spec.name for spec in specs)
+        require_hosts(peer, names)
+        require_leader(self._homes)
+        site = homes.topology.group(homes.site)
+        if not await self._vet(peer, specs):
+            return Welcome(homes.rpc.name, 0, 0, Ratios(), is_copy=True)
+        directory, run = specs[0].directory, specs[0].run
+        restarted = [
+            n for n in sorted(names) if n not in self._latest or self._latest[n].run != run
+        ]
+
+        def register(tx: Transaction) -> None:
+            hosts.register(tx, site, specs)
+            host_identity.note_refusal(tx, restarted, None)
+            hosts.note_restart(tx, [] if specs[0].since else restarted)
+
+        await homes.write_now(register)
+        require_leader(self._homes)
+        for name in sorted(names):
+            self.reattach(name)
+        number, revision = homes.runtime.random.getrandbits(62), homes.local.revision
+        contact = self._standing.greet(sorted(names))
+        self.boots.note_hello(names)
+        session = Session(number, peer.name, revision, names, set(names), contact, directory, run)
+        session.since = specs[0].since or revision
+        self._sessions[number] = session
+        self._of_host |= dict.fromkeys(sorted(names), session)
+        self._latest |= dict.fromkeys(sorted(names), session)
+        ratios = settings_of(homes.local, site.name).ratios
+        unheard = tuple(name for name in sorted(names) if claims.is_unheard(homes.local, name))
+        known = recalled_deletes.known_to(homes.local, unheard)
+        return Welcome(
+            homes.rpc.name, number, revision, ratios, unheard=unheard, knows_deletes_to=known
+        )
+
+    async def _redo_deletes(self, peer: Identity, told: tuple[int, list[Deleted]]) -> None:
+        session, homes = self._session(peer, told[0]), self._homes
+        unheard = [name for name in session.unattached if claims.is_unheard(homes.local, name)]
+        if not unheard:
+            raise Conflict("No host of this session has yet to be heard since a restore.")
+        left = [each for each in told[1] if recalled_deletes.matters(homes.local, each)]
+        while left:
+            redo = partial(recalled_deletes.redo, books=self._books, hosts=unheard, told=left)
+            left = await homes.write_now(redo)
+
+    async def _take_back(self, peer: Identity, given: tuple[int, list[Keepsake]]) -> None:
+        session = self._session(peer, given[0])
+        for each in given[1]:
+            if each.host not in session.unattached:
+                raise Conflict(f"{each.host} is not waiting to attach in this session.")
+            session.given_back.setdefault(each.host, {})[each.server_id] = each.body
+
+    async def _attach(self, peer: Identity, inventory: Inventory) -> list[Guest]:
+        session, host = self._session(peer, inventory.session), inventory.host
+        if host not in session.unattached:
+            raise Conflict(f"{host} is not waiting to attach in this session.")
+        # Its keepsakes are saved before their guests, and the rest a moment later.
+        seen = max([inventory.seen, *inventory.keepsakes.values()])
+        if has_forgotten(self._homes.local, host, seen):
+            self._homes.replica.admit_loss(f"{host} has seen revision {seen}")
+            raise Unavailable(f"{self._homes.site} has lost writes, and begins as after a restore.")
+        session.unattached.remove(host)
+        session.contact.due_by = self._now() + RETURNS_S
+        if host in self._steps:
+            await self._write_steps([host])
+        if session.directory and host_identity.is_incomplete(self._homes.local, inventory):
+            # Its other hosts share that directory, and it serves none until all have attached.
+            raise await self._refuse(
+                peer, [host, *sorted(session.hosts - {host})], "incomplete_disk"
+            )
+        site = self._homes.topology.group(self._homes.site)
+        kept = keepsakes.opened(session.given_back.pop(host, {}), inventory.guests, site)
+        pairs: list[Pair] | None = None
+        due: dict[tuple[str, str], Guest] = {}
+
+        def reconcile(tx: Transaction) -> tuple[list[Guest], list[Pair]]:
+            self._session(peer, session.number)
+            left = to_compare(tx, host, inventory.guests) if pairs is None else pairs
+            compared = self._reconciler.reconcile(
+                tx, host, left, session.revision, inventory.unfinished, kept
+            )
+            # Not after the commit, by when the other host's comparison may have ended the move.
+            session.put_off += put_off(tx, host, inventory.guests)
+            if not compared[1]:
+                host_identity.believe(tx, host, session.directory)
+            return compared
+
+        while pairs != []:
+            guests, pairs = await self._homes.write_now(reconcile)
+            due |= {(host, guest.server_id): guest for guest in guests}
+        await self._show_silence(host)
+        session.reconciled.add(host)
+        session.unsent |= due
+        self.boots.note_due(host, due.values())
+        if session.run:
+            lacking = keepsakes.lacking(self._homes.local, host, inventory.keepsakes)
+            session.unkept |= dict.fromkeys((host, server_id) for server_id in lacking)
+        return [guest for _, guest in session.send(list(due))]
+
+    def _exchange(self, peer: Identity, exchange: Exchange) -> asyncio.Future[News]:
+        """A site has thousands of these at once, so none has a task or a timer of its own."""
+        session, after = self._session(peer, exchange.session), exchange.after
+        if exchange.reports:
+            for report in exchange.reports:
+                if report.host not in session.hosts:
+                    raise Forbidden(f"{peer.name} may report only on its own hosts.")
+            self._reports.add(session.number, exchange.reports)
+            self.boots.note_reports(exchange.reports)
+        reply: asyncio.Future[News] = self._loop.create_future()
+        session.polls += after is not None
+        if exchange.stepped_at > session.stepped_at:
+            session.stepped_at = exchange.stepped_at
+            self._steps |= dict.fromkeys(sorted(session.hosts), exchange.stepped_at)
+        if after is None:
+            reply.set_result(self._news([], []))
+        elif not self._is_pacing and ((found := session.instructions(after)) or session.unkept):
+            reply.set_result(self._news_for(session, found))
+        else:
+            session.contact.due_by, session.contact.is_attached = math.inf, True
+            if self._is_pacing and session.may_have_news(after):
+                self._due[session.number] = session
+            session.held[reply] = after
+            self._held[reply] = session, self._loop.time() + HOLD_S
+            self._timer = self._timer or self._loop.call_later(HOLD_S, self._release_overdue)
+        return reply
+
+    def _news_for(self, session: Session, instructions: list[tuple[str, Guest]]) -> News:
+        session.contact.due_by, session.contact.is_attached = self._now() + ASKS_AGAIN_S, True
+        self.boots.note_sent(instructions)
+        return self._news(instructions, self._keepsakes_for(session))
+
+    def _news(self, instructions: list[tuple[str, Guest]], kept: list[Keepsake]) -> News:
+        homes, local = self._homes, self._homes.local
+        ratios = settings_of(local, homes.site).ratios
+        return News(local.revision, instructions, ratios, homes.replica.last_written, kept)
+
+    def _keepsakes_for(self, session: Session) -> list[Keepsake]:
+        """As many of those that it lacks as suit one reply."""
+        local, taken, room = self._homes.local, [], batches.BATCH_BYTES
+        for key in list(session.unkept):
+            if deleted := session.unkept.pop(key):
+                taken.append(Keepsake(*key, deleted.revision, b"", deleted))
+            elif keepsake := keepsakes.keepsake_of(local, *key):
+                taken.append(keepsake)
+                if (room := room - len(keepsake.body)) <= 0:
+                    break
+        return taken
+
+    def _release(self, reply: asyncio.Future[News], found: list[tuple[str, Guest]]) -> None:
+        session, _ = self._held.pop(reply)
+        del session.held[reply]
+        reply.set_result(self._news_for(session, found))
+
+    def _release_overdue(self) -> None:
+        self._timer, now = None, self._loop.time()
+        for reply, (session, due) in list(self._held.items()):
+            if due > now + HOLD_SLACK_S:
+                self._timer = self._loop.call_later(due - now, self._release_overdue)
+                break
+            self._release(reply, session.instructions(session.held[reply]))
+
+    async def _setup(self, peer: Identity, guest: tuple[str, str]) -> Setup | None:
+        host, server_id = guest
+        require_hosts(peer, frozenset([host]))
+        reader = await self._homes.sync()
+        claim = reader.get(Claim, host, server_id)
+        is_theirs = claim is not None and not (claim.unknown or claim.tombstone)
+        stored = reader.get(GuestSetup, server_id) if is_theirs else None
+        if stored is None:
+            return None
+        password = None if stored.sealed_password is None else self._unseal(stored.sealed_password)
+        return Setup(stored.user_data, stored.public_key, password)
+
+    def _unseal(self, sealed: dict[bytes, bytes]) -> str:
+        if (password := self._tokens.unseal(sealed)) is not None:
+            return password
+        if self._tokens.group_can_unseal(sealed):
+            raise Elsewhere(f"{self._homes.rpc.name} cannot read the admin password.", None)
+        raise Conflict(
+            "The site's keys were replaced before the guest got its admin password. "
+            "Rebuild the server, or create it again."
+        )
+
+    def _pass_on(self, changes: list[RecordChange[Claim]] | None) -> None:
+        """Only to each claim's own session: a site may have thousands, and they all wait."""
+        # One that has just been deposed must not send what its successor takes for unsent.
+        if changes is None or not self._homes.is_leader:
+            return self._end(list(self._sessions.values()))
+        for change in changes:
+            claim = (after := change.after) or change.before
+            assert claim is not None
+            self.boots.note_change(change, claim)
+            if session := self._of_host.get(claim.host):
+                if after is None:
+                    session.changed.pop((claim.host, claim.server_id), None)
+                else:
+                    session.changed[claim.host, claim.server_id] = claim
+                    self._due[session.number] = session
+                    if session.run and keepsakes.is_kept(claim):
+                        session.unkept[claim.host, claim.server_id] = None
+        if not self._is_pacing:
+            self._release_due()
+
+    def _pass_on_deletes(self, changes: list[RecordChange[Deletion]] | None) -> None:
+        """Those that have ended before any host had them in a keepsake."""
+        local = self._homes.local
+        for change in changes if changes and self._sessions else ():
+            if (deletion := change.after) is None:
+                continue
+            server = deletions.server_of(deletion)
+            key, own = (server.host or "", server.id), self._of_host.get(server.host or "")
+            was_told = recalled_deletes.was_told(local, server)
+            if own and was_told:
+                keepers = [own] if key in own.unkept else []
+            else:
+                listening = (each for each in self._sessions.values() if each.run and each.polls)
+                keepers = list(islice(listening, STAND_INS))
+            for session in keepers:
+                may_have_copy = bool(server.evacuated_from or (server.host and not was_told))
+                session.unkept[key] = keepsakes.delete_of(
+                    local, server, deletion.revision, may_have_copy
+                )
+                self._due[session.number] = session
+        if self._due and not self._is_pacing:
+            # Not yet. The reply's revision would pass over the claims that changed with these.
+            self._loop.call_soon(self._pass_on, [])
+
+    def _release_due(self) -> None:
+        self._is_pacing = False
+        for session in list(self._due.values()):
+            for reply, revision in list(session.held.items()):
+                if session.may_have_news(revision) and not self._news_budget.take():
+                    self._is_pacing = True
+                    self._loop.call_later(NEWS_STEP_S, self._release_due)
+                    return
+                if (found := session.instructions(revision)) or session.unkept:
+                    self._release(reply, found)
+            del self._due[session.number]
+
+    def _session(self, peer: Identity, number: int) -> Session:
+        session = self._sessions.get(number)
+        if session is None or session.agent != peer.name:
+            raise _ended()
+        session.is_heard = True
+        self._acceptance.note_host()
+        return session
+
+    def _end(self, sessions: list[Session]) -> None:
+        for session in sessions:
+            del self._sessions[session.number]
+            self._due.pop(session.number, None)
+            for host in session.hosts:
+                del self._of_host[host]
+            self._fail_held(session)
+            if session.contact.due_by > self._now():
+                session.contact.due_by = self._now() + ASKS_AGAIN_S
+
+    def _fail_held(self, session: Session) -> None:
+        for reply in session.held:
+            del self._held[reply]
+            reply.set_exception(_ended())
+        session.held.clear()
+
+    def _note_closed(self, agent: str) -> None:
+        """Its session stays, so that its last reports count, but is sent nothing more."""
+        for session in self._sessions.values():
+            if session.agent == agent and not self._homes.rpc.links_from(agent):
+                self._fail_held(session)
+                session.contact.due_by = self._now()
+
+    async def _recheck(self, _peer: Identity, _request: None) -> list[str]:
+        require_leader(self._homes)
+        clock = self._homes.runtime.clock
+        # Attaching pauses an agent's work, so no caller may keep it at that.
+        if clock.monotonic() >= self._next_recheck:
+            self._next_recheck = clock.monotonic() + ROUND_S
+            self._end(list(self._sessions.values()))
+        deadline = clock.monotonic() + RECHECK_WAIT_S
+        while (unattached := self._unattached_hosts()) and clock.monotonic() < deadline:
+            await asyncio.sleep(RECHECK_POLL_S)
+            require_leader(self._homes)
+        return unattached
+
+    def _unattached_hosts(self) -> list[str]:
+        attached = {host for s in self._sessions.values() for host in s.reconciled}
+        expected = (host for host in self._homes.local.query(Host) if host.up and not host.fenced)
+        return [host.name for host in expected if host.name not in attached]
+
+    def _has_settled(self, server_id: str) -> bool:
+        server = self._homes.local.get(Server, server_id)
+        return server is not None and server.move is None and server.task is None
+
+    async def _watch_liveness(self) -> None:
+        if not self._is_watching:
+            # Only now, so that a replica that has never led keeps no feed of claims.
+            self._is_watching = True
+            self._homes.watch(Deletion, self._pass_on_deletes)
+            self._homes.watch(Claim, self._pass_on)
+        self._standing.begin_term()
+        silent: dict[str, int] = {}
+        try:
+            while True:
+                await asyncio.sleep(ROUND_S)
+                sessions = self._sessions.values()
+                heard = {host for s in sessions if s.is_heard for host in s.hosts}
+                for session in sessions:
+                    session.is_heard = False
+                self._end([s for s in sessions if any(map(self._has_settled, s.put_off))])
+                up = [host.name for host in self._homes.local.query(Host) if host.up]
+                silent = {name: silent.get(name, 0) + 1 for name in up if name not in heard}
+                down = [name for name, rounds in silent.items() if rounds >= SILENT_ROUNDS]
+                if down:
+                    self._end([s for s in sessions if not s.hosts.isdisjoint(down)])
+                    with suppress(SkerryError):
+                        await self._homes.write_now(partial(_mark_down, down))
+                with suppress(SkerryError):
+                    await self._write_steps(list(self._steps))
+                    await self._forget_refusals()
+                    for host in self._homes.local.query(Host).keep(silence.is_behind).all():
+                        await self._show_silence(host.name)
+        finally:
+            self._end(list(self._sessions.values()))
+            self._latest.clear()
+            self._refused.clear()
+            self._steps.clear()
+            self._standing.end_term()
+            self.boots.unsent.clear()
+
+    async def _write_steps(self, names: list[str]) -> None:
+        left = {name: self._steps[name] for name in names}
+        while left:
+            for name in await self._homes.write_now(partial(host_identity.note_steps, steps=left)):
+                if self._steps.get(name) == left.pop(name):
+                    del self._steps[name]
+
+    async def _forget_refusals(self) -> None:
+        """A refused agent tries again every second, so one that does not has gone."""
+        refused = [host.name for host in self._homes.local.query(Host) if host.refusal]
+        self._refused = {name: self._refused.get(name, 0) + 1 for name in refused}
+        if gone := [name for name, rounds in self._refused.items() if rounds >= SILENT_ROUNDS]:
+            await self._homes.write_now(
+                partial(host_identity.note_refusal, names=gone, refusal=None)
+            )
+            for name in gone:
+                self.reattach(name)
+
+    async def _show_silence(self, name: str) -> None:
+        host = self._homes.local.get(Host, name)
+        is_behind = host is not None and silence.is_behind(host)
+        while is_behind:
+            is_behind = await self._homes.write_now(partial(silence.show, name=name))
+
+
+def _ended() -> Conflict:
+    return Conflict("That session has ended. Say hello again.")
+
+
+def is_agent_of(site: str) -> Allow:
+    return lambda peer: peer.role == "agent" and peer.site == site
+
+
+def require_leader(homes: Homes) -> None:
+    if not homes.is_leader:
+        raise Elsewhere(f"{homes.rpc.name} does not lead its site.", homes.leader)
+
+
+def speaks_for(peer: Identity, names: frozenset[str]) -> bool:
+    """An agent's certificate names one host, or is a lab's "SITE/agent[-N]" and covers all."""
+    is_for_all = re.fullmatch(rf"{re.escape(peer.site)}/agent(-\d+)?", peer.name) is not None
+    return bool(names) and (is_for_all or names == {peer.name})
+
+
+def require_hosts(peer: Identity, names: frozenset[str]) -> None:
+    if not speaks_for(peer, names):
+        raise Forbidden(f"The certificate of {peer.name} is not for those hosts.")
+
+
+def _mark_down(names: list[str], tx: Transaction) -> None:
+    """It takes no new guests. Its claims stay: silence is no proof that its guests have stopped."""
+    for name in tx.while_room(names):
+        if host := tx.get(Host, name):
+            tx.put(replace(host, up=False))

@@ -1,0 +1,1 @@
+"""Making a launch with a key land once, however often it is sent."""

@@ -1,0 +1,132 @@
+"""Making a keyed launch that names no site land once in the fleet, wherever its copies enter.
+
+The project's region holds a claim for the one attempt that may land. Another attempt takes its
+place only after that one's site has committed that it never will.
+
+A site that cannot ask that region cannot tell a new launch from a repeat, so it refuses.
+"""
+
+from functools import partial
+
+import msgspec
+
+from skerry.compute.idempotency.claim_recovery import CLAIMS, recover_claims, serve_landed_keys
+from skerry.compute.idempotency.untold_keys import claim_untold_keys
+from skerry.compute.site.settings import require_all_known
+from skerry.directory.placement import project_region
+from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.models.servers import KeyClaim, LaunchKey
+from skerry.net.topology import Identity
+from skerry.recovery import Deposits
+from skerry.runtime.errors import OutcomeUnknown, Unavailable
+
+CLAIM_TIMEOUT_S, FIND_TIMEOUT_S, WITHDRAW_TIMEOUT_S = 5.0, 2.0, 1.5
+
+
+class Claiming(msgspec.Struct, frozen=True):
+    wanted: KeyClaim
+    # The revision of a claim whose attempt is known never to land.
+    ended: int = 0
+
+
+Request = tuple[str, str, bytes]
+
+# The claim that stands in its way, if any.
+CLAIM: Procedure[Claiming, KeyClaim | None] = Procedure(
+    "compute.claim_key", Claiming, KeyClaim | None
+)
+# That attempt, and its entry site's earlier ones, never land.
+RELEASE: Procedure[KeyClaim, None] = Procedure("compute.release_key", KeyClaim, None)
+FIND: Procedure[Request, KeyClaim | None] = Procedure("compute.find_key", Request, KeyClaim | None)
+# Whether that attempt has not landed at its site. If so, it now never will.
+WITHDRAW: Procedure[KeyClaim, bool] = Procedure("compute.withdraw_key", KeyClaim, bool)
+
+
+def serve_key_claims(homes: Homes, deposits: Deposits) -> None:
+    """For region nodes."""
+    deposits.serve_write(CLAIM, _claim, _is_site)
+    homes.serve_write(RELEASE, _release, _is_site)
+    homes.serve_read(FIND, lambda reader, request: reader.get(KeyClaim, *request), _is_site)
+    recover_claims(homes, deposits)
+
+
+def _is_site(peer: Identity) -> bool:
+    return peer.role == "site"
+
+
+def _held(reader: Reader, like: KeyClaim) -> KeyClaim | None:
+    return reader.get(KeyClaim, like.project_id, like.key, like.fingerprint)
+
+
+def _leads_to(held: KeyClaim, later: KeyClaim) -> bool:
+    """It is the same attempt, or an earlier one of that entry site, which has therefore ended."""
+    is_same = (held.attempt, held.sent_to) == (later.attempt, later.sent_to)
+    return held.entry == later.entry and (is_same or held.attempt < later.attempt)
+
+
+def _claim(tx: Transaction, ask: Claiming) -> KeyClaim | None:
+    CLAIMS.require(tx)
+    held = _held(tx, ask.wanted)
+    if held and held.revision != ask.ended and not _leads_to(held, ask.wanted):
+        return held
+    tx.put(ask.wanted)
+    return None
+
+
+def _release(tx: Transaction, ended: KeyClaim) -> None:
+    if (held := _held(tx, ended)) and _leads_to(held, ended):
+        tx.delete(held)
+
+
+def _withdraw(site: str, tx: Transaction, claim: KeyClaim) -> bool:
+    unseen = LaunchKey(project_id=claim.project_id, key=claim.key, fingerprint=b"")
+    seen = tx.get(LaunchKey, claim.project_id, claim.key) or unseen
+    if not seen.server_ids:
+        require_all_known(tx, site)
+        latest = max(claim.attempt, seen.declined.get(claim.entry, -1))
+        tx.put(seen, declined=seen.declined | {claim.entry: latest})
+    return not seen.server_ids
+
+
+class KeyClaims:
+    """For site nodes."""
+
+    def __init__(self, homes: Homes) -> None:
+        self._homes = homes
+        homes.serve_write(WITHDRAW, partial(_withdraw, homes.site), _is_site)
+        serve_landed_keys(homes)
+        claim_untold_keys(homes, self.claim, self.withdraw)
+
+    async def claim(self, wanted: KeyClaim, ended: int) -> KeyClaim | None:
+        """The claim that stands in its way, if any."""
+        region = self._region(wanted.project_id)
+        try:
+            return await self._homes.write(region, CLAIM, Claiming(wanted, ended), CLAIM_TIMEOUT_S)
+        except (Unavailable, OutcomeUnknown) as error:
+            raise Unavailable(
+                f"Cannot ask {region} whether this key was used through another site: {error} "
+                "Nothing was created. Try again. If the launch is new, you can name an "
+                "availability_zone instead."
+            ) from None
+
+    async def release(self, ended: KeyClaim) -> None:
+        await self._homes.write(self._region(ended.project_id), RELEASE, ended, WITHDRAW_TIMEOUT_S)
+
+    async def find(self, project_id: str, key: str, fingerprint: bytes) -> KeyClaim | None:
+        request = project_id, key, fingerprint
+        return await self._homes.read(self._region(project_id), FIND, request, FIND_TIMEOUT_S)
+
+    async def withdraw(self, claim: KeyClaim) -> bool:
+        """Whether that attempt never lands."""
+        homes = self._homes
+        if homes.topology.group(claim.sent_to).retired:
+            return True
+        try:
+            return await homes.write(claim.sent_to, WITHDRAW, claim, WITHDRAW_TIMEOUT_S)
+        except OutcomeUnknown as error:
+            raise Unavailable(
+                f"Cannot ask {claim.sent_to} about this key: {error} Nothing was created."
+            ) from None
+
+    def _region(self, project_id: str) -> str:
+        return project_region(self._homes.topology, project_id)

@@ -1,0 +1,1 @@
+"""Finding a site and a host with room for a launch."""

@@ -1,0 +1,368 @@
+"""Choosing hosts. It runs inside the transaction that claims them, so its figures are exact."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from heapq import heappop, heappush
+from itertools import chain, islice, repeat
+from random import Random
+from typing import NamedTuple
+
+from msgspec.structs import astuple
+
+from skerry.compute.attachments.pins.books import count_fitting
+from skerry.compute.attachments.pins.wishes import wish_of
+from skerry.compute.claims import host_named
+from skerry.compute.launching import drivers
+from skerry.compute.server_groups import groups
+from skerry.compute.server_groups.groups import Members
+from skerry.compute.site.standing import Handicap, Standing
+from skerry.mapper import Reader, replace
+from skerry.models.hosts import Aggregate, Claim, Host
+from skerry.models.layouts import HostLayout
+from skerry.models.servers import GroupRule, ServerFlavor, Shape
+from skerry.runtime.errors import Invalid, NoCapacity
+
+AGGREGATE_SCOPE = "aggregate_instance_extra_specs:"
+# Once every host is this full, spreading further would leave no gap for a large flavor.
+PACK_ABOVE = 0.75
+# More hosts than the usual site has.
+WINDOW = 64
+# Trying a host's layout takes much longer than comparing its room.
+PINNING_WINDOW, MOST_PINNED_COUNTED = 8, 256
+
+
+class Need(NamedTuple):
+    flavor: ServerFlavor
+    group: GroupRule | None = None
+    named_host: str | None = None
+    # For a server that exists: its id, and the hosts that it must not go to.
+    server_id: str | None = None
+    avoid: tuple[str, ...] = ()
+    runs_on: drivers.RunsOn = ""
+
+
+def suitable(reader: Reader, flavor: ServerFlavor) -> Callable[[Host], bool]:
+    """Whether a host is in service, can honour the flavor, and is in the aggregates it asks for."""
+    if drivers.unreal_parts(flavor):
+        is_in_aggregates = _in_aggregates(reader, flavor)
+        return lambda host: not host.real_guests and is_in_aggregates(host)
+    if drivers.needs_new_agent(flavor):
+        suits = _in_aggregates(reader, flavor)
+        return lambda h: suits(h) and not (h.real_guests and reader.row(HostLayout, h.name) is None)
+    return _in_aggregates(reader, flavor)
+
+
+def _in_aggregates(reader: Reader, flavor: ServerFlavor) -> Callable[[Host], bool]:
+    wanted = [
+        (key.removeprefix(AGGREGATE_SCOPE), value)
+        for key, value in flavor.extra_specs.items()
+        if key.startswith(AGGREGATE_SCOPE)
+    ]
+    if not wanted:
+        return _takes_guests
+    aggregates = reader.query(Aggregate).all()
+    names = set.intersection(
+        *({h for a in aggregates if a.metadata.get(k) == v for h in a.hosts} for k, v in wanted)
+    )
+    return lambda host: host.takes_guests and host.name in names
+
+
+def _takes_guests(host: Host) -> bool:
+    return host.takes_guests
+
+
+def room_for(reader: Reader, hosts: Iterable[Host], flavor: ServerFlavor) -> int:
+    """How many guests of that flavor they could take."""
+    shape, suits = flavor.shape, suitable(reader, flavor)
+    if wish_of(flavor):
+        hosts = (_as_far_as_it_pins(reader, host, flavor, MOST_PINNED_COUNTED) for host in hosts)
+    return sum(max(0, _fitting(host.free, shape)) for host in hosts if suits(host))
+
+
+class Scheduler:
+    """Spreads guests over the emptier hosts, and packs the fuller ones once the site is tight.
+
+    It compares the hosts of one window, which moves round the site, and reads the next only if
+    that has too little room. So only a refusal reads every host. For plain launches a window yields
+    a round of hosts. That is a hint: each host in it is read again before use.
+
+    A host that is lost gets a guest only if that is bound to it. One that has failed a boot comes
+    after every other, but for a trial now and then, and one that keeps failing gets only those.
+    """
+
+    def __init__(self, site: str, standing: Standing | None = None) -> None:
+        self._site, self.standing = site, standing or Standing()
+        self._rounds: dict[drivers.RunsOn, list[tuple[Handicap, str]]] = {}
+        self._last_read = ""
+        self._random = Random(site)
+
+    def choose(self, reader: Reader, need: Need) -> Host:
+        if need.group or need.named_host is not None or need.server_id or wish_of(need.flavor):
+            return host_named(reader, self.plan(reader, need, 1, 1)[0])
+        shape, suits, runs_on = need.flavor.shape, suitable(reader, need.flavor), need.runs_on
+        standing = self.standing
+        while True:
+            if not (left := self._rounds.get(runs_on)):
+                left = self._rounds[runs_on] = self._new_round(reader, need, shape)
+            handicap, name = left.pop()
+            if (
+                (host := reader.get(Host, name))
+                and host.has_room_for(shape)
+                and suits(host)
+                and drivers.can_run(host, runs_on)
+                and standing.handicap(host) <= handicap
+                and not standing.is_lost(name)
+            ):
+                return host
+
+    def choose_for_all(self, reader: Reader, needs: list[Need]) -> Host:
+        """One host for the members of an affinity group, which leave theirs together."""
+        hosts = [host for host in reader.query(Host) if not self.standing.is_lost(host.name)]
+        shape = sum((need.flavor.shape for need in needs), Shape())
+        flavors = [need.flavor for need in needs]
+        hosts.sort(key=lambda h: (self.standing.handicap(h, 0, False), _order(h, h.free, False)))
+        suiting = [(need, suitable(reader, need.flavor)) for need in needs]
+        for host in hosts:
+            is_fit = all(
+                suits(host) and _is_eligible(reader, host, need) for need, suits in suiting
+            )
+            if is_fit and count_fitting(reader, host, flavors) == len(flavors):
+                return host
+        raise NoCapacity(
+            f"No valid host was found: no other host of {self._site} can take the {len(needs)} "
+            f"servers of its affinity group, with {shape.vcpus} vCPUs, {shape.ram_mb} MB and "
+            f"{shape.disk_gb} GB together. Nothing was done."
+        )
+
+    def _new_round(self, reader: Reader, need: Need, shape: Shape) -> list[tuple[Handicap, str]]:
+        """The better half of the next window that has room, with the best last."""
+        eligible = 0
+        for hosts in self._candidates(reader, need, None, WINDOW):
+            eligible += len(hosts)
+            if roomy := [host for host in hosts if host.has_room_for(shape)]:
+                handicap, best = self._least_handicapped(roomy, self._is_tight(hosts), True)
+                return [(handicap, name) for name in reversed(best[: (len(best) + 1) // 2])]
+        raise self._no_room(reader, need, eligible, 0, 1)
+
+    def plan(self, reader: Reader, need: Need, min_count: int, max_count: int) -> list[str]:
+        """A host for each of as many guests as fit. Any prefix of the plan is valid too."""
+        if need.group and need.server_id and groups.is_deleted(reader, need.group):
+            need = need._replace(group=None)
+        shape, standing = need.flavor.shape, self.standing
+        members = Members(reader, need.group, need.server_id) if need.group else None
+        planned: list[str] = []
+        eligible = most_on_one = 0
+        is_pinned = wish_of(need.flavor) is not None
+        size = PINNING_WINDOW if is_pinned else max(WINDOW, 2 * max_count)
+        for hosts in self._candidates(reader, need, members, size):
+            if is_pinned:
+                hosts = [_as_far_as_it_pins(reader, h, need.flavor, max_count) for h in hosts]
+            eligible += len(hosts)
+            roomy = [host for host in hosts if host.has_room_for(shape)]
+            if _is_together(need) and roomy:
+                fit = {host.name: _fitting(host.free, shape) for host in roomy}
+                most_on_one = max(most_on_one, *fit.values())
+                ranked = [
+                    (standing.handicap(h, 0, False), -fit[h.name], -h.free.vcpus, h.name)
+                    for h in roomy
+                    if fit[h.name] >= min_count
+                ]
+                if ranked:
+                    name = min(ranked)[-1]
+                    return [name] * min(fit[name], max_count)
+            elif roomy:
+                packs = members is None and self._is_tight(hosts)
+                best_first = self._best_first(roomy, need, members, packs)
+                failing = {host.name for host in roomy if host.is_failing}
+                if failing and not need.named_host and self._spares_failing_hosts(reader, need):
+                    best_first = _each_once(failing, best_first)
+                planned += islice(best_first, max_count - len(planned))
+                if len(planned) == max_count:
+                    break
+        if len(planned) < min_count:
+            raise self._no_room(reader, need, eligible, len(planned) or most_on_one, min_count)
+        if len(planned) > 1:
+            self._rounds.clear()  # They were ranked before these guests.
+        return planned
+
+    def _is_tight(self, hosts: list[Host]) -> bool:
+        """A host on trial is left out, as its failures keep it empty."""
+        return all(
+            _room(host, host.free) < (1 - PACK_ABOVE) * host.capacity.vcpus
+            for host in hosts
+            if not host.failed_boots
+        )
+
+    def _least_handicapped(
+        self, hosts: list[Host], packs: bool, may_try: bool
+    ) -> tuple[Handicap, list[str]]:
+        """The least handicap among those hosts, and the ones that have it, with the best first."""
+        handicap = self.standing.handicap
+        ranked = sorted((handicap(h, 0, may_try), _order(h, h.free, packs), h.name) for h in hosts)
+        return ranked[0][0], [name for each, _, name in ranked if each == ranked[0][0]]
+
+    def _best_first(
+        self, roomy: list[Host], need: Need, members: Members | None, packs: bool
+    ) -> Iterator[str]:
+        """A host for each further guest, while there is room."""
+        shape, may_try = need.flavor.shape, _may_be_a_trial(need)
+        hosts, free = {h.name: h for h in roomy}, {h.name: h.free for h in roomy}
+        policy = members.rule.policy if members else ""
+        most = members.rule.max_per_host if members and policy == "anti-affinity" else math.inf
+        push, planned = (-1 if policy == "soft-affinity" else 1), dict.fromkeys(hosts, 0)
+        # Members can only count against a host that they push guests from, so are counted late.
+        counts = {name: members.on(name) for name in free} if members and push < 0 else {}
+        # Or a host that has just broken would get every lone guest, as the emptiest.
+        _, best = self._least_handicapped(roomy, packs, may_try)
+        drawn = self._random.choice(best[: max(1, len(best) // 2)])
+
+        def rank(name: str) -> tuple[int, int, int, bool, tuple[float, int], str]:
+            failures, excess = self.standing.handicap(hosts[name], planned[name], may_try)
+            is_first = name == drawn and not planned[name]
+            order = _order(hosts[name], free[name], packs)
+            return failures, push * counts.get(name, 0), excess, not is_first, order, name
+
+        heap = sorted(map(rank, free))
+        while heap:
+            name = heappop(heap)[-1]
+            if members and name not in counts:
+                counts[name] = members.on(name)
+            else:
+                yield name
+                free[name] -= shape
+                planned[name] += 1
+                if members:
+                    counts[name] += 1
+            if free[name].covers(shape) and counts.get(name, 0) < most:
+                heappush(heap, rank(name))
+
+    def _candidates(
+        self, reader: Reader, need: Need, members: Members | None, size: int
+    ) -> Iterator[list[Host]]:
+        """The eligible hosts of each window, and last of all those that fail their boots."""
+        suits, standing, may_try = (
+            suitable(reader, need.flavor),
+            self.standing,
+            _may_be_a_trial(need),
+        )
+        is_bound = need.named_host is not None or bool(
+            members and _is_together(need) and members.binding_hosts()
+        )
+        seen: set[str] = set()
+        failing: list[Host] = []
+        for window in self._windows(reader, need, members, size):
+            sound: list[Host] = []
+            for host in window:
+                if host.name in seen or not (suits(host) and _is_eligible(reader, host, need)):
+                    continue
+                seen.add(host.name)
+                if is_bound or not standing.is_lost(host.name):
+                    fails = host.failed_boots and standing.handicap(host, 0, may_try)[0]
+                    (failing if fails else sound).append(host)
+            yield sound
+        if failing and not is_bound and self._spares_failing_hosts(reader, need):
+            failing = [host for host in failing if not standing.is_resting(host)]
+        yield failing
+
+    def _spares_failing_hosts(self, reader: Reader, need: Need) -> bool:
+        """A refusal is better than an ERROR, as the launch can then go to another site. But one
+        that has been accepted loses nothing by trying, and if all fail, the hosts may be sound."""
+        hosts = reader.query(Host)
+        return not need.avoid and any(h.takes_guests and not h.failed_boots for h in hosts)
+
+    def _windows(
+        self, reader: Reader, need: Need, members: Members | None, size: int
+    ) -> Iterator[list[Host]]:
+        """Together they hold every host that the guests may go to, the likeliest first."""
+        bound = members.binding_hosts() if members and members.rule.policy == "affinity" else []
+        joinable = members.hosts_to_join(bound) if members and bound else []
+        if need.named_host is not None:
+            if (host := reader.get(Host, need.named_host)) is None:
+                raise Invalid(f"{self._site} has no host {need.named_host!r}. Nothing was done.")
+            yield [host] if host.name in joinable or not bound else []
+        elif bound:
+            yield [host_named(reader, name) for name in joinable]
+        else:
+            if members and members.rule.policy == "soft-affinity":
+                yield [host_named(reader, name) for name in islice(members.hosts(), WINDOW // 2)]
+            hosts, after = reader.query(Host), self._last_read
+            ring = chain(hosts.where(name__gt=after), hosts.where(name__lte=after))
+            while window := list(islice(ring, size)):
+                self._last_read = window[-1].name
+                yield window
+
+    def _no_room(
+        self, reader: Reader, need: Need, eligible: int, fit: int, wanted: int
+    ) -> NoCapacity:
+        shape = need.flavor.shape
+        where = need.named_host or self._site
+        if eligible or (need.group and need.group.policy == "affinity"):
+            policy = f" under the group's {need.group.policy} policy" if need.group else ""
+            policy += ", counting what its flavor pins" if wish_of(need.flavor) else ""
+            cause = (
+                f"{where} has room for {fit} of {wanted} with {shape.vcpus} vCPUs, "
+                f"{shape.ram_mb} MB and {shape.disk_gb} GB{policy}"
+            )
+        else:
+            cause = f"{where} has no host in service that may take flavor {need.flavor.name}"
+            if need.runs_on or any(host.real_guests for host in reader.query(Host)):
+                cause += f" and has {drivers.DESCRIPTIONS[need.runs_on]}"
+            if need.runs_on in ("real", "networked") and (
+                parts := drivers.unreal_parts(need.flavor)
+            ):
+                cause += f". That driver cannot honour the flavor's {', '.join(parts)}"
+        return NoCapacity(f"No valid host was found: {cause}. Nothing was done.")
+
+
+def _is_eligible(reader: Reader, host: Host, need: Need) -> bool:
+    return (
+        drivers.can_run(host, need.runs_on)
+        and host.name not in need.avoid
+        and not (need.server_id and reader.row(Claim, host.name, need.server_id))
+    )
+
+
+def _as_far_as_it_pins(reader: Reader, host: Host, flavor: ServerFlavor, most: int) -> Host:
+    """The host, with room for just as many such guests as it can take."""
+    count, shape = count_fitting(reader, host, repeat(flavor, most)), flavor.shape
+    return replace(host, capacity=host.used + Shape(*(count * each for each in astuple(shape))))
+
+
+def _fitting(free: Shape, shape: Shape) -> int:
+    pairs = zip(astuple(free), astuple(shape), strict=True)
+    return min(int(room // each) for room, each in pairs if each)
+
+
+def _each_once(limited: set[str], names: Iterator[str]) -> Iterator[str]:
+    used: set[str] = set()
+    for name in names:
+        if name not in used:
+            used |= limited & {name}
+            yield name
+
+
+def _is_together(need: Need) -> bool:
+    return need.group is not None and need.group.policy == "affinity"
+
+
+def _may_be_a_trial(need: Need) -> bool:
+    """Of a host that has failed. That costs least for a new server which can go elsewhere alone."""
+    return need.server_id is None and not _is_together(need)
+
+
+def _room(host: Host, free: Shape) -> float:
+    """The free share of its scarcest resource, times its vCPUs, so that a larger host has more."""
+    whole = host.capacity
+    return min(
+        free.vcpus,
+        free.ram_mb * whole.vcpus / (whole.ram_mb or 1),
+        free.disk_gb * whole.vcpus / (whole.disk_gb or 1),
+    )
+
+
+def _order(host: Host, free: Shape, packs: bool) -> tuple[float, int]:
+    """Less is better. A host that is due for a trial comes first, or it might never get one."""
+    if host.failed_boots:
+        return -math.inf, 0
+    sign = 1 if packs else -1
+    return sign * _room(host, free), sign * free.ram_mb

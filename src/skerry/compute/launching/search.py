@@ -1,0 +1,111 @@
+"""One launch's search for a site with room: the nearest sites, then whole regions, outwards.
+
+It ends in "no room" only when every site that has served has said so since the search began.
+"""
+
+import asyncio
+from collections.abc import Iterator
+
+from skerry.compute.launching import canvass
+from skerry.compute.launching.canvass import PATIENCE_S, Canvass, Question, Room
+from skerry.compute.launching.delays import long_wait
+from skerry.mapper import Homes
+from skerry.runtime.errands import time_left
+from skerry.runtime.errors import NoCapacity, Overloaded, OverQuota, Refused, Unavailable
+
+NEAR_SITES = 6
+NEAR_REGIONS = 3
+# When regions do not speak for their sites, the nearest so many of those are asked directly.
+MOST_ASKED_DIRECTLY = 32
+SITES_NAMED = 5
+# Each costs a census, and a project may have a reserve that is too small at every site.
+MOST_RESERVES_TRIED = 4
+
+
+def not_taken(site: str, refusal: Refused) -> Refused:
+    """The client did not choose the site, and would take its "this site" for the one it called."""
+    kind = Overloaded if isinstance(refusal, Overloaded) else Unavailable
+    return kind(f"{site} has room, but could not take the launch: {refusal}")
+
+
+class Search:
+    def __init__(self, homes: Homes, sites: Canvass, regions: Canvass, question: Question) -> None:
+        self._homes, self._sites, self._regions, self._question = homes, sites, regions, question
+        self._ranked = homes.topology.served_around(homes.site)
+        self._rings = self._widen()
+        self._asked: list[asyncio.Future[Room]] = []
+        self._room: Room = {}
+        self._refusals: dict[str, Refused] = {}
+        self._over_quota: list[OverQuota] = []
+
+    def rule_out(self, site: str, refusal: Refused) -> None:
+        """Anything but NoCapacity leaves open whether that site could have taken the launch.
+
+        After OverQuota, only the sites whose reserves it names are left.
+        """
+        self._refusals[site] = refusal
+        if isinstance(refusal, OverQuota):
+            self._over_quota.append(refusal)
+            goes_on = len(self._over_quota) <= MOST_RESERVES_TRIED
+            reserves = refusal.details.get("reserves", ()) if goes_on else ()
+            self._ranked = [name for name in self._ranked if name in reserves]
+            self._refusals = {s: r for s, r in self._refusals.items() if s in self._ranked}
+            self._rings = self._ask_directly([])
+
+    async def site_with_room(self, spare_s: float) -> str | None:
+        """One that is not ruled out, drawn by its room. After None, `refusal` says why.
+
+        It leaves `spare_s` of the request's time for the launch itself.
+        """
+        runtime = self._homes.runtime
+        while (left_s := time_left(runtime.clock) - spare_s) > 0:
+            for answer in self._asked:
+                self._room |= answer.result() if answer.done() else {}
+            self._asked = [answer for answer in self._asked if not answer.done()]
+            left = self._undecided()
+            sites = left if self._over_quota else self._room
+            if fit := {s: n for s in sites if (n := self._room.get(s)) and s not in self._refusals}:
+                return runtime.random.choices(list(fit), list(fit.values()))[0]
+            if not left:
+                break
+            ring = next(self._rings, None)
+            self._asked += ring or []
+            if self._asked:
+                await asyncio.wait(ring or self._asked, timeout=min(left_s, PATIENCE_S))
+            elif ring is None:
+                break
+        return None
+
+    def refusal(self) -> Refused:
+        for site, refusal in self._refusals.items():
+            if not isinstance(refusal, NoCapacity):
+                return not_taken(site, refusal)
+        if unknown := self._undecided():
+            more = f" and {len(unknown) - SITES_NAMED} more" * (len(unknown) > SITES_NAMED)
+            return Unavailable(
+                f"No site that answered in time has room, but {', '.join(unknown[:SITES_NAMED])}"
+                f"{more} might.{long_wait()} Nothing was created."
+            )
+        if self._over_quota:
+            return self._over_quota[0]
+        nearest = next(iter(self._refusals.values()), "No valid host was found.")
+        return NoCapacity(f"{nearest} No site in the fleet can take this launch.")
+
+    def _undecided(self) -> list[str]:
+        return [s for s in self._ranked if self._room.get(s) != 0 and s not in self._refusals]
+
+    def _widen(self) -> Iterator[list[asyncio.Future[Room]]]:
+        topology, question = self._homes.topology, self._question
+        near = [site for site in self._ranked[: NEAR_SITES + 1] if site not in self._refusals]
+        yield [self._sites.ask(site, question) for site in near]
+        far = [site for site in self._undecided() if site not in near]
+        regions = list(dict.fromkeys(topology.group(site).region for site in far))
+        for ring in (regions[:1], regions[1:NEAR_REGIONS], regions[NEAR_REGIONS:]):
+            yield [self._regions.ask(region, question) for region in ring]
+        for _ in range(round(canvass.SITE_TIMEOUT_S / PATIENCE_S)):
+            yield []
+        yield from self._ask_directly(near)
+
+    def _ask_directly(self, asked: list[str]) -> Iterator[list[asyncio.Future[Room]]]:
+        left_out = [site for site in self._undecided() if site not in asked]
+        yield [self._sites.ask(site, self._question) for site in left_out[:MOST_ASKED_DIRECTLY]]

@@ -1,0 +1,1 @@
+"""Making a site's records match its guests again, as after a restore."""

@@ -1,0 +1,196 @@
+"""Taking servers' records back from their hosts, at each host's first comparison since a restore.
+
+Of a server's labels, the last that were edited count. Its flavor, image and setup are those of its
+newest guest. A server that the backup lacks is first given a record with no guest, which
+`reconcile.py` then makes follow the guest, as it does any other.
+"""
+
+from functools import cached_property
+
+from skerry.compute import attachments, claims
+from skerry.compute.attachments.ports.recovery import take_back
+from skerry.compute.restores.keepsakes import Kept
+from skerry.compute.restores.strays import unknown_copies
+from skerry.compute.server_groups import groups
+from skerry.compute.servers.lifecycle import DELETING
+from skerry.compute.site.settings import SERVERS, require_all_known
+from skerry.compute.steps import delete, engine
+from skerry.compute.steps.books import Books
+from skerry.compute.usage import meter
+from skerry.listing import deletions
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.deletions import Deletion, RecalledDelete
+from skerry.models.hosts import Claim, Guest, Host, SiteSettings
+from skerry.models.servers import GroupRule, GuestSetup, LaunchKey, Server, ServerFlavor
+from skerry.runtime.errors import Unavailable
+
+_LABELS = (
+    "edited_at",
+    "name",
+    "first_name",
+    "description",
+    "metadata",
+    "tags",
+    "locked_by",
+    "locked_reason",
+    "access_ipv4",
+    "access_ipv6",
+    "disk_config",
+    "left_default_group",
+    "other_groups",
+)
+# A request for a server that is gone reads this many at most.
+DELETIONS_SEARCHED = 1000
+
+
+def require_not_forgotten(reader: Reader, server_id: str) -> None:
+    """Before the answer that there is no such server."""
+    if settings := reader.last(SiteSettings):
+        try:
+            require_all_known(reader, settings.site)
+        except Unavailable:
+            latest = reader.query(Deletion).order_by("-number").limit(DELETIONS_SEARCHED)
+            if not any(server_id.encode() in deletion.server for deletion in latest):
+                raise
+
+
+class Adoption:
+    """One transaction's."""
+
+    def __init__(self, tx: Transaction, books: Books, host: str, kept: dict[str, Kept]) -> None:
+        self._tx, self._books, self._host, self._kept = tx, books, host, kept
+
+    def recall(self, guest: Guest) -> None:
+        """Before the guest is compared."""
+        tx, kept = self._tx, self._kept.get(guest.server_id)
+        if kept is None:
+            return
+        if server := tx.get(Server, guest.server_id):
+            # 0.6.0 dated no edit, so the later row has the later labels.
+            if (kept.server.edited_at, kept.server.revision) > (server.edited_at, server.revision):
+                labels = {name: getattr(kept.server, name) for name in _LABELS}
+                if (relabelled := take_back(tx, replace(server, **labels), kept.server)) != server:
+                    tx.put(relabelled.stamped(tx.now_ms))
+        elif self._is_forgotten(guest):
+            self._revive(kept, guest)
+
+    def as_built(self, server: Server, guest: Guest) -> Server:
+        """For the guest that the server is about to follow."""
+        tx, kept = self._tx, self._kept.get(guest.server_id)
+        if kept is None or kept.server.generation < guest.generation:
+            return server
+        flavor = _flavor_of(kept.server, self._host, guest)
+        server = meter.as_kept(tx, server, kept.server, kept.used, flavor or server.flavor)
+        built = replace(server, evacuated_from=kept.server.evacuated_from)
+        if flavor:
+            move = server.move and replace(server.move, old_flavor=flavor, new_flavor=flavor)
+            built = replace(built, flavor=flavor, move=move)
+            if more := built.charge.beyond(server.charge):
+                self._books.quota.charge(tx, server.project_id, more)
+            self._books.quota.release(tx, server.project_id, server.charge.beyond(built.charge))
+        if kept.server.image_id == guest.image_id and kept.server.task != DELETING:
+            built = self._with_setup(built, kept)
+        return tx.put(built.stamped(tx.now_ms))
+
+    def goes_on_deleting(self, guest: Guest) -> bool:
+        """After it is compared. A delete that its host had yet to carry out is ordered again."""
+        tx, kept = self._tx, self._kept.get(guest.server_id)
+        if kept is None or kept.server.task != DELETING:
+            return False
+        server = tx.get(Server, guest.server_id)
+        if server is None or server.task == DELETING:
+            return False
+        if server.host != self._host and server.generation > kept.server.generation:
+            return False  # It was evacuated after the restore, and has a disk that nobody gave up.
+        engine.save(tx, self._books, delete.start(tx, server))
+        return True
+
+    def _is_forgotten(self, guest: Guest) -> bool:
+        """And not deleted, while its host was fenced or after it was found on another."""
+        tx, server_id = self._tx, guest.server_id
+        if tx.row(Claim, self._host, server_id) or self._deleted is None:
+            return False
+        if tx.row(RecalledDelete, server_id):
+            return False
+        twins = unknown_copies(tx, server_id)
+        is_newest = all(not c.is_removal and g.generation < guest.generation for c, g in twins)
+        return is_newest and server_id not in self._deleted
+
+    @cached_property
+    def _deleted(self) -> set[str] | None:
+        """Since the oldest of these records was sent. None if some have been forgotten."""
+        tx = self._tx
+        if deletions.forgotten_revision(tx) > tx.restored_at:
+            return None
+        since = min(kept.server.revision for kept in self._kept.values())
+        return {deletions.server_of(each).id for each in deletions.recorded_after(tx, since)}
+
+    def _revive(self, kept: Kept, guest: Guest) -> None:
+        tx, server = self._tx, kept.server
+        for claim, _ in unknown_copies(tx, server.id):
+            self._books.strays.supersede(tx, claim)
+        bare = replace(server, status="ERROR", power="absent", task=None, generation=0, move=None)
+        bare = replace(attachments.release(tx, bare), host=None, left_on=(), silent_host=None)
+        bare = replace(bare, found_size=None, found_shape=None, group=self._group_of(server))
+        # Its host is usually sent the record before the boot, which is far nearer than today.
+        bare = replace(bare, launched_at=server.launched_at or server.created_at)
+        tx.put(take_back(tx, self._with_setup(bare, kept), server).stamped(tx.now_ms))
+        self._books.quota.charge(tx, server.project_id, bare.charge)
+        for span in kept.used:
+            tx.put(span)
+        if kept.key:
+            held = tx.get(LaunchKey, server.project_id, kept.key.key)
+            key = held if held and held.reservation_id == kept.key.reservation_id else kept.key
+            # A key that has been used again since the restore stays with its new servers.
+            if key is held or not (held and held.server_ids and held.revision > tx.restored_at):
+                tx.put(key, server_ids=tuple(sorted({*key.server_ids, server.id})))
+
+    def _group_of(self, server: Server) -> GroupRule | None:
+        """A host that was fenced may return after the site has let an affinity group go."""
+        tx, rule = self._tx, server.group
+        if rule is None or rule.policy != "affinity" or SERVERS.is_pending(tx):
+            return rule
+        is_here = tx.query(Claim).where(group_id=rule.id, host=self._host).first() is not None
+        return rule if is_here else None
+
+    def _with_setup(self, server: Server, kept: Kept) -> Server:
+        record = kept.server
+        if kept.setup:
+            self._tx.put(kept.setup)
+        else:
+            self._tx.delete(GuestSetup(server_id=server.id))
+        return replace(
+            server,
+            image_id=record.image_id,
+            image_minimum=record.image_minimum,
+            key_name=record.key_name,
+            has_user_data=record.has_user_data,
+            has_setup=kept.setup is not None,
+        )
+
+
+def fence_again(tx: Transaction, name: str) -> None:
+    """Once that host has been compared: give back the fences that its guests show were lost.
+
+    Such a fence is like one that came with the backup. It keeps the host out of service, and only
+    the operator can say that the host is off.
+    """
+    for claim in tx.query(Claim).where(host=name).all():
+        server = tx.get(Server, claim.server_id)
+        for left, generation in server.evacuated_from if server else ():
+            host = tx.get(Host, left)
+            if host is None or host.fenced or host.fenced_restore >= tx.restored_at:
+                continue
+            if left != name and claims.is_unheard(tx, left):
+                continue
+            # A host that had been back in service would have erased that copy.
+            copy = tx.get(Claim, left, claim.server_id)
+            is_left = copy and copy.unknown and copy.guest and copy.guest.generation <= generation
+            if is_left or groups.left_behind(tx, left):
+                tx.put(replace(host, fenced=True))
+
+
+def _flavor_of(record: Server, host: str, guest: Guest) -> ServerFlavor | None:
+    move = record.move
+    flavors = (move.flavor_on(host), move.new_flavor, move.old_flavor) if move else (record.flavor,)
+    return next((flavor for flavor in flavors if flavor.shape == guest.shape), None)

@@ -1,0 +1,1 @@
+"""Keeping the members of a group together or apart."""

@@ -1,0 +1,61 @@
+"""The disk that a server leaves on a fenced host. It is erased last.
+
+Its tombstone only stops it, until the server has a guest elsewhere or is deleted. If it never gets
+one, and the host comes back into service, the server returns to that disk.
+"""
+
+from skerry.compute import claims
+from skerry.compute.server_groups import groups
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.hosts import Claim, Guest
+from skerry.models.operations import SET_ASIDE
+from skerry.models.servers import Server
+
+# Of those that a server was evacuated from, so that a restored site can fence them again.
+HOSTS_KEPT = 4
+
+
+def leave(tx: Transaction, server: Server, claim: Claim) -> Server:
+    """Free a claim on a fenced host, and keep its guest. The newest copy must be left last."""
+    if claim.guest is None or server.power == "absent":
+        claims.release(tx, claim)
+        return server
+    claims.entomb(tx, claim, _stopped(claim.guest))
+    evacuated_from = ((claim.host, claim.guest.generation), *server.evacuated_from)[:HOSTS_KEPT]
+    return replace(server, left_on=(claim.host, *server.left_on), evacuated_from=evacuated_from)
+
+
+def stop(tx: Transaction, claim: Claim) -> None:
+    """For one end of a move. It keeps its claim, as the server may yet stay on it."""
+    assert claim.guest is not None
+    claims.instruct(tx, claim, _stopped(claim.guest))
+
+
+def keep(tx: Transaction, tombstone: Claim, found: Guest) -> None:
+    if found.is_on:
+        claims.instruct(tx, tombstone, _stopped(found))
+    elif tombstone.guest != found:
+        claims.withdraw(tx, tombstone, found)
+
+
+def erase(tx: Transaction, server: Server) -> Server:
+    for host in server.left_on:
+        if (claim := tx.get(Claim, host, server.id)) and claim.guest and claim.is_left_copy:
+            claims.instruct(tx, claim, claims.removal_of(tx, claim.guest))
+    return replace(server, left_on=())
+
+
+def to_return_to(reader: Reader, server: Server) -> Claim | None:
+    """The newest copy that a server with no guest left, if its host can take the server back."""
+    if not server.left_on or server.power != "absent":
+        return None
+    claim = reader.get(Claim, server.left_on[0], server.id)
+    if claim is None or claim.guest is None or not claim.is_left_copy:
+        return None
+    host, shape = claims.host_named(reader, claim.host), claim.guest.shape
+    is_open = host.up and not host.fenced and host.has_room_for(shape.at_least(server.flavor.shape))
+    return claim if is_open and not groups.is_bound_elsewhere(reader, server, host.name) else None
+
+
+def _stopped(guest: Guest) -> Guest:
+    return replace(guest, power="stopped", task=SET_ASIDE.code)

@@ -1,0 +1,1 @@
+"""A site's hosts, aggregates and settings, and what admins do to them."""

@@ -1,0 +1,97 @@
+"""Each site's hosts, as its region last heard of them, so that a list has those of a cut site."""
+
+import asyncio
+from contextlib import suppress
+
+from skerry.compute.site.admin_calls import AdminGate, Signed, admin_procedure, read_at_regions
+from skerry.directory import Caller
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.hosts import Host, SiteSettings
+from skerry.models.restores import HeardRestore
+from skerry.models.rosters import Roster
+from skerry.runtime.errors import Forbidden, SkerryError
+
+# A new host is told of after the first gap at most, and any other change after the second.
+LEAST_GAP_S, GAP_S = 1.0, 30.0
+# In case the region lost it in some way that it does not know of.
+REPEAT_S = 600.0
+# In `Host.refusal`, of a host that comes from a roster. No site stores it.
+_UNHEARD = "Its site is unreachable"
+
+_TELL = Procedure[list[Host], None]("rosters.tell", list[Host], None)
+_READ: Procedure[Signed[list[str]], list[Roster]] = admin_procedure(
+    "rosters.read", list[str], list[Roster]
+)
+
+
+def serve_rosters(homes: Homes, gate: AdminGate) -> None:
+    """For region nodes."""
+    homes.serve_write(_TELL, _store, lambda peer: peer.role == "site")
+    gate.read(_READ, _rosters)
+
+
+def _store(tx: Transaction, hosts: list[Host]) -> None:
+    if any(host.site != tx.peer.site for host in hosts):
+        raise Forbidden("A site may tell only of its own hosts.")
+    tx.put(Roster(site=tx.peer.site, hosts=tuple(hosts)))
+
+
+def _rosters(reader: Reader, sites: list[str]) -> list[Roster]:
+    return [roster for site in sites if (roster := reader.get(Roster, site))]
+
+
+def keep_roster_told(homes: Homes) -> None:
+    """For site nodes. Every launch changes a host, so they watch for a new serial instead."""
+    changed, clock = asyncio.Event(), homes.runtime.clock
+
+    async def tell() -> None:
+        told = None
+        while True:
+            changed.clear()
+            region = homes.topology.group(homes.site).region
+            hosts = [_outline(host) for host in homes.local.query(Host)]
+            state = hosts, homes.local.get(HeardRestore, region), clock.monotonic() // REPEAT_S
+            if state != told:
+                told = None
+                with suppress(SkerryError):
+                    await homes.write(region, _TELL, hosts)
+                    told = state
+                await asyncio.sleep(LEAST_GAP_S)
+            if told:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(GAP_S):
+                        await changed.wait()
+
+    homes.while_leading(tell)
+    if not homes.is_worker:
+        homes.watch(SiteSettings, lambda _: changed.set())
+        homes.watch(HeardRestore, lambda _: changed.set())
+
+
+def _outline(host: Host) -> Host:
+    """Only what a list shows."""
+    return Host(
+        name=host.name,
+        site=host.site,
+        number=host.number,
+        physical=host.physical,
+        capacity=host.capacity,
+        used=host.used,
+        guests=host.guests,
+        disabled=host.disabled,
+        fenced=host.fenced,
+        ip=host.ip,
+    )
+
+
+async def last_known_hosts(
+    homes: Homes, caller: Caller, sites: list[str]
+) -> tuple[list[Host], list[str]]:
+    """Of those sites. It also returns the sites of which nothing is known."""
+    rosters, _ = await read_at_regions(homes, caller, _READ, sites)
+    hosts = [replace(host, refusal=_UNHEARD) for roster in rosters for host in roster.hosts]
+    return hosts, sorted({*sites} - {roster.site for roster in rosters})
+
+
+def is_last_known(host: Host) -> bool:
+    return host.refusal == _UNHEARD
