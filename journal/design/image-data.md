@@ -25,6 +25,14 @@ Only the last was built. The others were ruled out by argument, and have no numb
 
 - **The record comes first.** An upload is written into its image's record before any byte is stored. So a file that no
   record names is rubbish, and no timer decides that. A node still asks the image's region before it removes one.
+- **An image is active only once a second site has it.** At first two machines of one site were enough, and the second site
+  copied the file afterwards. A test that cuts the first site's power at the 204 then lost the image. Now that site's leader
+  has one node of another site fetch the file (`images/spares.py`), and the region ends no upload without that site's name.
+  The record needs no new state for this, since any node keeps a file whose upload is still open. The cost is that an upload
+  waits for one crossing of the WAN.
+- **Only a fleet of one or two sites confirms a single copy.** The alternative was to do so whenever no other site answers.
+  But a site that reaches its region and none of two other sites has met two faults, and may wait. In a fleet of two, one cut
+  site would stop the other. A site that answers and has no room is never a reason.
 - **The site ends an upload, with no token.** An upload can outlast its token, and a snapshot has none. The region takes
   the word of the site that the record names, once.
 - **A snapshot's step ends at the seal.** The first plan had the host wait for the region. A cut would then have kept the

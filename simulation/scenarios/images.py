@@ -20,8 +20,6 @@ UNDONE = (401,)
 class _Stored:
     sha256: bytes
     made_at: float
-    # The sites that have been seen to hold it.
-    sites: set[str]
     may_be_deleted: bool = False
 
 
@@ -74,9 +72,7 @@ class ImageOwner:
                 return
             if (reply := pending.result()).status == 204:
                 load.tally["images stored"] += 1
-                self._stored[image_id] = _Stored(
-                    hashlib.sha256(data).digest(), made_at, {load.site_of(client)}
-                )
+                self._stored[image_id] = _Stored(hashlib.sha256(data).digest(), made_at)
             elif reply.status not in (404, 409, *UNDONE, *NOT_SERVED):
                 raise Violation("only documented answers", f"an upload got {reply}")
 
@@ -122,25 +118,15 @@ class ImageOwner:
     ) -> str | None:
         if not self._stored:
             return None
-        self._note_copies()
         load, image_id = self._load, self._load.chance.choice(list(self._stored))
         client, url = load.somewhere(self._client), url_of(image_id)
         pending, statuses = client.begin(method, url), statuses + UNDONE
         load.follow(f"{method} {url}", client, pending, statuses, lambda _, r: judge(image_id, r))
         return image_id
 
-    def _note_copies(self) -> None:
-        fleet = self._load.fleet
-        for site in fleet.sites:
-            for name in (name for node in fleet.nodes(site) for name in node.drive.files):
-                if name.endswith(".seal") and (stored := self._stored.get(name.split(".")[1])):
-                    stored.sites.add(site)
-
     def _may_be_gone(self, stored: _Stored) -> bool:
         went_back = (self._records.went_back_at.get(name, -1) for name in self._load.fleet.regions)
-        # Only two machines are promised, and they may have been lost with their site.
-        is_lost = stored.sites.isdisjoint(self._load.fleet.sites)
-        return is_lost or stored.may_be_deleted or max(went_back) >= stored.made_at
+        return stored.may_be_deleted or max(went_back) >= stored.made_at
 
 
 def _file(image_id: str) -> str:

@@ -1,6 +1,7 @@
 """Makes a node's shelf match the directory: it copies, mends and removes files.
 
 Every node of a site that an image names keeps its file. Only the leader fetches it across the WAN.
+Before an image is active, one node of a second site holds its file for the site that took it.
 A file is removed only on the word of its image's region, once a restore could not undo that word.
 """
 
@@ -9,20 +10,25 @@ import hashlib
 import logging
 from contextlib import suppress
 
+from skerry.directory import image_rules
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
+from skerry.directory.placement import home_of
 from skerry.images import settling
-from skerry.images.protocol import PIECE_BLOCKS, Range
+from skerry.images.intake import REPLACED
+from skerry.images.protocol import HOLD, PIECE_BLOCKS, POLL_S, Range, site_nodes
 from skerry.images.shelf import Shelf, blocks_in
 from skerry.images.sources import Sources
+from skerry.images.spares import Spares
 from skerry.images.transfer import Pace
 from skerry.images.unfinished import Unfinished
 from skerry.mapper import Homes
 from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile, image_id_of, stem_of
+from skerry.net.topology import Identity
 from skerry.runtime.backoff import Backoff
-from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.runtime.errors import Conflict, SkerryError, Unavailable
 
 FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
 AFTER_WRONG_SUM_S = 600.0
@@ -41,7 +47,9 @@ class Keeper:
             shelf,
             sources,
         )
-        self._editor, self._unfinished = Editor(homes, copy), Unfinished(homes, copy)
+        self._copy, self._editor = copy, Editor(homes, copy)
+        self._unfinished = Unfinished(homes, copy, Spares(homes, copy, shelf))
+        self._holds: dict[str, asyncio.Task[SkerryError | None]] = {}
         self._ours = LocalIndex(homes, Image, lambda image: self._concerns_us(image) or None)
         self._copies: dict[str, asyncio.Task[None]] = {}
         self._turns = asyncio.Semaphore(COPIES_AT_ONCE)
@@ -49,6 +57,7 @@ class Keeper:
         shelf.on_change = self._has_news.set
         homes.watch(Image, lambda _: self._has_news.set())
         homes.topology.watch(lambda _: self._has_news.set())
+        homes.rpc.serve(HOLD, self._hold, site_nodes)
         homes.while_leading(self._note_leadership)
         self._runtime.gauges["image_files_lacking"] = self._count_lacking
         self._runtime.spawn(self._run(), "keep images")
@@ -90,6 +99,7 @@ class Keeper:
         for name, task in list(self._copies.items()):
             if task.done() or name not in wanted:
                 self._copies.pop(name).cancel()
+        self._holds = {n: t for n, t in self._holds.items() if self._uploader(n) or not t.done()}
         for name, file in wanted.items():
             is_sound = shelf.is_whole(name) and shelf.files[name] == file
             if name not in self._copies and (checks_all or not is_sound):
@@ -102,9 +112,48 @@ class Keeper:
 
     def _is_wanted(self, name: str) -> bool:
         image = self._homes.local.get(Image, image_id_of(name))
-        if image is None or not self._concerns_us(image):
+        if image and image.file:
+            return image.file.name == name and self._concerns_us(image)
+        return self._uploader(name) is not None
+
+    def _uploader(self, name: str) -> str | None:
+        """The site that took the file, for as long as its upload has not ended."""
+        image = self._homes.local.get(Image, image_id_of(name))
+        if image and image.upload and image.upload_stem == stem_of(name):
+            return image.upload.site
+        return None
+
+    async def _hold(self, peer: Identity, file: ImageFile) -> bool:
+        homes, name = self._homes, file.name
+        self._shelf.require_open()
+        if not self._uploader(name):
+            await self._copy.catch_up(home_of(homes.topology, image_id_of(name)))
+        image = homes.local.get(Image, image_id_of(name))
+        if image is None or self._uploader(name) != peer.site:
+            raise Conflict(REPLACED)
+        if file.size > image_rules.free_bytes(homes.local, image.owner):
+            raise Conflict("The project's quota has no room for the image.")
+        if name not in self._holds:
+            self._holds[name] = self._runtime.spawn(self._try_to_hold(file), "hold an image")
+        await asyncio.wait([task := self._holds[name]], timeout=POLL_S)
+        if not task.done():
             return False
-        return image.file.name == name if image.file else image.upload_stem == stem_of(name)
+        self._holds.pop(name, None)
+        if failure := task.result():
+            raise failure
+        return True
+
+    async def _try_to_hold(self, file: ImageFile) -> SkerryError | None:
+        try:
+            if await self._complete(file) != file.sha256:
+                await self._shelf.remove(file.name)
+                return Unavailable("Its copy had a wrong SHA-256.")
+            await self._shelf.seal(file)
+        except SkerryError as error:
+            return error
+        finally:
+            self._has_news.set()
+        return None
 
     async def _remove(self, name: str) -> bool:
         image_id = image_id_of(name)
@@ -137,17 +186,24 @@ class Keeper:
 
     async def _complete(self, file: ImageFile) -> str:
         """Fetch every block that is missing or bad. Returns the SHA-256 of the whole."""
-        homes, shelf, first, total = self._homes, self._shelf, 0, hashlib.sha256()
+        shelf, first, total = self._shelf, 0, hashlib.sha256()
         pace = Pace(self._runtime.clock)
         if file.name not in shelf.files:
             shelf.require_room(file.size)
         while first < blocks_in(file.size):
             if not (data := await shelf.read(file, first, PIECE_BLOCKS)):
-                if (image := homes.local.get(Image, image_id_of(file.name))) is None:
-                    raise Unavailable("The image is deleted.")
-                sites = self._sources.sites_for(image) if homes.is_leader else [homes.site]
+                sites = self._sites_with(file)
                 data = await pace.time(self._sources.fetch(Range(file, first, pace.blocks), sites))
                 await shelf.write(file.name, first, data)
             await self._runtime.offload(total.update, data)
             first += blocks_in(len(data))
         return total.hexdigest()
+
+    def _sites_with(self, file: ImageFile) -> list[str]:
+        homes = self._homes
+        if uploader := self._uploader(file.name):
+            return [uploader]
+        image = homes.local.get(Image, image_id_of(file.name))
+        if image is None or not self._is_wanted(file.name):
+            raise Conflict(REPLACED)
+        return self._sources.sites_for(image) if homes.is_leader else [homes.site]

@@ -9,12 +9,14 @@ from skerry.models.images import MAX_IMAGE_BYTES, FileName, ImageFile
 from skerry.net.rpc import Allow, Method
 from skerry.net.topology import Identity
 
-# So many machines have synced a file before its image is active.
+# So many machines of its first site have synced a file before its image is active.
 LEAST_COPIES = 2
 PIECE_BLOCKS = 16
 PIECE_BYTES = PIECE_BLOCKS * BLOCK_BYTES
 # A longer wait would count as a long poll, and its link's death be noticed late.
 CALL_TIMEOUT_S = 10.0
+# A call that waits for a copy says after so long that it is not ready yet.
+POLL_S = 2.0
 
 Block = Annotated[int, Meta(ge=0, lt=MAX_IMAGE_BYTES // BLOCK_BYTES)]
 
@@ -33,6 +35,14 @@ class Range(Struct, frozen=True, array_like=True):
     count: Annotated[int, Meta(ge=1, le=PIECE_BLOCKS)] = 1
 
 
+class Spare(Struct, frozen=True, array_like=True):
+    """The other site that has synced an upload's file."""
+
+    # Empty if the image may become active without one. None if it may not, for that cause.
+    site: str | None
+    cause: str = ""
+
+
 # An upload goes to every node of its site. A seal adds the file's virtual size.
 WRITE = Method[Piece, None]("images.write", Piece, None)
 SEAL = Method[ImageFile, ImageFile]("images.seal", ImageFile, ImageFile)
@@ -44,7 +54,12 @@ PROGRESS = Method[str, tuple[bool, list[ImageFile]]](
 READ_OWN = Method[Range, bytes]("images.read_own", Range, bytes, is_bulk=True)
 HAS_BLOCK = Method[Range, bool]("images.has_block", Range, bool)
 IS_WHOLE = Method[FileName, bool]("images.is_whole", FileName, bool)
-HAS_ROOM = Method[int, bool]("images.has_room", int, bool)
+# Takes a size. Gives the node's name if it has that much room.
+OFFER_ROOM = Method[int, str | None]("images.offer_room", int, str | None)
+# Has a node copy the file of an upload at the caller's site. False while that goes on.
+HOLD = Method[ImageFile, bool]("images.hold", ImageFile, bool)
+# To the leader of the upload's site. None while the search or the copy goes on.
+FIND_SPARE = Method[ImageFile, Spare | None]("images.find_spare", ImageFile, Spare | None)
 # From wherever the fleet has it, for the node's own site. It gives at least one block.
 READ = Method[Range, bytes]("images.read", Range, bytes)
 

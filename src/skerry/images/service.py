@@ -20,6 +20,7 @@ from skerry.images.protocol import IS_WHOLE
 from skerry.images.settling import end_upload, require_upgraded
 from skerry.images.shelf import Shelf
 from skerry.images.sources import Sources
+from skerry.images.spares import await_spare
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
 from skerry.models.images import MAX_IMAGE_BYTES, MAX_STAGED_SITES, ImageFile, Upload
@@ -111,14 +112,15 @@ class ImageData:
                 file = await transfer.send(homes.rpc, image.upload_stem, parts)
             except Refused:
                 with suppress(SkerryError):
-                    await self._end(image, None)
+                    await self._end(image, None, None)
                 raise
+            spare = await await_spare(homes, file)
         try:
-            await self._end(image, file)
+            await self._end(image, file, spare.site)
         except (Unavailable, Overloaded) as error:
             raise OutcomeUnknown(
-                f"{homes.site} has stored the data, and the image becomes active once the site "
-                f"reaches its region: {error}"
+                f"{homes.site} has stored the data, and the image becomes active once a second "
+                f"site has a copy and the region knows that. {spare.cause or error}"
             ) from None
 
     async def upload_nothing(self, caller: Caller, image_id: str) -> None:
@@ -180,10 +182,10 @@ class ImageData:
         copies = answers.count(True) if answers.count(None) < len(answers) else None
         return Holding(site, site in image.keepers, site in image.staged_at, copies)
 
-    async def _end(self, image: Image, file: ImageFile | None) -> None:
+    async def _end(self, image: Image, file: ImageFile | None, spare: str | None) -> None:
         confirm = self._editor.before_change(Image, (image.id,))
         try:
-            await end_upload(self._homes, image, file)
+            await end_upload(self._homes, image, file, spare)
         except TooLarge:
             await confirm(lambda _: True)
             raise

@@ -3,17 +3,15 @@
 It ends an upload that the record says is at that site, and it replaces a keeper that has retired.
 """
 
-from contextlib import suppress
 from functools import partial
 
 import msgspec
 
 from skerry.directory import image_rules, log
 from skerry.directory.home import require_restored
-from skerry.directory.nearby import first_answer
 from skerry.directory.placement import home_of
 from skerry.images.intake import REPLACED
-from skerry.images.protocol import HAS_ROOM, site_nodes
+from skerry.images.protocol import site_nodes
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile, Ticket, stem_of
@@ -22,7 +20,6 @@ from skerry.runtime.errors import Conflict, Invalid, PackedError, TooLarge, Unav
 
 # One site may be cut or lost, and the image still boots everywhere else.
 KEEPING_SITES = 2
-SPARES_ASKED, SPARE_WITHIN_S = 4, 2.0
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):
@@ -30,8 +27,8 @@ class Ending(msgspec.Struct, frozen=True, array_like=True):
     ticket: Ticket
     # None if the upload has failed.
     file: ImageFile | None
-    # The nearest other site that has just answered, and has room. Empty if none did.
-    spare: str = ""
+    # As in `Spare.site`.
+    spare: str | None
 
 
 # A file that is refused ends its upload too, so that refusal is a result.
@@ -45,24 +42,16 @@ async def require_upgraded(homes: Homes, image_or_project_id: str) -> None:
     await homes.read(home_of(homes.topology, image_or_project_id).name, _CAN_END, None)
 
 
-async def end_upload(homes: Homes, image: Image, file: ImageFile | None) -> None:
+async def end_upload(homes: Homes, image: Image, file: ImageFile | None, spare: str | None) -> None:
     assert image.upload is not None
-    ending = Ending(image.id, image.upload.ticket, file, await _spare(homes, file) if file else "")
+    ending = Ending(image.id, image.upload.ticket, file, spare)
     if refusal := await homes.write(home_of(homes.topology, image.id).name, _END, ending):
         raise refusal.unpack()
 
 
-async def _spare(homes: Homes, file: ImageFile) -> str:
-    async def ask(site: str) -> str:
-        if not await homes.rpc.call_group(site, HAS_ROOM, file.size, SPARE_WITHIN_S):
-            raise Unavailable(f"{site} has no room.")
-        return site
-
-    others = (site for site in homes.topology.served_sites() if site.name != homes.site)
-    nearest = homes.topology.nearest(homes.site, others)[:SPARES_ASKED]
-    with suppress(Unavailable):
-        return await first_answer([partial(ask, site.name) for site in nearest], SPARE_WITHIN_S)
-    return ""
+def may_keep_alone(topology: Topology, site: str) -> bool:
+    """Whether waiting for a second copy would let one cut site stop that site's uploads."""
+    return sum(other.name != site for other in topology.served_sites()) <= 1
 
 
 async def choose_keepers(homes: Homes, image: Image) -> None:
@@ -88,6 +77,14 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
     image, file, refusal = _own(homes, tx, ending.image_id), ending.file, None
     upload = image.upload if image else None
     if not (image and upload and (upload.ticket, upload.site) == (ending.ticket, tx.peer.site)):
+        if (
+            file
+            and image
+            and not image.file
+            and file.size > image_rules.free_bytes(tx, image.owner)
+        ):
+            # The site's leader may have been given this refusal first.
+            return PackedError.of(image_rules.over_quota(tx, image.owner))
         if file and not (image and image.file == file):
             raise Conflict(REPLACED)
         return None
@@ -100,6 +97,8 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
         except (TooLarge, Conflict) as error:
             refusal = PackedError.of(error)
         else:
+            if not (spares or (ending.spare == "" and may_keep_alone(homes.topology, upload.site))):
+                raise Unavailable("No second site has the data yet.")
             ended = replace(stored, keepers=keepers_for(homes.topology, stored))
     _store(homes, tx, image.id, None if upload.server_id and not ended.file else ended)
     return refusal

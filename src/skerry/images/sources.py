@@ -11,8 +11,8 @@ from skerry.directory.nearby import first_answer
 from skerry.images.protocol import (
     CALL_TIMEOUT_S,
     HAS_BLOCK,
-    HAS_ROOM,
     IS_WHOLE,
+    OFFER_ROOM,
     READ,
     READ_OWN,
     Range,
@@ -43,7 +43,7 @@ class Sources:
         homes.rpc.serve(READ, self._read, within(homes.site))
         homes.rpc.serve(READ_OWN, self._read_own, site_nodes)
         homes.rpc.serve(HAS_BLOCK, self._has_block, site_nodes)
-        homes.rpc.serve(HAS_ROOM, self._has_room, site_nodes)
+        homes.rpc.serve(OFFER_ROOM, self._offer_room, site_nodes)
         homes.rpc.serve(IS_WHOLE, self._is_whole, site_nodes)
 
     def sites_for(self, image: Image) -> list[str]:
@@ -130,5 +130,5 @@ class Sources:
             await self._shelf.read(file, blocks_in(file.size) - 1, 1)
         return self._shelf.is_whole(name)
 
-    async def _has_room(self, _: Identity, size: int) -> bool:
-        return size <= self._shelf.room_bytes()
+    async def _offer_room(self, _: Identity, size: int) -> str | None:
+        return self._rpc.name if size <= self._shelf.room_bytes() else None

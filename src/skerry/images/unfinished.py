@@ -13,6 +13,7 @@ from skerry.directory.placement import home_of
 from skerry.images.intake import SILENCE_S
 from skerry.images.protocol import CALL_TIMEOUT_S, LEAST_COPIES, PROGRESS
 from skerry.images.settling import end_upload
+from skerry.images.spares import Spares
 from skerry.mapper import Homes
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile
@@ -22,8 +23,9 @@ from skerry.runtime.errors import SkerryError
 
 
 class Unfinished:
-    def __init__(self, homes: Homes, copy: Copy) -> None:
+    def __init__(self, homes: Homes, copy: Copy, spares: Spares) -> None:
         self._homes, self._copy, self._now = homes, copy, homes.runtime.clock.monotonic
+        self._spares = spares
         # By the stem of each upload's names.
         self._first_seen: dict[str, float] = {}
 
@@ -45,7 +47,12 @@ class Unfinished:
             may_seal = sum(is_arriving for is_arriving, _ in answers)
             if count < LEAST_COPIES and (is_awaited or count + may_seal >= LEAST_COPIES):
                 return False
-            await end_upload(homes, image, file if count >= LEAST_COPIES else None)
+            if file is None or count < LEAST_COPIES:
+                await end_upload(homes, image, None, None)
+            elif spare := self._spares.take(file):
+                await end_upload(homes, image, file, spare.site)
+            else:
+                return False
             await self._copy.catch_up(home_of(homes.topology, image.id))
             return True
         return False

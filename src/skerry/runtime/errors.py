@@ -1,6 +1,7 @@
 """Errors that keep "refused" and "unknown" apart, and cross the network intact."""
 
 import os
+import re
 import socket
 import ssl
 from typing import Any
@@ -9,6 +10,9 @@ import msgspec
 
 # Every release refuses an unknown procedure in these words.
 OTHER_VERSION = "it runs another version of Skerry"
+_NO_EFFECT = re.compile(
+    r"(?:[.:;]|,? so|,? and)? ?\b[Nn]othing was (?:done|changed|created|stored|revoked|restarted)"
+)
 
 
 class SkerryError(Exception):
@@ -20,6 +24,10 @@ class SkerryError(Exception):
 
 class OutcomeUnknown(SkerryError):
     """The request may have taken effect, or may still."""
+
+    def __init__(self, message: str, **details: Any) -> None:
+        """It may quote the refusal of one step, whose promise is not true of the whole request."""
+        super().__init__(_NO_EFFECT.sub("", message), **details)
 
 
 class Refused(SkerryError):
