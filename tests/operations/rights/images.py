@@ -6,10 +6,12 @@ RIGHTS = {
     "images.seal": PEER | OWN_AGENT,
     "images.read": PEER | OWN_AGENT,
     "images.progress": PEER,
+    "images.find_spare": PEER,
     # Any site may have to boot any image.
     "images.read_own": PEER | SITES,
     "images.has_block": PEER | SITES,
-    "images.has_room": PEER | SITES,
+    "images.offer_room": PEER | SITES,
+    "images.hold": PEER | SITES,
     "images.is_whole": PEER | SITES,
     # A site ends only an upload that its image's record places there.
     "images.end_upload": SITES,
