@@ -16,6 +16,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)
 - [A credential or a grant outlived the deletion that should have ended it](cascade-skipped.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
+- [A cut site refuses `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](deleted-marker.md)
 - [A deleted server's spare copy shared its address with a new server](address-of-a-spare-copy.md)
@@ -200,6 +201,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [Small breaks of the API's rules](small-api-rules.md)
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
+- [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
 - [Stolen keys reached far](stolen-keys-reach-far.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
 - [The console said untrue things](console-untruths.md)
