@@ -1,9 +1,11 @@
 """No project passes a limit, however many sites make its ports at once."""
 
+import random
+
 import pytest
 
 from skerry.networks.ids import EXTERNAL_NETWORK
-from tests.networks.neutron import ROOT
+from tests.networks.neutron import ROOT, Neutron, path_of
 
 FAR = "site-004"
 
@@ -62,3 +64,21 @@ def test_no_list_goes_on_asking_a_site_that_refused_the_first(fleet, neutron, ki
     fleet.cut(FAR)
     fleet.world.run_for(10)
     assert neutron.ids(kind) == before
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_clients_that_together_keep_within_the_limit_are_never_refused(make_fleet, seed):
+    """Each makes one address at a time, at any site, so the allowances never come to rest."""
+    fleet = make_fleet(sites=6, regions=2)
+    neutron = Neutron(fleet.tenant)
+    neutron.set_limits(floatingip=4).expect(200)
+    choose, made = random.Random(seed).choice, 0
+    calls = [begin_at(neutron, site, "floatingip") for site in fleet.sites[:4]]
+    while made < 150:
+        fleet.world.run_until(lambda: any(call.done for call in calls))
+        calls.remove(call := next(call for call in calls if call.done))
+        if (reply := call.result()).status == 204:
+            calls.append(begin_at(neutron, choose(fleet.sites), "floatingip"))
+        else:
+            address, made = reply.expect(201).json["floatingip"], made + 1
+            calls.append(neutron.client.begin("DELETE", path_of("floatingip", address)))

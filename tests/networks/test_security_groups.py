@@ -172,7 +172,7 @@ def test_a_deletion_whose_endpoint_dies_leaves_the_group_usable(fleet, neutron, 
     if leader_dies:
         fleet.leader(fleet.regions[0]).kill()
     fleet.world.run_for(5)
-    assert b"being deleted" in fleet.tenant.launch(site=FAR, **in_groups("web")).expect(409).body
+    assert b"being deleted" in fleet.tenant.launch(site=FAR, **in_groups("web")).expect(503).body
     fleet.world.run_for(25)
     fleet.tenant.boot(site=FAR, **in_groups("web"))
 
@@ -191,3 +191,17 @@ def test_a_site_leaves_a_project_that_has_left_it(make_fleet, monkeypatch):
     assert fleet.leader(FAR).program.homes.local.query(Share).all() == []
     fleet.cut(FAR)
     neutron.delete(GROUP, spare).expect(204)
+
+
+def test_a_port_waits_for_a_deletion_of_its_group_that_then_fails(fleet, neutron):
+    web, project_id = neutron.make(GROUP, name="web"), fleet.tenant.project_id
+    for site in ("site-002", FAR):
+        neutron.destroy(fleet.tenant.boot(site=site, **in_groups("web")))
+    network, store = neutron.named("network", "site-002"), region_store(fleet)
+    deletion = fleet.tenant.begin("DELETE", path_of(GROUP, web))
+    fleet.world.run_until(lambda: store.get(StoredPlan, project_id).plan.closing)
+    fleet.cut(FAR)
+    fleet.world.run_for(0.3)
+    assert not deletion.done
+    neutron.port(network, security_groups=[web["id"]])
+    deletion.result().expect(503)

@@ -239,6 +239,8 @@ class Share(Record, kw_only=True, frozen=True):
     used: Counts = {}  # noqa: RUF012 (msgspec copies it)
     # Sites hold more of these than a lowered limit, so what is freed here may not be used again.
     overdrawn: tuple[Allowed, ...] = ()
+    # It only grows, so two equal readings show that nothing was deleted between them.
+    freed: Counts = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("plan_use", home="site", key=("project_id", "item_id", "holder_id"))

@@ -1,6 +1,11 @@
 """A site makes ports and floating addresses only within what its project's region has granted."""
 
-from skerry.models.plans import Allowed, Counts, Join, Share
+from skerry.models.plans import Allowed, Counts, Join, Plan, Share
+
+
+def limit_of(plan: Plan, kind: Allowed) -> int:
+    """No limit, which is stored as -1, is a very high one."""
+    return plan.limit(kind) % 2**31
 
 
 def allowance_of(holder: Join | Share, kind: Allowed) -> int:

@@ -33,13 +33,16 @@ from skerry.net.channel import PATIENCE_S
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
-from skerry.networks.allowances import has_room, highest, idle_in, with_more
-from skerry.networks.protocol import Inquiry, Readiness, Standing, Statement, Want
+from skerry.networks.allowances import has_room, highest, idle_in, limit_of, with_more
+from skerry.networks.protocol import Holding, Inquiry, Readiness, Recall, Standing, Statement, Want
 from skerry.runtime import errands
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
 STEP_S = 3.0
+PAUSE_S = 0.1
+# A site keeps a new allowance from other sites while the requests that waited for it come back.
+KEEP_S = 0.4
 PROJECTS_AT_ONCE = 32
 # A site leaves a project that has had nothing there at two sweeps in a row.
 SWEEP_EVERY_S = 3600.0
@@ -61,18 +64,19 @@ class _Round:
     outcome: asyncio.Future[SkerryError | None] = field(default_factory=asyncio.Future)
 
 
-async def recall(
-    homes: Homes, sites: list[str], asked: tuple[str, str, Allowed]
-) -> tuple[bool, list[str]]:
-    """Whether any of the sites had an idle allowance to return, and those that are silent."""
+async def recall(homes: Homes, asked: dict[str, Recall]) -> tuple[dict[str, Holding], list[str]]:
+    """What each of those sites holds afterwards, and the sites that are silent."""
 
-    async def ask(site: str) -> bool | None:
+    async def ask(site: str) -> Holding | None:
         with suppress(SkerryError):
-            return await homes.rpc.call_group(site, protocol.RECALL, asked, STEP_S, PATIENCE_S)
+            return await homes.rpc.call_group(
+                site, protocol.RECALL, asked[site], STEP_S, PATIENCE_S
+            )
         return None
 
-    answers = await asyncio.gather(*map(ask, sites))
-    return any(answers), [site for site, gave in zip(sites, answers, strict=True) if gave is None]
+    answers = zip(asked, await asyncio.gather(*map(ask, asked)), strict=True)
+    held = {site: holding for site, holding in answers if holding}
+    return held, [site for site in asked if site not in held]
 
 
 class Copier:
@@ -80,6 +84,8 @@ class Copier:
         self._homes, self._tokens, self._holders = homes, tokens, holders
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._next_rounds: dict[tuple[str, Allowed | None], _Round | None] = {}
+        # The latest round, until `KEEP_S` after its end.
+        self._awaited: dict[tuple[str, Allowed | None], _Round] = {}
         self._is_watching, self._has_news = False, asyncio.Event()
         # Projects that may need something done, in order.
         self._noted: dict[str, None] = {}
@@ -125,7 +131,7 @@ class Copier:
     async def _run_rounds(self, project_id: str, kind: Allowed | None) -> None:
         """One exchange at a time, which serves all who began to wait before it."""
         while (due := self._next_rounds[project_id, kind]) is not None:
-            self._next_rounds[project_id, kind] = None
+            self._next_rounds[project_id, kind], self._awaited[project_id, kind] = None, due
             try:
                 if kind is None:
                     await self._exchange(project_id)
@@ -136,40 +142,61 @@ class Copier:
             else:
                 due.outcome.set_result(None)
         del self._next_rounds[project_id, kind]
+        last = self._awaited[project_id, kind]
+        await asyncio.sleep(KEEP_S)
+        if self._awaited.get((project_id, kind)) is last:
+            del self._awaited[project_id, kind]
 
     async def _gain_room(self, token: str, project_id: str, kind: Allowed, count: int) -> None:
-        homes, has_recalled_all, silent = self._homes, False, list[str]()
-        while True:
-            share = shares.share_of(homes.local, project_id)
-            if shares.is_confirmed(homes.local, share, for_ports=True) and has_room(share, kind):
-                return
-            if kind in share.overdrawn:
-                await homes.write_now(partial(self._give_back, project_id, kind))
-            used = share.used.get(kind, 0)
-            standing = await self._exchange(project_id, Want(token, kind, used + 1, used + count))
-            if standing.join.granted != share.granted:
-                return  # Another request may have taken it already, and this one then asks again.
-            if has_room(shares.share_of(homes.local, project_id), kind):
-                return
-            if has_recalled_all or not standing.rivals:
-                break
-            gave, silent = await recall(homes, list(standing.rivals), (token, project_id, kind))
-            has_recalled_all = bool(silent) or not gave
-        if silent:
-            raise Unavailable(
-                f"Cannot check the quota, as {some_of(silent)} may hold some. Nothing was done."
-            )
-        raise edits.over_quota(kind, shares.confirmed_copy(homes.local, project_id).limit(kind))
+        """The quota is used up only if sites that say the same twice have that many between them.
 
-    async def _recall(self, _: Identity, asked: tuple[str, str, Allowed]) -> bool:
-        (token, project_id, kind), homes = asked, self._homes
-        await self._admit(token, project_id)
+        The region's books cannot show it, as an allowance may be idle, or on its way to a site.
+        """
+        homes, now = self._homes, self._homes.runtime.clock.monotonic
+        seen, silent, ends_at = dict[str, Holding](), list[str](), now() + errands.TIMEOUT_S
+        while not self._has_room(project_id, kind):
+            if kind in (share := shares.share_of(homes.local, project_id)).overdrawn:
+                await homes.write_now(partial(self._give_back, project_id, kind))
+            own = seen[homes.site] = _holding(homes.local, project_id, kind)
+            want = Want(token, kind, own.used + 1, own.used + count, homes.site)
+            standing = await self._exchange(project_id, want)
+            if standing.join.granted.get(kind) != share.granted.get(kind):
+                return  # Another request may have taken it already, and this one then asks again.
+            if self._has_room(project_id, kind):
+                return
+            rivals = {j.site: Recall(token, project_id, kind, want, j) for j in standing.rivals}
+            if silent or now() > ends_at:
+                holders = some_of(silent or [homes.site, *rivals])
+                raise Unavailable(
+                    f"Cannot check the quota, as {holders} may hold some. Nothing was done."
+                )
+            held, silent = await recall(homes, rivals)
+            held[homes.site] = _holding(homes.local, project_id, kind)
+            limit = limit_of(shares.confirmed_copy(homes.local, project_id), kind)
+            if sum(each.used for site, each in held.items() if each == seen.get(site)) >= limit:
+                raise edits.over_quota(kind, limit)
+            if held == seen:
+                await asyncio.sleep(PAUSE_S)
+            seen = held
+
+    def _has_room(self, project_id: str, kind: Allowed) -> bool:
+        share = shares.share_of(local := self._homes.local, project_id)
+        return shares.is_confirmed(local, share, for_ports=True) and has_room(share, kind)
+
+    async def _recall(self, _: Identity, asked: Recall) -> Holding:
+        homes, project_id, kind, known = self._homes, asked.project_id, asked.kind, asked.known
+        await self._admit(asked.token, project_id)
+        share = await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports=True))
         # It may have missed the answer that granted some, or have forgotten that in a restore.
-        await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports=True))
-        await self._exchange(project_id)
-        if had_any := await homes.write_now(partial(self._give_back, project_id, kind)):
+        agrees = known and (known.granted, known.returned) == (share.granted, share.returned)
+        if not (agrees and shares.is_confirmed(homes.local, share, for_ports=True)):
             await self._exchange(project_id)
-        return had_any
+        keeps_it = (
+            asked.heir and (project_id, kind) in self._awaited and self._has_room(project_id, kind)
+        )
+        if not keeps_it and await homes.write_now(partial(self._give_back, project_id, kind)):
+            await self._exchange(project_id, asked.heir)
+        return _holding(homes.local, project_id, kind)
 
     def _give_back(self, project_id: str, kind: Allowed, tx: Transaction) -> bool:
         self._holders.require_all_known(tx)
@@ -337,6 +364,11 @@ class Copier:
         if not (is_used or self._is_meant(shares.names_in(tx, project_id))):
             share = shares.share_of(tx, project_id)
             tx.put(share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted)
+
+
+def _holding(reader: Reader, project_id: str, kind: Allowed) -> Holding:
+    share = shares.share_of(reader, project_id)
+    return Holding(share.used.get(kind, 0), share.freed.get(kind, 0))
 
 
 def _has_any(reader: Reader, project_id: str, *kinds: type[Record]) -> bool:

@@ -29,7 +29,7 @@ from skerry.models.plans import (
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.networks import edits, ids, protocol, remains
-from skerry.networks.allowances import allowance_of, highest, with_more
+from skerry.networks.allowances import allowance_of, highest, limit_of, with_more
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
 from skerry.networks.recovery import PLANS, digest_of, digests_in, plan_in, recover_plans
 from skerry.networks.shares import names_in
@@ -123,36 +123,37 @@ class PlanHome:
             raise Forbidden("A site speaks only for itself.")
         require_upgraded(tx)
         plan = self._plan(tx, project_id)
-        join = before = tx.get(Join, project_id, site) or Join(project_id=project_id, site=site)
+        stored = {each.site: each for each in self._joins(tx, project_id)}
+        join = stored.setdefault(site, Join(project_id=project_id, site=site))
         if said.turn >= join.turn:
             join = replace(join, turn=said.turn, is_joined=said.is_joined, has_ports=said.has_ports)
         given = {kind: min(n, join.granted.get(kind, 0)) for kind, n in said.returned.items()}
-        join = replace(join, returned=highest(join.returned, given))
-        others = [each for each in self._joins(tx, project_id) if each.site != site]
+        joins = stored | {site: replace(join, returned=highest(join.returned, given))}
 
         def free(kind: Allowed) -> int:
-            limit = plan.limit(kind) % 2**31
-            return limit - sum(allowance_of(each, kind) for each in (join, *others))
+            return limit_of(plan, kind) - sum(allowance_of(each, kind) for each in joins.values())
 
-        rivals: list[str] = []
-        if want := statement.want:
+        rivals: list[Join] = []
+        if (want := statement.want) and (asker := joins.get(want.site)):
             self._tokens.check(want.token).require("member", project_id)
-            held, left = allowance_of(join, want.kind), free(want.kind)
+            held, left = allowance_of(asker, want.kind), free(want.kind)
             if want.least - held > left:
-                rivals = [each.site for each in others if allowance_of(each, want.kind)]
+                others = (each for each in joins.values() if each is not asker)
+                rivals = [each for each in others if allowance_of(each, want.kind)]
             elif want.least > held:
                 spare = min(max(FIRST_GRANT, held), int(left * SPARE_SHARE))
                 more = min(left, max(want.least, want.most) - held + spare)
-                join = replace(join, granted=with_more(join.granted, want.kind, more))
+                joins[want.site] = replace(asker, granted=with_more(asker.granted, want.kind, more))
+        changed = [each for name, each in joins.items() if each != stored[name]]
         # A project that never existed gets no rows.
-        if join != before and (plan.version or tx.row(Project, project_id)):
-            tx.put(join)
-            has_ports = any(each.has_ports for each in (join, *others))
-            if has_ports != names_in(tx, project_id).has_ports:
+        if changed and (plan.version or tx.row(Project, project_id)):
+            for each in changed:
+                tx.put(each)
+            if any(each.has_ports for each in joins.values()) != names_in(tx, project_id).has_ports:
                 plan = self._store(tx, project_id, plan)
         news = None if plan.version == statement.version else plan
         overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)
-        return protocol.Standing(join, news, overdrawn, tuple(rivals))
+        return protocol.Standing(joins[site], news, overdrawn, tuple(rivals))
 
     def _require_home(self, reader: Reader, project_id: str) -> None:
         if project_region(self._homes.topology, project_id) != self._homes.group:

@@ -44,6 +44,26 @@ class Want(Struct, frozen=True):
     kind: Allowed
     least: int
     most: int
+    site: str
+
+
+class Recall(Struct, frozen=True):
+    """It asks a site to return its idle allowance to the region."""
+
+    token: str
+    project_id: str
+    kind: Allowed
+    # The region grants this in the same step, or nearer sites could always take it first.
+    heir: Want | None = None
+    # The region's record of the site. If the site's own agrees, it need not ask for that.
+    known: Join | None = None
+
+
+class Holding(Struct, frozen=True):
+    """How many a site uses, and how many it has ever deleted."""
+
+    used: int
+    freed: int
 
 
 class Statement(Struct, frozen=True):
@@ -60,7 +80,7 @@ class Standing(Struct, frozen=True):
     plan: Plan | None
     overdrawn: tuple[Allowed, ...]
     # If it was granted less than it needs: the other sites that have an allowance.
-    rivals: tuple[str, ...]
+    rivals: tuple[Join, ...]
 
 
 class Readiness(Struct, frozen=True, omit_defaults=True):
@@ -92,7 +112,6 @@ PREPARE = Method[tuple[str, Readiness], str | None](
 )
 # It gives the id of a server or port that uses one of the items.
 FIND_HOLDER = Method[Inquiry, str | None]("networks.find_holder", Inquiry, str | None)
-# It returns a project's idle allowance to the region, and says whether there was any.
-RECALL = Method[tuple[str, str, Allowed], bool]("networks.recall", tuple[str, str, Allowed], bool)
+RECALL = Method[Recall, Holding]("networks.recall", Recall, Holding)
 # At a site's leader, from its own nodes: join this project.
 JOIN = Method[str, None]("networks.join", str, None)

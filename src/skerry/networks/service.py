@@ -17,9 +17,9 @@ from skerry.models.plans import ALLOWED_KINDS, Join, Limits, NetworkNames, Plan
 from skerry.net.channel import PATIENCE_S
 from skerry.networks import ids, protocol, shares
 from skerry.networks.allowances import allowance_of
-from skerry.networks.copier import STEP_S, recall
+from skerry.networks.copier import PAUSE_S, STEP_S, recall
 from skerry.networks.edits import Edit
-from skerry.networks.protocol import Awaited, Change, Clearance, Inquiry, Readiness
+from skerry.networks.protocol import Awaited, Change, Clearance, Inquiry, Readiness, Recall
 from skerry.networks.recovery import digest_of, digests_in
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, SkerryError, Unavailable
@@ -139,7 +139,8 @@ class Networks:
                 raise OutcomeUnknown(f"The limit is stored, but not confirmed: {error}") from None
             held = {join.site: n for join in joins if (n := allowance_of(join, kind))}
             if 0 <= plan.limit(kind) < sum(held.values()):
-                _, silent = await recall(self._homes, list(held), (caller.token, project_id, kind))
+                asked = dict.fromkeys(held, Recall(caller.token, project_id, kind))
+                _, silent = await recall(self._homes, asked)
                 if silent:
                     raise OutcomeUnknown(
                         f"The limit is stored, but {some_of(silent)} can pass it until it hears."
@@ -152,14 +153,16 @@ class Networks:
             try:
                 return await attempt()
             except Refused as refusal:
-                if tried >= refusal.details.get("tries", 0):
+                pause_s = PAUSE_S * max(tried - 1, 0)
+                is_late = pause_s and time_left(self._clock) < pause_s + 2 * LAST_TRY_S
+                if is_late or tried >= refusal.details.get("tries", 0):
                     raise
                 site = refusal.details.get("site", site)
                 asked = caller.token, msgspec.convert(refusal.details["readiness"], Readiness)
-            left_s = self._require_time()
+            await asyncio.sleep(pause_s)
             try:
                 if lack := await self._homes.rpc.call_group(
-                    site, protocol.PREPARE, asked, left_s, PATIENCE_S
+                    site, protocol.PREPARE, asked, self._require_time(), PATIENCE_S
                 ):
                     raise Unavailable(lack)
             except OutcomeUnknown as error:

@@ -83,7 +83,8 @@ def require_room(reader: Reader, project_id: str, kind: Allowed) -> None:
 
 def count(tx: Transaction, project_id: str, kind: Allowed, more: int) -> None:
     share = share_of(tx, project_id)
-    tx.put(replace(share, used=with_more(share.used, kind, more)))
+    freed = with_more(share.freed, kind, -more) if more < 0 else share.freed
+    tx.put(share, used=with_more(share.used, kind, more), freed=freed)
 
 
 def hold(tx: Transaction, project_id: str, holder_id: str, old: Set[str], new: Set[str]) -> None:

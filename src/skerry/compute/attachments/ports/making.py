@@ -51,10 +51,11 @@ def no_free_address(network_id: str) -> Conflict:
 
 
 def require_open(project_id: str, plan: Plan, *item_ids: str) -> None:
+    """A deletion may yet fail, so the request is tried again until the region has decided."""
     for item_id in item_ids:
         if item_id in plan.closing:
             message = f"{item_id.partition(' ')[0]} is being deleted. Nothing was done."
-            raise shares.unready(Readiness(project_id), message, Conflict, tries=1)
+            raise shares.unready(Readiness(project_id), message)
 
 
 def _on_own_network(
