@@ -153,14 +153,24 @@ These promises are weaker than at the first check, and the changelog has each.
 - A cut site's plain lists of hosts get 503. So does a list of ports while a site that holds some is silent.
 - A launch gets 409 if only a host whose agent is restarting has room.
 
+## Two listings of the last runs
+
+**Mended: a plain listing lacked a server that was 18 s old** (grey faults, 356503). Two sites, each with an index node, were cut off together for 22 s. Those nodes heard each other, so
+neither took itself to be away. A quarter of a second after the heal, an endpoint of the larger side asked one of them, and was given its old rows as the last known.
+An index now tells a site that it has not heard within 7 s to doubt its old copies, while any peer is silent or has later rows. An index that lacks half of the sites sends other sites'
+endpoints on, and an endpoint takes each site's newest rows from all the answers. Two tests of `tests/listing/test_split_fleets.py` failed before. The doubt is not kept for longer, as one dead
+index node and one dead site would then stop the lists of every site that had ever been cut.
+
+**The checker was wrong: a listing by name was out of order** (139699). The recorded pages are in order. Two launches had used one name, and the checker renames the second in its own
+copy of the record before it compares. It now compares the names that were sent, and finds no listing out of order in the same record.
+
 ## Findings that are not yet traced
 
 Eight more runs used `64e4e0f`, each on four cores. Those with cuts and with batches held. None of the rest has been traced, so some may be faults of the checker.
 
 | Faults (seed) | Finding |
 |---|---|
-| Grey faults (356503) | A plain listing got 200 with three sites unavailable, and lacked a server that was 18 s old. |
-| A region and its trustees (139699) | One listing by name was out of order. 168 calls were refused by a region that was still recovering, with at most one site away. |
+| A region and its trustees (139699) | 168 calls were refused by a region that was still recovering, with at most one site away. |
 | Hosts (732478), and region restores (598937) | In each, one floating address or port got 409 while quota was free. |
 | All kinds (581686) | A floating address and a poll each got 503 with no excuse. |
 | `lab chaos` (508740) | It had 5 violations in 170,901 calls, all of the promise that a site with a majority keeps serving. |

@@ -24,6 +24,7 @@ from skerry.listing.protocol import (
     CONFIRM,
     LOOK_UP,
     MAX_SENT_PAGE_BYTES,
+    PAGE,
     Answer,
     Codec,
     PageRequest,
@@ -91,6 +92,7 @@ class _Inquiry:
     patience: Patience
     last_at: float
     best: _Asked | None = None
+    answers: list[_Asked] = field(default_factory=list)
     regions: list[asyncio.Task[None]] = field(default_factory=list)
     was_kept_waiting: bool = False
     # Of a region that had no index node with room. It stands unless another region answers.
@@ -117,6 +119,8 @@ class Answered(NamedTuple):
     answer: Answer
     copy: Copy
     size_bytes: int
+    # From the other index nodes that answered, which may hear a site that this one names.
+    others: tuple[Copy, ...] = ()
 
 
 class Indexes:
@@ -141,6 +145,9 @@ class Indexes:
         while best := await self._best(inquiry):
             await self.turns.take(expanded_bytes(best.answer.servers))
             answered, asked = self._unpack(best, request, held), inquiry.request
+            if method is PAGE and len(inquiry.answers) > 1 and _held_and_stale(best.answer)[1]:
+                rest = (self._unpack(a, request, held) for a in inquiry.answers if a is not best)
+                answered = answered._replace(others=tuple(each.copy for each in rest))
             if not (patience.insists and self._has_aged(answered.copy)):
                 return answered
             self._rpc.runtime.counts["listing_pages_asked_twice"] += 1
@@ -255,8 +262,9 @@ class Indexes:
             is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
             # A cut site must list its own servers, whatever state its own index node is in.
             is_better &= not (inquiry.is_settled or (answer.is_outdated and is_here))
+            inquiry.answers.append(_Asked(answer, asked_at))
             if is_better or not answer.is_behind:
-                inquiry.best = _Asked(answer, asked_at)
+                inquiry.best = inquiry.answers[-1]
             members = [n for n in members if n != answer.index and answer.index in members]
 
     async def ask_any(

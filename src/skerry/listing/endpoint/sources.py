@@ -242,7 +242,7 @@ class Sources:
         if wanted.sites & self._own:
             # A client counts on seeing at its own site what it just did there. Without a quorum
             # that cannot be promised, so a listing names the site. This replica adds what it can.
-            copies[0] = replace(copies[0], doubted=self._own * (wanted.since is None))
+            copies = [replace(c, doubted=self._own * (wanted.since is None)) for c in copies]
             notes += await self._applied_after(copies[0], wanted)
         await self._take_turn(wanted, indexed)
         return self.merge(wanted, copies, notes)
@@ -314,9 +314,10 @@ class Sources:
                 copy.asked_at - unsure_for_s
             )
             copy = replace(copy, is_outdated=is_outdated)
+        copies = [copy, *(replace(other, is_outdated=True) for other in answered.others)]
         if copy.is_outdated or sites & ~copy.sites:
-            return [copy, *await self.kept.copies(sought)]
-        return [copy]
+            copies += await self.kept.copies(sought)
+        return copies
 
     async def _poll(
         self, request: PageRequest, patience: Patience, wanted: Wanted

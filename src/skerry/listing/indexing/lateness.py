@@ -9,6 +9,9 @@ While a node was frozen, cut off or stopped, a site may have gone on and then fa
 copy is then not the last that was listed. So it doubts such a copy until a peer that has no such
 doubt has nothing later, or no peer has.
 
+A site that this node has not heard may have been listing from the peers that it cannot hear either.
+So that site is told to doubt this node's old copies, until those peers have had time to answer.
+
 A faulty uplink may carry a peer's offers but none of its rows. Its site then counts as cut off once
 a third node is no better off, and that peer sends other sites' endpoints to the rest.
 """
@@ -89,6 +92,8 @@ class Lateness:
         # When the last silence of each length ended.
         self._back_at = dict.fromkeys((SILENT_S, BOUND_S), -math.inf)
         self._offers: dict[Key, _Offers] = {}
+        # By a site's name, when it was last past the bound here.
+        self._apart_at: dict[str, float] = {}
         # When each peer last subscribed, and whether it lacked this node's own site.
         self._lacks_here: dict[str, tuple[float, bool]] = {}
 
@@ -119,10 +124,13 @@ class Lateness:
 
     def _is_compared(self, age_s: float) -> bool:
         """Whether enough peers have answered about every copy of that age."""
-        if (since := self.must_compare_since(age_s)) == -math.inf:
-            return True
-        peers, since = self.compared_at.values(), max(since, self._now() - LEASE_S)
-        return sum(at >= since for at in peers) >= min(len(peers), max(len(peers) // 2, 1))
+        peers = len(self.compared_at)
+        return self._peers_compared(age_s) >= min(peers, max(peers // 2, 1))
+
+    def _peers_compared(self, age_s: float) -> int:
+        if (since := self.must_compare_since(age_s)) > -math.inf:
+            since = max(since, self._now() - LEASE_S)
+        return sum(at >= since for at in self.compared_at.values())
 
     def hear_another_site(self, is_listing: bool) -> None:
         if is_listing:
@@ -154,6 +162,7 @@ class Lateness:
     def settle_doubts(self, hears_most: bool) -> None:
         """An index that stands at a cut site has shown its later rows to no other site."""
         back_at = max(self._started_at, self._back_at[BOUND_S])
+        self._apart_at |= {self.live_sites[site]: self._now() for site in self.lacking()}
         for site in self.doubted():
             revision, name = self._index.copies[site].revision, self.live_sites[site]
             level = {
@@ -174,7 +183,19 @@ class Lateness:
         return max(self._now() - in_touch_at - BOUND_S, 0)
 
     def _doubts_others(self, asking_site: str) -> bool:
-        return any(self.live_sites[site] != asking_site for site in self.doubted())
+        doubted = self.doubted()
+        if self._now() < self._apart_at.get(asking_site, -math.inf) + AFTER_A_CUT_S:
+            silent = self.lacking(DOUBTED_S)
+            doubted += silent if self._lacks_a_peer() else filter(self.is_owed, silent)
+        return any(self.live_sites[site] != asking_site for site in doubted)
+
+    def _lacks_a_peer(self) -> bool:
+        return self._peers_compared(DOUBTED_S) < len(self.compared_at)
+
+    def is_on_the_smaller_side(self) -> bool:
+        """Of a split, whose other side an endpoint may also reach."""
+        silent = len(self.lacking(DOUBTED_S))
+        return silent > 1 and 2 * silent >= len(self.served_sites) and self._lacks_a_peer()
 
     def note_subscriber(self, peer: str, lacks_own_site: bool) -> None:
         self._lacks_here[peer] = self._now(), lacks_own_site

@@ -353,7 +353,9 @@ class RegionListing:
             past_bound = self._clock.monotonic() - PATIENCE_S
             watermarks = {number: min(at, past_bound) for number, at in watermarks.items()}
             lagging, others = set(watermarks), math.inf
-        if asker.site != self._rpc.site and self._lateness.is_shut_in():
+        if asker.site != self._rpc.site and (
+            self._lateness.is_shut_in() or self._lateness.is_on_the_smaller_side()
+        ):
             state = max(state, State.UNCOMPARED)
         sites, unsure_for_s = held.to_bytes(held.bit_length() // 8 + 1), self._lateness.unsure_for_s
         return _Standing(
