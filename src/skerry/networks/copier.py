@@ -242,7 +242,7 @@ class Copier:
                 )
             join = shares.as_join(share, homes.site)
             copy = shares.copy_of(homes.local, project_id)
-            statement = Statement(join, want, copy.version if copy else None)
+            statement = Statement(join, want, copy.version if copy else None, share.used)
             region = project_region(homes.topology, project_id)
             try:
                 standing = await homes.write(region, protocol.STATE, statement, STEP_S)

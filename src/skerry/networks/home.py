@@ -16,6 +16,7 @@ from skerry.models.directory import Project, Role
 from skerry.models.plans import (
     ALLOWED_KINDS,
     Allowed,
+    Counts,
     FoundPlan,
     Group,
     Join,
@@ -128,7 +129,10 @@ class PlanHome:
         if said.turn >= join.turn:
             join = replace(join, turn=said.turn, is_joined=said.is_joined, has_ports=said.has_ports)
         given = {kind: min(n, join.granted.get(kind, 0)) for kind, n in said.returned.items()}
-        joins = stored | {site: replace(join, returned=highest(join.returned, given))}
+        join = replace(join, returned=highest(join.returned, given))
+        joins = stored | {site: _covering(join, statement.used)}
+        # Every site must then ask again, as what it was granted may no longer fit the limit.
+        has_come_back = joins[site] != join
 
         def free(kind: Allowed) -> int:
             return limit_of(plan, kind) - sum(allowance_of(each, kind) for each in joins.values())
@@ -149,7 +153,8 @@ class PlanHome:
         if changed and (plan.version or tx.row(Project, project_id)):
             for each in changed:
                 tx.put(each)
-            if any(each.has_ports for each in joins.values()) != names_in(tx, project_id).has_ports:
+            has_ports = any(each.has_ports for each in joins.values())
+            if has_come_back or has_ports != names_in(tx, project_id).has_ports:
                 plan = self._store(tx, project_id, plan)
         news = None if plan.version == statement.version else plan
         overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)
@@ -232,6 +237,14 @@ class PlanHome:
             self._store(tx, project_id, replace(plan, closing=closing))
         if found := tx.get(FoundPlan, project_id):
             tx.delete(found)
+
+
+def _covering(join: Join, used: Counts) -> Join:
+    """A site's restore can bring back deleted ports whose allowance it has returned."""
+    for kind, returned in join.returned.items():
+        if (more := min(used.get(kind, 0) - allowance_of(join, kind), returned)) > 0:
+            join = replace(join, granted=with_more(join.granted, kind, more))
+    return join
 
 
 def _forget(loss: PlanLoss, tx: Transaction) -> None:

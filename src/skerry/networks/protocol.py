@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from skerry.mapper import Procedure
-from skerry.models.plans import Allowed, Join, Plan
+from skerry.models.plans import Allowed, Counts, Join, Plan
 from skerry.net.rpc import Method
 from skerry.networks.edits import Edit
 
@@ -73,6 +73,7 @@ class Statement(Struct, frozen=True):
     want: Want | None = None
     # It is sent the plan unless it has this version.
     version: int | None = None
+    used: Counts = {}
 
 
 class Standing(Struct, frozen=True):
