@@ -1,14 +1,16 @@
 """Access can be ended while its record's home is lost, and given again once the home is back."""
 
+import dataclasses
 import itertools
 
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import revocations
+from skerry.directory import claims, revocations, ticks
 from skerry.directory.editor import Editor
 from skerry.directory.ending_editor import HOME_PATIENCE_S
 from skerry.directory.placement import hex_id_in, home_of
+from skerry.mapper import replace
 from skerry.models.directory import User
 from skerry.models.endings import Ending
 from skerry.runtime.errors import Forbidden
@@ -187,6 +189,21 @@ def test_a_user_who_loses_one_role_without_its_home_logs_in_with_the_other(fleet
     bring_home_back(fleet)
     assert statuses(fleet, old) == {401}
     log_in(fleet).expect(201)
+
+
+def test_a_token_that_the_last_release_signed_under_a_fast_clock_ends_with_its_role(
+    fleet, monkeypatch
+):
+    roles = fleet.role.removesuffix("member")
+    fleet.admin.put(f"{roles}reader").expect(204)
+    client = fleet.anonymous.login(fleet.name, PASSWORD, fleet.name)
+    old = replace(claims.parse(client.token).claims, proof=None, withdrawals=30)
+    client = dataclasses.replace(client, token=fleet[old.signer].program.tokens.sign(old))
+    lose_home(fleet)
+    fleet.admin.delete(fleet.role).expect(204)
+    # A site can hear of the ending before it hears that the upgrade is over.
+    monkeypatch.setattr(ticks, "has_begun", lambda _: False)
+    assert statuses(fleet, client) == {401}
 
 
 def test_a_user_who_was_deleted_without_its_home_cannot_be_changed(fleet):

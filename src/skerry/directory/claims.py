@@ -75,7 +75,10 @@ class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     restored_at: Sequence = 0
     """The latest restore of its signer's group."""
     withdrawals: int = 0
-    """How many Endings of its grant the signer knew of. None exists while 0.6.0 reads this."""
+    """How many Endings of its grant the signer knew of. None exists while 0.6.0 reads this.
+
+    It means nothing without `proof`, as 0.6.0 put the lead of its clock here, in seconds.
+    """
     proof: Proof | None = None
     """None if version 0.6.0 signed it, or the token that it was exchanged from."""
     trustee: Trustee | None = None

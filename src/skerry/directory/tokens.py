@@ -430,8 +430,8 @@ def _void(reason: str, homed_with: str) -> Unauthenticated:
 
 def _came_after(claims: Claims, ended: _Basis | None) -> bool:
     """Whether it is a login with the roles that are left. A credential ends with any role."""
-    is_own = claims.credential_id is None
-    return isinstance(ended, Grant) and is_own and claims.withdrawals >= len(ended.endings)
+    is_own, known = claims.credential_id is None, claims.withdrawals if claims.proof else 0
+    return isinstance(ended, Grant) and is_own and known >= len(ended.endings)
 
 
 def _secret_of(
