@@ -51,13 +51,19 @@ class Effects:
             return self.answered(reply.headers["x-openstack-request-id"], reply)
         batches = (ids for (made, _), ids in self._batches.items() if made == launch)
         batch = next((ids for ids in batches if reply.id in ids), None)
+        batch = batch or self._undone_batch(launch, reply.id)
         if batch is None:
-            last = (data for tail in self._records.former_tails for data in tail.values())
-            if any(reply.id.encode() in data for data in last):
-                return
             raise Violation("what is acknowledged is committed", f"launch {launch} got {reply}")
         if not least <= len(batch) <= most:
             raise Violation("one request has one effect", f"launch {launch} made {batch}")
+
+    def _undone_batch(self, launch: str, server_id: str) -> list[str] | None:
+        """The one with this server, if its site committed it just as a restore began."""
+        for made in self._records.made_in_former_tails():
+            ids = [server.id for server in made if server.metadata["launch"] == launch]
+            if server_id in ids:
+                return ids
+        return None
 
     def delete_sent(self, server_id: str) -> None:
         self._deletes_not_refused[server_id] += 1

@@ -49,8 +49,9 @@ class TrueLog:
         # Replicas whose commits are from before this term may hold an abandoned history.
         self._settled_term = 0
         # Until a restore reaches them, the other replicas can commit more in the former life.
-        self.former_tail: dict[int, bytes] = {}
+        self.former_tail: dict[int, list[KeyChange]] = {}
         self._former_last = 0
+        self._former_values: dict[bytes, bytes | None] = {}
 
     @property
     def terms_led(self) -> int:
@@ -64,7 +65,7 @@ class TrueLog:
         """The log of the same group, once it has begun again from a backup."""
         log = TrueLog(self._nodes, self._is_recovered, self._on_commit, self._on_loss)
         log.values, log._origin, start = values, revision - 1, Entry(revision, b"")
-        log._former_last = self.last
+        log._former_last, log._former_values = self.last, dict(self.values)
         log._apply(start, 0)
         log._ever_committed[revision, revision] = start, 0
         return log
@@ -72,9 +73,7 @@ class TrueLog:
     def observe(self, process: Process, replica: Replica) -> None:
         raft = replica.raft
         if raft.log.base.index < self._origin:
-            start = max(self._former_last, raft.log.base.index)
-            for index in range(start + 1, raft.log.commit + 1):
-                self.former_tail[index] = raft.log.entry(index).data
+            self._extend_former_tail(raft.log)
             return
         if raft.recovery is None:
             process.drive.was_tampered_with = False
@@ -149,6 +148,14 @@ class TrueLog:
         self._settled_term = max(settled)
         for since in settled:
             del self._consents[since]
+
+    def _extend_former_tail(self, log: Log) -> None:
+        values = self._former_values
+        for index in range(max(self._former_last, log.base.index) + 1, log.commit + 1):
+            if index not in self.former_tail and (data := log.entry(index).data):
+                writes = decode_effect(data).writes
+                self.former_tail[index] = [(key, values.get(key), writes[key]) for key in writes]
+                values.update(writes)
 
     def _check_complete(self, process: Process, replica: Replica) -> None:
         log, term = replica.raft.log, replica.raft.state.term

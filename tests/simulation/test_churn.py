@@ -42,13 +42,18 @@ def test_under_churn_only_what_has_no_limit_grows(make_fleet, monkeypatch, lifte
         fleet.world.run_for(3.3)
         return fleet_census(fleet)
 
+    def datagrams(fate):
+        nodes = (node for group in fleet.groups for node in fleet.nodes(group))
+        return sum(node.program.homes.runtime.counts[f"datagrams_{fate}"] for node in nodes)
+
     fleet.world.run_for(30)
     most_before = sample() | sample() | sample()
-    launches = churn.launches
+    launches, taken, refused = churn.launches, datagrams("taken"), datagrams("refused")
     fleet.world.run_for(120)
     allowed = (churn.launches - launches) * LEAK_BYTES_A_LAUNCH
     least_after = sample() & sample() & sample()
     growth = least_after - most_before
     assert {200, 201, 202, 204, 400, 401, 403, 404} <= churn.statuses.keys()
+    assert datagrams("taken") > taken and datagrams("refused") == refused
     grown = {name.split()[1] for name, size in growth.items() if size > allowed}
     assert grown == expected, growth.most_common(8)

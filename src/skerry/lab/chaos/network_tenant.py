@@ -176,16 +176,26 @@ class NetworkTenant:
         """
         found, query = {}, "?complete=true" if self._server else "?freshness=true"
         for kind in ("server", *LIMITS):
+            path = path_of(kind) + "/detail" * (kind == "server")
             for _ in range(MAX_LOOKS):
-                _, body = yield Call("GET", path_of(kind) + "/detail" * (kind == "server") + query)
+                _, body = yield Call("GET", path + query)
                 named = body.get("freshness", {}).get("unavailable_sites", ())
                 if self._site_networks.keys().isdisjoint(named):
                     break
             else:
                 raise Wrong("progress", f"the list of {kind}s still lacks {named}")
-            own = (r for r in body[f"{kind}s"] if r["tenant_id"] and r.get("name") != "default")
-            found[kind] = {row["id"]: row for row in own}
+            found[kind] = _own_rows(kind, body)
+            # As a stock client asks. While any site is silent, it may be refused an empty list.
+            if found[kind] and not self._server:
+                status, body = yield Call("GET", path)
+                if status != 200 or _own_rows(kind, body).keys() != found[kind].keys():
+                    raise Wrong("durability", f"{path} gave {body}, not {sorted(found[kind])}")
         return found
+
+
+def _own_rows(kind: str, body: Row) -> dict[str, Row]:
+    own = (row for row in body[f"{kind}s"] if row["tenant_id"] and row.get("name") != "default")
+    return {row["id"]: row for row in own}
 
 
 def _contradictions(found: dict[str, dict[str, Row]]) -> Iterator[str]:
