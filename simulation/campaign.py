@@ -18,10 +18,21 @@ from simulation.forks import Died, in_forks
 from simulation.knobs import shrunk_limits
 from simulation.world import World
 
-SCENARIOS = ("store", "failover", "fleet", "quota", "guests", "disks", "hosts", "networks")
+SCENARIOS = (
+    "store",
+    "resumption",
+    "failover",
+    "fleet",
+    "quota",
+    "guests",
+    "disks",
+    "hosts",
+    "networks",
+)
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
 FAILOVER_EVERY = 5
+RESUMPTION_EVERY = 10
 LONGEST_SEED_S = 300
 # A seed that wants more fails by itself, before the kernel picks some process to kill.
 LARGEST_SEED_BYTES = 8 << 30
@@ -45,6 +56,8 @@ class Seed(NamedTuple):
             return cls("hosts", number)
         if number % FLEET_EVERY == FLEET_EVERY * 7 // 8:
             return cls("networks", number)
+        if number % RESUMPTION_EVERY == 3:
+            return cls("resumption", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)
 
     @property

@@ -20,6 +20,7 @@ from simulation.planted import (
     in_quota,
     in_repairs,
     in_store,
+    in_witnesses,
     in_workers,
 )
 
@@ -36,6 +37,7 @@ BUGS = {
         *in_networks.BUGS,
         *in_quota.BUGS,
         *in_repairs.BUGS,
+        *in_witnesses.BUGS,
         *in_workers.BUGS,
         *in_deadlines.IN_FLEET,
         *in_deadlines.IN_STORE,
@@ -44,6 +46,7 @@ BUGS = {
 MOST_SEEDS = {
     "networks": 200,
     "store": 3000,
+    "resumption": 1000,
     "fleet": 600,
     "quota": 600,
     "guests": 600,

@@ -41,11 +41,12 @@ class CounterGroup:
         self._order = Order(world)
         self._check = CounterCheck(self._order)
         self._bumps = 0
+        self._resumed: set[Replica] = set()
         members = tuple(
             Member(f"{GROUP}/{n}", GROUP if kind == "site" else f"s{n}", f"{n}:1", f"{n}:1")
             for n in range(1, machines + 1)
         )
-        self._group = Group(GROUP, kind, 1, GROUP, members)
+        self.mapped = Group(GROUP, kind, 1, GROUP, members)
         self._founders = [member.name for member in members[:founders]]
         self.nodes = [world.add(Identity(kind, m.site, m.name), self._run_node) for m in members]
         self.true_log = TrueLog(self.nodes, is_recovered, self._check.commit, self._go_back)
@@ -137,14 +138,14 @@ class CounterGroup:
         runtime, disk, memory = process.runtime, process.disk, process.boot_memory
         if process.lives == 1 and process.name in self._founders:
             await init_replica(disk, memory, GROUP, self._founders, runtime)
-        rpc = Rpc(runtime, process.network, Topology([self._group]))
+        rpc = Rpc(runtime, process.network, Topology([self.mapped]))
         store = await open_store(runtime, rpc, disk, memory)
         serve_counters(store)
         await rpc.listen(rpc.topology.member(process.name).lan)
         return Program(rpc, store, store.replica)
 
     async def _run_client(self, process: Process) -> Program:
-        rpc = Rpc(process.runtime, process.network, Topology([self._group]))
+        rpc = Rpc(process.runtime, process.network, Topology([self.mapped]))
         return Program(rpc, client_store(process.runtime, rpc), None)
 
     def _go_back(self, undone: list[KeyChange]) -> None:
@@ -153,7 +154,11 @@ class CounterGroup:
 
     def _observe(self, process: Process) -> None:
         if process.program is not None and process is not self.client:
-            self.true_log.observe(process, process.program.replica)
+            replica = process.program.replica
+            self.true_log.observe(process, replica)
+            if replica.raft.resumed_by and replica not in self._resumed:
+                self._resumed.add(replica)
+                self.tally[f"resumed by {replica.raft.resumed_by}"] += 1
 
     def _has_agreed(self) -> bool:
         members, entries = self.members(), self.true_log.entries

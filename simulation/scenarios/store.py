@@ -7,6 +7,8 @@ In some seeds an operator vouches for whatever waits, and disasters lose the lat
 """
 
 from collections import Counter
+from collections.abc import Callable
+from typing import Literal
 
 from simulation.checks import Violation
 from simulation.faults import KINDS, Storm, Target
@@ -37,10 +39,14 @@ FRANTIC_KINDS = (
 
 
 class StoreScenario:
+    group_kinds: tuple[Literal["site", "region"], ...] = ("site", "site", "site", "region")
+    storm_s = STORM_S
+    favoured: tuple[str, ...] = ()
+
     def __init__(self, world: World) -> None:
         self.world = world
         self.chance = chance = world.random_for("scenario")
-        kind = chance.choice(("site", "site", "site", "region"))
+        kind = chance.choice(self.group_kinds)
         founders = chance.choice((3, 5))
         self._changes_members = chance.random() < 0.3
         self._pace = 1.0 if kind == "site" else 2.0
@@ -61,14 +67,23 @@ class StoreScenario:
         disasters = {}
         if self._vouches and not self._changes_members:
             disasters = {"lose_the_latest_disks": store_repairs.lose_the_latest_disks}
-        self.storm = Storm(world, [target], kinds | disasters, gap_s, pace, tuple(disasters) * 4)
+        kinds |= disasters | self.more_faults()
+        self.storm = Storm(
+            world, [target], kinds, gap_s, pace, tuple(disasters) * 4 + self.favoured
+        )
+
+    def more_faults(self) -> dict[str, Callable[[Storm], None]]:
+        return {}
+
+    def start(self) -> None:
+        self.group.start()
 
     def run(self) -> Counter[str]:
         group = self.group
         rates = self.chance.choice(((1.0,), (1.0, 0.8, 1.25), (1.0, 0.8, 1.25)))
         for node in group.nodes:
             node.clock_rate = self.chance.choice(rates)
-        group.start()
+        self.start()
         self._request()
         if self._changes_members:
             changes = store_repairs.change_members(group, self.storm, lambda: self._is_loaded)
@@ -80,7 +95,7 @@ class StoreScenario:
         if self._is_frantic:
             self.world.internet.weather = Weather(drop=0.1, reorder=0.3, longest_delay_s=1.0)
             self._provoke_election()
-        self.world.run_for(STORM_S * self._pace)
+        self.world.run_for(self.storm_s * self._pace)
         self.storm.calm()
         self.world.internet.weather = Weather()
         self._is_loaded = False

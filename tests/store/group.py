@@ -65,6 +65,8 @@ class Program:
 
 
 class SimulatedGroup:
+    awaits_all = True
+
     def __init__(self, world: World, voters: int = 3, kind: Any = "site", spares: int = 0) -> None:
         self.world, self.name = world, f"{kind}-1"
         names = [f"{self.name}/node-{n}" for n in range(1, voters + spares + 1)]
@@ -172,7 +174,8 @@ class SimulatedGroup:
 
     async def _run_node(self, node: Process) -> Program:
         rpc = Rpc(node.runtime, node.network, Topology([self._group]))
-        program = Program(rpc, await open_store(node.runtime, rpc, node.disk, node.boot_memory))
+        store = await open_store(node.runtime, rpc, node.disk, node.boot_memory, self.awaits_all)
+        program = Program(rpc, store)
         program.serve()
         await rpc.listen(node.name)
         return program

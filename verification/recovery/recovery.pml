@@ -14,6 +14,7 @@
  * A vouch leaps to a term of its own, so it uses up one of the ELECTIONS.
  * A crash may always empty the disk. Each of these, as 0 or 1, allows more: RESTARTS (and reboots),
  * OLD_DISKS, POWER_CUTS, LOSSES (of replies), STRAYS, SNAPSHOTS, CHANGES (of members).
+ * WITNESSES is how many hosts let a site resume with no vouch, as witnesses.pml describes.
  * CALM_UNTIL only narrows a hunt: nothing goes wrong until that entry is committed, only voters
  * stand, and only safety is checked.
  * Each WITHOUT_* takes one rule away, and must lead to a violation.
@@ -35,6 +36,13 @@ hidden int is_dropped, risen, best, heard, ready, spoiled, counted;
 
 inline become(i, new_role) {
     for (m : 0 .. MACHINES - 1) { replica[i].said[m] = 0 }
+#if WITNESSES
+    for (m : 0 .. MACHINES - 1) { replica[i].left_out[m] = 0 }
+    replica[i].witnessed = 0;
+    replica[i].leaving = 0;
+    replica[i].is_whole = replica[i].is_whole && new_role > LEARN;
+    replica[i].parted_in = (new_role < LEARN -> 0 : replica[i].parted_in);
+#endif
     replica[i].role = new_role;
     replica[i].target = 0
 }
@@ -69,6 +77,10 @@ inline send(from, to, is_survey) {
     arrive(to, COLUMN(from), replica[from].term, replica[from].incarnations, is_survey)
 }
 
+#if WITNESSES
+#include "witnesses.pml"
+#endif
+
 /* Log.merge: only a conflict shortens a log. */
 inline merge(i, prefix) {
     if :: !HAS(replica[i].position, prefix) -> replica[i].position = prefix :: else fi
@@ -86,6 +98,9 @@ inline append(i, new_voters) {
     logs[x].voters[logs[x].last + 1] = new_voters;
     logs[x].last++;
     logs[x].term[logs[x].last] = x;
+#if WITNESSES
+    carry_over(x);
+#endif
     replica[i].position = POSITION(x, logs[x].last)
 }
 
@@ -98,6 +113,11 @@ inline lead(i) {
     }
     logs[x].last = INDEX_OF(replica[i].position);
     for (m : 1 .. logs[x].last) {
+#if WITNESSES
+        logs[x].awaited[m] = logs[TERM_OF(replica[i].position)].awaited[m];
+        logs[x].in_sync[m] = logs[TERM_OF(replica[i].position)].in_sync[m];
+        logs[x].is_ending[m] = logs[TERM_OF(replica[i].position)].is_ending[m];
+#endif
         logs[x].term[m] = logs[TERM_OF(replica[i].position)].term[m];
         logs[x].voters[m] = logs[TERM_OF(replica[i].position)].voters[m]
     }
@@ -107,6 +127,9 @@ inline lead(i) {
 
 inline commit_if_acknowledged(i, index) {
     tally(i, index);
+#if WITNESSES && !defined(WITHOUT_AWAITING_EVERY_DISK)
+    await_all(i, index);
+#endif
     x = replica[i].term;
     if
     :: counted && logs[x].term[index] == x && index > logs[x].commit ->
@@ -122,6 +145,14 @@ inline commit_if_acknowledged(i, index) {
     && replica[j].term == its_term && its_position >= replica[j].position \
     && (replica[j].voted & ~(candidate)) == 0)
 
+inline lead_if_elected(i) {
+    tally(i, 1);
+#if WITNESSES && !defined(WITHOUT_TERMS_AT_WITNESSES)
+    if :: !IS_WITNESSED(i) -> await_all(i, 1) :: else fi;
+#endif
+    if :: counted && HAS_ROOM(i) -> lead(i) :: else fi
+}
+
 inline count_vote(asker, voter) {
     send(voter, asker, false);
     x = replica[asker].incarnations ^ replica[voter].incarnations;
@@ -129,8 +160,7 @@ inline count_vote(asker, voter) {
     if
     :: !is_dropped && replica[asker].role == CANDIDATE && SAME_TERM(asker, voter) ->
         replica[asker].said[voter] = 1;
-        tally(asker, 1);
-        if :: counted && HAS_ROOM(asker) -> lead(asker) :: else fi
+        lead_if_elected(asker)
     :: else
     fi
 }
@@ -170,6 +200,18 @@ inline conclude(i) {
     spoiled = 0;
 #endif
     counted = x && (COUNT(ready & x) >= QUORUM(x) || (heard & x) == x && COUNT(spoiled & x) < QUORUM(x));
+#if WITNESSES
+    counted = counted && (!(AWAITED(best) & ~heard) || IS_WITNESSED(i));
+    if :: replica[i].role == LEARN -> check_the_mark(i) :: else fi;
+    weigh_evidence(i);
+#ifdef NEVER_RESUMING
+    assert(counted || !is_proven || replica[i].role == LEARN);
+#endif
+#ifdef NEVER_NEEDING_THE_MARK
+    assert(counted || !is_proven || replica[i].role == LEARN || sound & ready || COUNT(sound) > 1);
+#endif
+    counted = counted || is_proven;
+#endif
     if
     :: !counted && replica[i].word && COUNT(heard & x) >= QUORUM(x) ->
         counted = true;
@@ -213,6 +255,13 @@ inline crash(i, is_vouched_for) {
 #else
     become(i, (is_vouched_for && !RECOVERING(i) -> FOLLOWER : LEARN))
 #endif
+}
+
+inline lose_the_mark(i) {
+#if WITNESSES
+    replica[i].parted_in = 0;
+#endif
+    skip
 }
 
 /* The store's limit: a minority of disks may have forgotten, or any number that are empty. */
@@ -265,6 +314,9 @@ active proctype group() {
 
     d_step {
         logs[1].last = 1; logs[1].term[1] = 1; logs[1].voters[1] = BIT(FOUNDERS) - 1;
+#if WITNESSES
+        logs[1].awaited[1] = BIT(FOUNDERS) - 1 - LEFT_OUT; logs[1].in_sync[1] = logs[1].awaited[1];
+#endif
         for (n : 0 .. MACHINES - 1) { replica[n].term = 1; replica[n].position = POSITION(1, 1) }
         skip
     }
@@ -374,6 +426,70 @@ end:
             replica[i].forgetful = false;
             become(i, FOLLOWER)
         }
+#if WITNESSES
+        :: !IS_WITNESSED(i) && (replica[i].role == CANDIDATE || replica[i].leaving
+                || replica[i].role == LEARN || replica[i].role == ANNOUNCE) ->
+            CHOOSE(j, 0, WITNESSES - 1); CHOOSE(is_lost, 0, LOSSES); d_step {
+            ask_witness(i, j, is_lost);
+            if
+            :: IS_WITNESSED(i) && replica[i].role == CANDIDATE -> lead_if_elected(i)
+            :: IS_WITNESSED(i) && RECOVERING(i) -> conclude(i)
+            :: else
+            fi
+        }
+        :: replica[i].role == LEADER && HAS_ROOM(i) && !replica[i].leaving ->
+            CHOOSE(j, 0, MACHINES - 1); d_step {
+            if
+            :: AWAITED(MINE) & BIT(j) -> replica[i].leaving = BIT(j)    /* begin to leave j out */
+            :: REJOINS && !(AWAITED(MINE) & BIT(j)) && !IS_ENDING(MINE) && OF_MY_TERM.commit ->
+                append(i, VOTERS(MINE));
+                AWAITED(MINE) = AWAITED(MINE) | BIT(j)
+            :: else
+            fi
+        }
+#ifdef WITHOUT_STORING_WHO_IS_LEFT_OUT
+        :: replica[i].leaving && HAS_ROOM(i) -> d_step {
+#else
+        :: replica[i].leaving && HAS_ROOM(i) && IS_WITNESSED(i) -> d_step {
+#endif
+            append(i, VOTERS(MINE));
+            AWAITED(MINE) = AWAITED(MINE) & ~replica[i].leaving;
+            IN_SYNC(MINE) = IN_SYNC(MINE) & ~replica[i].leaving;
+            replica[i].leaving = 0;
+            replica[i].witnessed = 0;
+            for (n : 2 .. INDEX_OF(MINE)) { commit_if_acknowledged(i, n) }
+            skip
+        }
+        :: ENDINGS && replica[i].role == LEADER && HAS_ROOM(i) && AWAITED(MINE) -> d_step {
+            append(i, VOTERS(MINE));                                    /* give the witnesses up */
+#ifndef WITHOUT_COMMITTING_THE_END
+            if :: OF_MY_TERM.is_ending[OF_MY_TERM.commit] -> AWAITED(MINE) = 0 :: else fi;
+#else
+            AWAITED(MINE) = 0;
+#endif
+            IS_ENDING(MINE) = true
+        }
+        :: CLEAN_STOPS && crashes < CRASHES && !RECOVERING(i) -> d_step {
+            crashes++;
+            crash(i, false);
+            replica[i].parted_in = 1 + INCARNATION(replica[i].incarnations, i);
+            image_of = BIT(i); image_term = replica[i].term; image_position = MINE;
+            image_incarnations = replica[i].incarnations
+        }
+        :: image_of == BIT(i) && crashes < CRASHES -> d_step {          /* that disk is put back */
+            may_forget(i, false);
+            if
+            :: counted ->
+                crashes++;
+                crash(i, false);
+                replica[i].term = image_term; MINE = image_position; replica[i].voted = 0;
+                replica[i].incarnations = image_incarnations;
+                replica[i].parted_in = 1 + INCARNATION(image_incarnations, i);
+                replica[i].damaged = false; replica[i].forgetful = true
+            :: else
+            fi
+        }
+#endif
         :: vouches < VOUCHES && elections < ELECTIONS && RECOVERING(i) -> d_step {
             vouches++;                      /* no term is yet past the count of elections plus one */
             elections++;
@@ -435,6 +551,7 @@ end:
                     crashes++;
                     crash(i, false);
                     replica[i].term = 0; MINE = 0; replica[i].voted = 0; replica[i].incarnations = 0;
+                    lose_the_mark(i);
                     replica[i].damaged = true; replica[i].forgetful = true
                 :: else
                 fi
@@ -449,6 +566,7 @@ end:
                     crash(i, false);
                     replica[i].term = t; MINE = POSITION(j, k); replica[i].voted = 0;
                     replica[i].incarnations = (is_lost -> 0 : replica[i].incarnations);
+                    lose_the_mark(i);
                     replica[i].damaged = false; replica[i].forgetful = true
                 :: else
                 fi

@@ -24,6 +24,21 @@
 #ifndef VOUCHES
 #define VOUCHES 0
 #endif
+#ifndef WITNESSES
+#define WITNESSES 0
+#endif
+#ifndef LEFT_OUT
+#define LEFT_OUT 0
+#endif
+#ifndef CLEAN_STOPS
+#define CLEAN_STOPS 0
+#endif
+#ifndef REJOINS
+#define REJOINS 0
+#endif
+#ifndef ENDINGS
+#define ENDINGS 0
+#endif
 #ifndef CALM_UNTIL
 #define CALM_UNTIL 0
 #endif
@@ -47,6 +62,7 @@
 #define BIT(n)      (1 << (n))
 #define COLUMN(n)   (1057 << (n))
 #define COUNT(s)    (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
+#define INCARNATION(v, n) (((v) >> (n) & 1) + ((v) >> (n) + 5 & 1) + ((v) >> (n) + 10 & 1))
 #define QUORUM(s)   (COUNT(s) / 2 + 1)
 
 /* A survey's reply is its position plus one, and these flags. */
@@ -61,15 +77,39 @@ typedef Replica {
     bool damaged;       /* it knows that its disk has lost something */
     bool forgetful;     /* its disk has lost something, known or not; only the fault budget reads it */
     short incarnations;
+#if WITNESSES
+    byte witnessed;     /* the witnesses that have answered its present question */
+    byte leaving;       /* whom this leader is leaving out */
+    byte parted_in;     /* one more than the incarnation that its disk says it ended cleanly */
+    bool is_whole;      /* that mark stood when it last learned its incarnation */
+    byte left_out[MACHINES];
+#endif
     byte said[MACHINES] /* by each other: a vote, an acknowledged index, or a survey's reply */
 }
 
 /* The log of each term's leader. Term 1 is the one in which `init` wrote the founders. */
 typedef Log {
     byte last, commit;
+#if WITNESSES
+    byte awaited[ENTRIES + 2], in_sync[ENTRIES + 2], is_ending[ENTRIES + 2];
+#endif
     byte term[ENTRIES + 2];
     byte voters[ENTRIES + 2]
 }
+
+#if WITNESSES
+typedef Witness {
+    byte term;
+    short incarnations;
+    byte left_out[MACHINES] /* for each replica, the latest ticket that is void */
+}
+
+Witness witness[WITNESSES];
+
+/* A copy of a disk, taken after a clean stop. */
+byte image_of, image_term, image_position;
+short image_incarnations;
+#endif
 
 Replica replica[MACHINES];
 Log logs[ELECTIONS + 2];
@@ -106,6 +146,29 @@ inline exchange_with_next(a) {
     for (m : 1 .. ELECTIONS + 1) {
         for (x : 1 .. logs[m].last) { EXCHANGE_BITS(logs[m].voters[x], BIT(a)) }
     }
+#endif
+#if WITNESSES
+    EXCHANGE(replica[a].witnessed, replica[a + 1].witnessed);
+    EXCHANGE(replica[a].leaving, replica[a + 1].leaving);
+    EXCHANGE(replica[a].parted_in, replica[a + 1].parted_in);
+    EXCHANGE(replica[a].is_whole, replica[a + 1].is_whole);
+    for (m : 0 .. MACHINES - 1) { EXCHANGE(replica[a].left_out[m], replica[a + 1].left_out[m]) }
+    for (m : 0 .. MACHINES - 1) {
+        EXCHANGE(replica[m].left_out[a], replica[m].left_out[a + 1]);
+        EXCHANGE_BITS(replica[m].leaving, BIT(a))
+    }
+    for (m : 0 .. WITNESSES - 1) {
+        EXCHANGE(witness[m].left_out[a], witness[m].left_out[a + 1]);
+        EXCHANGE_BITS(witness[m].incarnations, COLUMN(a))
+    }
+    for (m : 1 .. ELECTIONS + 1) {
+        for (x : 1 .. logs[m].last) {
+            EXCHANGE_BITS(logs[m].awaited[x], BIT(a));
+            EXCHANGE_BITS(logs[m].in_sync[x], BIT(a))
+        }
+    }
+    EXCHANGE_BITS(image_of, BIT(a));
+    EXCHANGE_BITS(image_incarnations, COLUMN(a));
 #endif
     EXCHANGE_BITS(stray_from, BIT(a));
     EXCHANGE_BITS(stray_incarnations, COLUMN(a))

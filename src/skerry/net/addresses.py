@@ -32,6 +32,13 @@ def facing(nodes: list[str]) -> str:
     raise OSError("no route leads to the site's nodes")
 
 
+def is_own(address: str) -> bool:
+    """Whether it is this machine's. Loopback is not counted: a lab's machines all share it."""
+    own = ipaddress.ip_address(facing([address]))
+    found = socket.getaddrinfo(*split_address(address), 0, socket.SOCK_DGRAM)
+    return not own.is_loopback and any(ipaddress.ip_address(each[4][0]) == own for each in found)
+
+
 async def connect(address: str, source_host: str | None) -> socket.socket:
     """Connect to whichever of the host's addresses answers first."""
     host, port = split_address(address)

@@ -10,6 +10,7 @@ from skerry.store.interface import Store
 from skerry.store.operations import Operations
 from skerry.store.replica import Replica
 from skerry.store.routing import RoutingStore
+from skerry.store.spares import Spares
 
 __all__ = [
     "Store",
@@ -21,12 +22,17 @@ __all__ = [
 ]
 
 
-async def open_store(runtime: Runtime, rpc: Rpc, disk: Disk, boot_memory: BootMemory) -> Store:
+async def open_store(
+    runtime: Runtime, rpc: Rpc, disk: Disk, boot_memory: BootMemory, awaits_all: bool = True
+) -> Store:
     """Start this member's replica on whatever the disk holds, without waiting for the others."""
     files = ReplicaFiles(runtime, disk, boot_memory, rpc.group)
     pace = timing.REGION if rpc.identity.role == "region" else timing.SITE
+    pace = pace._replace(awaits_all=awaits_all)
     replica = Replica(runtime, rpc, pace, files, await files.load())
     Operations(rpc, replica)
+    if rpc.identity.role == "site":
+        Spares(rpc, replica)
     return RoutingStore(runtime, rpc, replica)
 
 

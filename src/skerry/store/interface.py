@@ -147,6 +147,15 @@ class Status(msgspec.Struct, frozen=True):
     applied: int
     keys: int
     disk_trouble: str | None
+    # The hosts that let a site resume by itself, and the replicas that have every write.
+    witnesses: tuple[str, ...] = ()
+    in_sync: tuple[str, ...] = ()
+    # Why it cannot commit or be elected although it has a majority.
+    held_up: str | None = None
+    # "clean_stop" or "in_sync", if this process recovered without a replica that it would need.
+    resumed_by: str | None = None
+    # A dead voter, and the spare that was given its vote. An operator's next change clears it.
+    replaced: tuple[str, str] | None = None
 
     @property
     def can_serve(self) -> bool:
@@ -215,6 +224,9 @@ class LocalReplica(Protocol):
 
     async def hand_over(self, to: str | None = None) -> bool:
         """Pass leadership on, as before a clean stop. Returns False if this replica still leads."""
+
+    async def stop_cleanly(self) -> None:
+        """The process's last act: leave a mark by which its disk can be trusted after a reboot."""
 
     def withdraw(self, reason: str) -> None:
         """Exchange no more messages with its group, as if cut off, until the process ends."""

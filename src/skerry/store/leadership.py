@@ -2,7 +2,8 @@
 
 Only a bare quorum of followers, the eager ones, is asked for each commit and each read. The others
 get their entries with the heartbeat, and are asked as soon as the eager ones are slow. The commit
-index rides on whatever is sent next.
+index rides on whatever is sent next. At a site with witnesses, a commit also waits for each awaited
+replica.
 
 Probes are numbered. A quorum that echoes one sent after a read arrived proves that no later leader
 existed when it arrived.
@@ -13,10 +14,13 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from skerry.store.messages import Ack, Append, Config, Entry, Probe, ReadIndex, RollCall, TakeOver
 from skerry.store.roll_call import Roll
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
+from skerry.store.witnesses.panel import in_force
 
 MAX_UNACKNOWLEDGED_BYTES = 8 << 20
 MAX_LAZY_ENTRIES = 256
@@ -31,6 +35,9 @@ class Follower:
     match: int = 0
     echoed: int = 0
     is_voter: bool = False
+    is_awaited: bool = False
+    # It runs 0.6.0. None until it has answered.
+    is_old: bool | None = None
     silent_beats: int = 0
     is_eager: bool = True
     is_healthy: bool = False
@@ -68,6 +75,12 @@ class Leadership:
         self.needs_flush = True
         self.beat_at = now + timing.heartbeat_s
         self.hedge_at = self._hand_over_until = math.inf
+        # The steward's wish for a tick.
+        self.review_at = math.inf
+        # A majority has this index, and whichever awaited replica lacks it by then is a laggard.
+        self._held_index, self._held_until = 0, math.inf
+        self._awaited: list[Follower] = []
+        self._awaits_itself = False
         self._voters: list[Follower] = []
         self._others_needed = 0
         self._round = self._probed = 0
@@ -78,7 +91,23 @@ class Leadership:
         self._adopt(self._log.config)
         # Logs are compared by term alone, so founders that were told different voters would never
         # notice. A term's first entry says them again.
-        self.first_index = self.reconfigure(self._log.config)
+        witnessing = in_force(self._log.config, stable.state)
+        self.first_index = self.reconfigure(replace(self._log.config, witnessing=witnessing))
+
+    @property
+    def alarm_at(self) -> float:
+        """When it needs a tick, apart from its heartbeats."""
+        return self.hedge_at if self.hedge_at < self.review_at else self.review_at
+
+    def held_s(self, now: float) -> float:
+        """How long past their time laggards have been holding a commit up."""
+        return now - self._held_until
+
+    def laggards(self, now: float) -> list[str]:
+        """The awaited replicas that a commit should no longer wait for."""
+        due = self._held_index if now >= self._held_until else 0
+        names = [f.name for f in self._awaited if f.match < due or not (f.is_heard and f.is_voter)]
+        return names + [self._stable.name] * (self._awaits_itself and self._log.durable < due)
 
     def propose(self, data: bytes) -> int:
         self._log.append(Entry(self.term, data))
@@ -129,7 +158,7 @@ class Leadership:
     def hear_ack(self, follower: Follower, ack: Ack, now: float, is_carried: bool) -> None:
         """A leader must hear its quorum directly, or some voters would be two detours away."""
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
-        follower.is_late = ack.is_late
+        follower.is_late, follower.is_old = ack.is_late, not ack.heeds_witnesses
         if not (ack.recovering or is_carried):
             self._hear(follower)
         if not ack.accepted:
@@ -161,6 +190,8 @@ class Leadership:
         synced.sort()
         index = synced[-1 - self._others_needed]
         if index > log.commit and index >= self.first_index:
+            index = self._on_every_awaited_disk(index, now)
+        if index > log.commit and index >= self.first_index:
             log.commit, self.hedge_at = index, math.inf
             if self._asks_everybody:
                 self._keep_eager(lambda follower: follower.match)
@@ -176,6 +207,8 @@ class Leadership:
             self._ask_everybody()
             if self._reads:
                 self._probe()
+        if now >= self.review_at or self.review_at > self._held_until:
+            self.review_at = self._held_until if now < self._held_until else math.inf
         if now < self.beat_at:
             return True
         if now >= self._hand_over_until:
@@ -219,6 +252,22 @@ class Leadership:
             self._told_successor = True
             self._stable.send(successor.name, TakeOver(self.term, self._stable.state.incarnations))
 
+    def _on_every_awaited_disk(self, on_a_majority: int, now: float) -> int:
+        index = on_a_majority
+        if self._awaits_itself and self._log.durable < index:
+            index = self._log.durable
+        for follower in self._awaited:
+            if follower.match < index:
+                index = follower.match
+        if index == on_a_majority:
+            self._held_index, self._held_until = 0, math.inf
+        elif index >= self._held_index:
+            self._held_index, self._held_until = on_a_majority, now + self._timing.laggard_s
+            # Otherwise the hedge's tick comes first, and few commits are held for as long as that.
+            if self._asks_everybody:
+                self.review_at = min(self.review_at, self._held_until)
+        return index
+
     def _hear(self, follower: Follower) -> None:
         follower.silent_beats = 0
         if self._may_be_deaf and len(self._heard()) >= self._others_needed:
@@ -240,6 +289,7 @@ class Leadership:
                 stable.send(name, RollCall(self.term, stable.state.incarnations))
 
     def _adopt(self, config: Config) -> None:
+        awaited = in_force(config, self._stable.state).awaited
         self.followers = {
             name: self.followers.get(name) or Follower(name, self._log.last)
             for name in config.voters + config.learners
@@ -247,6 +297,11 @@ class Leadership:
         }
         for follower in self.followers.values():
             follower.is_voter = follower.name in config.voters
+            follower.is_awaited = follower.name in awaited
+        # One that has been removed holds every commit up, until the witnesses have been told.
+        others = (name for name in awaited if name != self._stable.name)
+        self._awaited = [self.followers.get(name) or Follower(name, 0) for name in others]
+        self._awaits_itself = self._stable.name in awaited
         self._voters = [follower for follower in self.followers.values() if follower.is_voter]
         self._others_needed = config.quorum - (self._stable.name in config.voters)
         self._ask_everybody()

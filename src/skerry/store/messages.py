@@ -1,5 +1,6 @@
 """What replicas store and send. Fields are positional: add new ones last, with a default."""
 
+from enum import IntEnum
 from typing import Annotated
 
 import msgspec
@@ -18,9 +19,45 @@ LOSS_SHOWN = "loss shown"
 BLACKOUTS = "blackouts"
 
 
+class Stage(IntEnum):
+    NAMED = 0
+    # Only now is their word evidence.
+    ACTIVE = 1
+    ENDING = 2
+
+
+class Witnessing(msgspec.Struct, array_like=True, frozen=True):
+    """One set of witnesses, and the replicas that they stand for. See `store/witnesses`."""
+
+    # The entry that named them.
+    since: Position = (0, 0)
+    # Each is a host's name and the token of its file.
+    seats: tuple[str, ...] = ()
+    stage: Stage = Stage.NAMED
+    # Nothing commits without these. Each has a ticket, which is higher each time that it rejoins.
+    awaited: dict[str, int] = {}
+    # Those of them whose tickets are known to have committed.
+    in_sync: tuple[str, ...] = ()
+
+
+class Statement(msgspec.Struct, array_like=True, frozen=True):
+    """What a replica asks a witness to store, and all that the witness then holds."""
+
+    since: Position = (0, 0)
+    seats: tuple[str, ...] = ()
+    term: Count = 0
+    incarnations: Incarnations = {}
+    # Each replica's latest ticket that is void.
+    left_out: dict[str, int] = {}
+
+
 class Config(msgspec.Struct, array_like=True, frozen=True):
     voters: tuple[str, ...] = ()
     learners: tuple[str, ...] = ()
+    # None until a leader has written it, and wherever 0.6.0 has stored the entry.
+    witnessing: Witnessing | None = None
+    # The dead voter and the spare, if the latest change of members was the leader's own.
+    replaced: tuple[str, str] | None = None
 
     @property
     def quorum(self) -> int:
@@ -55,6 +92,8 @@ class HardState(msgspec.Struct, array_like=True):
     leader: str | None = None
     # It recovered while another did, or heard of a vouch, and no leader has acted on that yet.
     follows_blackout: bool = False
+    # The mark of a clean stop: it did nothing more in this incarnation. The next one withdraws it.
+    stopped_in: int | None = None
 
 
 class Write(msgspec.Struct, array_like=True, frozen=True):
@@ -98,6 +137,8 @@ class Ack(_Message, frozen=True, tag=2):
     round: Count = 0
     # Its process has been short of CPU lately, so it would lead no better than a slow leader.
     is_late: bool = False
+    # False from 0.6.0, here and in the messages below.
+    heeds_witnesses: bool = False
 
 
 class ReadRequest(_Message, frozen=True, tag=3):
@@ -109,6 +150,7 @@ class VoteRequest(_Message, frozen=True, tag=4):
 
     last: Position
     is_pre_vote: bool
+    heeds_witnesses: bool = False
 
 
 class Vote(_Message, frozen=True, tag=5):
@@ -129,6 +171,7 @@ class SurveyReply(_Message, frozen=True, tag=8):
     config: Config
     recovering: bool
     damaged: bool
+    heeds_witnesses: bool = False
 
 
 class Fetch(_Message, frozen=True, tag=9):

@@ -7,6 +7,7 @@ with `Rpc.call_group`, and are safe to repeat.
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from skerry.net.rpc import Method, Rpc, any_node, operators
 from skerry.net.topology import Identity, group_of
@@ -16,6 +17,7 @@ from skerry.store.founding import leap
 from skerry.store.interface import Status
 from skerry.store.leadership import Leadership
 from skerry.store.messages import Config, Count
+from skerry.store.raft import Raft
 from skerry.store.replica import Replica
 from skerry.store.transfer import download
 
@@ -86,6 +88,9 @@ class Operations:
         return self._replica.status()
 
     async def _vouch(self, _: Identity, vouch: Vouch) -> Status:
+        highest = max(self._raft.state.term, self._replica.view.revision)
+        clock = self._rpc.runtime.clock
+        term = vouch.term or leap(clock.wall(), highest)
         if recovery := self._raft.recovery:
             if self._raft.state.damaged and not vouch.accept_loss:
                 raise Conflict(
@@ -93,11 +98,12 @@ class Operations:
                     " going on without the other replicas may lose acknowledged writes. Nothing was"
                     " changed. Bring them back, or vouch again and accept the loss."
                 )
-            highest = max(self._raft.state.term, self._replica.view.revision)
-            term = vouch.term or leap(self._rpc.runtime.clock.wall(), highest)
             # A region has no hosts that could show a loss, so it takes every vouch for one.
             recovery.vouch(term, vouch.accept_loss or self._rpc.identity.role == "region")
             self._raft.stable.set_blackout(True)
+        elif self._raft.is_held_up(clock.monotonic()):
+            self._raft.dismiss_witnesses(term, clock.monotonic())
+            self._replica.wake()
         return self._replica.status()
 
     async def _find_leader(self, _: Identity, __: None) -> Status:
@@ -124,9 +130,9 @@ class Operations:
         if change.action == "remove" and change.member == self._rpc.name:
             await self._hand_over(_, None)
             raise Elsewhere("It has handed over, so that it can be removed.")
-        config = self._changed(leadership, log.config, change)
+        config = changed_members(self._rpc, self._raft, change)
         if config != log.config:
-            leadership.reconfigure(config)
+            leadership.reconfigure(replace(config, replaced=None))
             # Entries commit in order, so this one's commit proves the change's.
             try:
                 await self._replica.write_now(lambda _: None)
@@ -145,30 +151,33 @@ class Operations:
             raise self._replica.unavailable()
         raise Elsewhere(f"{self._rpc.name} does not lead its group.", self._replica.leader)
 
-    def _changed(self, leadership: Leadership, config: Config, change: MemberChange) -> Config:
-        name = change.member
-        voters = tuple(voter for voter in config.voters if voter != name)
-        learners = tuple(learner for learner in config.learners if learner != name)
-        healthy = [follower.name for follower in leadership.successors()]
-        if change.action == "remove":
-            smaller = Config(voters, learners)
-            if sum(other != name for other in healthy) + 1 < smaller.quorum:
-                raise Conflict(f"Without {name}, too few healthy voters would be left.")
-            return smaller
-        if name in config.voters or (change.action == "add_learner" and name in config.learners):
-            return config
-        if change.action == "add_learner":
-            if group_of(name) != self._rpc.group or not self._rpc.topology.member(name):
-                raise Invalid(f"{name[:100]} is not enrolled in {self._rpc.group}. Enrol it first.")
-            if len(learners) >= MAX_LEARNERS:
-                raise Conflict(f"A group may have {MAX_LEARNERS} learners. Remove one first.")
-            return Config(voters, (*learners, name))
-        follower = leadership.followers.get(name)
-        if follower is None:
-            raise Conflict(f"{name[:100]} is not a learner. Add it as one first.")
-        if len(voters) >= MAX_VOTERS:
-            raise Conflict(f"A group may have {MAX_VOTERS} voters. Remove one first.")
-        lag = self._raft.log.commit - follower.match
-        if not (follower.is_live and follower.match) or lag > MAX_LAG_TO_PROMOTE:
-            raise Conflict(f"{name} has not caught up yet. Try again shortly.", catching_up=True)
-        return Config((*voters, name), learners)
+
+def changed_members(rpc: Rpc, raft: Raft, change: MemberChange) -> Config:
+    leadership, config = raft.leadership, raft.log.config
+    assert leadership is not None
+    name = change.member
+    voters = tuple(voter for voter in config.voters if voter != name)
+    learners = tuple(learner for learner in config.learners if learner != name)
+    healthy = [follower.name for follower in leadership.successors()]
+    if change.action == "remove":
+        smaller = replace(config, voters=voters, learners=learners)
+        if sum(other != name for other in healthy) + 1 < smaller.quorum:
+            raise Conflict(f"Without {name}, too few healthy voters would be left.")
+        return smaller
+    if name in config.voters or (change.action == "add_learner" and name in config.learners):
+        return config
+    if change.action == "add_learner":
+        if group_of(name) != rpc.group or not rpc.topology.member(name):
+            raise Invalid(f"{name[:100]} is not enrolled in {rpc.group}. Enrol it first.")
+        if len(learners) >= MAX_LEARNERS:
+            raise Conflict(f"A group may have {MAX_LEARNERS} learners. Remove one first.")
+        return replace(config, learners=(*learners, name))
+    follower = leadership.followers.get(name)
+    if follower is None:
+        raise Conflict(f"{name[:100]} is not a learner. Add it as one first.")
+    if len(voters) >= MAX_VOTERS:
+        raise Conflict(f"A group may have {MAX_VOTERS} voters. Remove one first.")
+    lag = raft.log.commit - follower.match
+    if not (follower.is_live and follower.match) or lag > MAX_LAG_TO_PROMOTE:
+        raise Conflict(f"{name} has not caught up yet. Try again shortly.", catching_up=True)
+    return replace(config, voters=(*voters, name), learners=learners)

@@ -1,7 +1,7 @@
 """Raft as a state machine with no I/O. It takes messages, the time and finished writes.
 
 After any input the caller runs `flush`, sends `stable.outbox`, makes the write that `stable` needs,
-and applies up to `log.commit`. It calls `tick` at `deadline`, and at a leader's `hedge_at`.
+and applies up to `log.commit`. It calls `tick` at `deadline`, and at a leader's `alarm_at`.
 
 A replica that is recovering neither votes, campaigns nor reads, and its acknowledgements do not
 count. Whatever it said in an earlier incarnation stops counting wherever the new one is known.
@@ -39,15 +39,21 @@ from skerry.store.messages import (
     ReadIndex,
     ReadRequest,
     RollCall,
+    Stage,
+    Statement,
     Survey,
     SurveyReply,
     TakeOver,
     Vote,
     VoteRequest,
+    Witnessing,
 )
 from skerry.store.recovery import Phase, Recovery, answer_fetch, answer_survey
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
+from skerry.store.witnesses.evidence import MAX_VOTERS_FOR_MARKS, Proof
+from skerry.store.witnesses.panel import Panel, in_force
+from skerry.store.witnesses.steward import Steward
 
 MAX_READ_INDEXES = 1024
 # Past this, a follower answers the leader without waiting for its sync.
@@ -78,6 +84,12 @@ class Raft:
         self.leadership: Leadership | None = None
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
+        self.panel = Panel(self.state, random)
+        self._steward: Steward | None = None
+        # What stood in for a silent replica, if this process's latest recovery did without one.
+        self.resumed_by: Proof | None = None
+        # Since when it has been winning elections that the witnesses have yet to confirm.
+        self._unconfirmed_since = math.inf
         # Asked each time, as a disk fails and is mended between ticks.
         self.disk_is_failing: Callable[[], object] = lambda: False
         # Set by the caller: its timers ran late lately; and so late, so long, that it refuses work.
@@ -115,6 +127,15 @@ class Raft:
             return min(self.recovery.deadline, self._timer.deadline)
         return self._timer.deadline
 
+    @property
+    def witnessing(self) -> Witnessing:
+        return in_force(self.log.config, self.state)
+
+    def is_held_up(self, now: float) -> bool:
+        """Whether it has a majority, but neither all the awaited replicas nor the witnesses."""
+        held_s = self.leadership.held_s(now) if self.leadership else now - self._unconfirmed_since
+        return held_s > self.timing.election_s[1]
+
     def has_disk_trouble(self, now: float) -> bool:
         return bool(self.disk_is_failing()) or self.stable.stalled_s(now) > self.timing.slow_disk_s
 
@@ -135,6 +156,8 @@ class Raft:
                 self._escape_bad_disk(self.leadership, now)
             elif self.is_starved and not self.leadership.successor:
                 self._escape_starvation(self.leadership, now)
+            if self._steward:
+                self._steward.review(now)
             return
         if self._timer.has_expired(now, self.is_late):
             self._set_leader(None)
@@ -167,8 +190,9 @@ class Raft:
             return self.leadership.count_syncs(now)
         if durable < stable.sync_through and durable < self.log.durable:
             self._owes_ack = True
-        is_sealed = self.recovery and self.recovery.phase is Phase.SEAL
-        if is_sealed and write and write.state.epoch == self.state.epoch:
+        recovery, has_epoch = self.recovery, write and write.state.epoch == self.state.epoch
+        if recovery and recovery.phase is Phase.SEAL and has_epoch:
+            self.resumed_by = recovery.proof
             self.recovery, self._owes_ack, self.has_news = None, True, True
 
     def install(self, base: Base, source: str, source_term: int, now: float) -> bool:
@@ -225,6 +249,46 @@ class Raft:
             )
         else:
             self._receive_unusual(sender, message, now)
+
+    def hear_witness(self, seat: str, nonce: int, stored: Statement, now: float) -> None:
+        """Like a peer's message, its answer may end this term, or void what others have said."""
+        if self._steward and seat in self.witnessing.seats:
+            self._steward.overhear(stored)
+        if not self.panel.hear(seat, nonce, stored):
+            return
+        self.has_news = True
+        for name in self.stable.learn_incarnations(stored.incarnations):
+            self._forget(name, now)
+        if stored.term > self.state.term:
+            self._enter_term(stored.term, now)
+        if self._steward:
+            self._steward.review(now)
+        elif self.recovery:
+            self.recovery.hear_witness(now)
+        elif self.campaign and not self.campaign.is_pre_vote:
+            self._lead_if_elected(self.campaign, now)
+
+    def dismiss_witnesses(self, term: int, now: float) -> None:
+        """On an operator's word, for a replica that is not recovering."""
+        self.stable.learn_incarnations({VOUCHED: term})
+        self._enter_term(max(term, self.state.term + 1), now)
+
+    def begin_clean_stop(self, now: float) -> bool:
+        """End this incarnation, if a mark of that would be of use. The caller then keeps silent.
+
+        The next process will have to withdraw the mark, so none is left with no witnesses about.
+        """
+        witnessing, voters = self.witnessing, self.log.config.voters
+        is_witnessed = witnessing.stage is Stage.ACTIVE and self.panel.is_quorate(witnessing, now)
+        if self.recovery or not is_witnessed or not 1 < len(voters) <= MAX_VOTERS_FOR_MARKS:
+            return False
+        self._recover(now)
+        return True
+
+    def mark_clean_stop(self) -> None:
+        """Only once the boot mark has gone, or the disk before this write could still act."""
+        self.state.stopped_in = self.state.incarnations.get(self.name, 0)
+        self.stable.is_dirty = True
 
     def _is_fresh(self, sender: str, message: Message, now: float) -> bool:
         """Learn what the sender knows, and tell whether it speaks in its latest incarnation."""
@@ -285,11 +349,14 @@ class Raft:
         self.leader, self._read_sent, self.has_news = leader, self._read_answered, True
         if leader:
             self._made_way_for.clear()
+            self._unconfirmed_since = math.inf
 
     def _stand_down(self, now: float) -> None:
         if self.leadership or self.campaign:
             self._timer.restart(now)
-        self.leadership = self.campaign = None
+        self.leadership = self.campaign = self._steward = None
+        if not self.recovery:
+            self.panel.close()
         self.detours.close_all()
         self.is_behind = self.has_diverged = False
         self._agreed = self.stable.sync_through = 0
@@ -303,7 +370,13 @@ class Raft:
     def _recover(self, now: float) -> None:
         self._stand_down(now)
         self.recovery = Recovery(
-            self.stable, self.timing, self._random, self._acquaintances, self._enter_term, now
+            self.stable,
+            self.timing,
+            self._random,
+            self.panel,
+            self._acquaintances,
+            self._enter_term,
+            now,
         )
 
     def has_seen_leader_write(self) -> bool:
@@ -410,6 +483,7 @@ class Raft:
                 self.has_disk_trouble(now),
                 rejected_round,
                 self.is_late,
+                True,
             )
             self.stable.outbox.append((self.leader, ack))
 
@@ -477,6 +551,8 @@ class Raft:
         if not is_pre_vote:
             self._enter_term(state.term + 1, now)
             state.voted_for = self.name
+            if self.witnessing.awaited:
+                self.panel.ask(self.witnessing)
         self.campaign = Campaign(is_pre_vote)
         self._timer.await_votes(now, is_pre_vote)
         send = self.stable.send if is_pre_vote else self.stable.promise
@@ -485,8 +561,9 @@ class Raft:
                 # Its own vote counts only once it is synced, so it too goes through the outbox.
                 send(voter, Vote(state.term, state.incarnations, is_pre_vote))
             else:
+                heeds = self.log.config.witnessing is not None
                 request = VoteRequest(
-                    state.term, state.incarnations, self.log.position, is_pre_vote
+                    state.term, state.incarnations, self.log.position, is_pre_vote, heeds
                 )
                 send(voter, request)
 
@@ -496,6 +573,8 @@ class Raft:
             return
         if request.last < self.log.position:
             self._has_refused_a_worse_log = True
+        elif not request.heeds_witnesses and self.witnessing.stage is not Stage.NAMED:
+            return  # It would leave replicas out, and not tell them.
         elif request.is_pre_vote:
             if not (self.leader and self._timer.heard_leader_lately(now)):
                 self.stable.send(candidate, Vote(state.term, state.incarnations, True))
@@ -529,13 +608,17 @@ class Raft:
             self._timer.restart(now)
 
     def _count_vote(self, voter: str, vote: Vote, now: float) -> None:
-        campaign, config = self.campaign, self.log.config
+        campaign = self.campaign
         if not campaign or campaign.is_pre_vote != vote.is_pre_vote:
             return
         # A vote for this replica's earlier incarnation judged a log that it may have lost.
         if vote.incarnations.get(self.name) != self.state.incarnations.get(self.name):
             return
         campaign.votes.add(voter)
+        self._lead_if_elected(campaign, now)
+
+    def _lead_if_elected(self, campaign: Campaign, now: float) -> None:
+        config, witnessing = self.log.config, self.witnessing
         if (
             len(campaign.votes.intersection(config.voters)) < config.quorum
             or self.name not in campaign.votes
@@ -543,9 +626,15 @@ class Raft:
             return
         if campaign.is_pre_vote:
             self._campaign(now, is_pre_vote=False)
+        elif (
+            witnessing.awaited.keys() - campaign.votes and self.panel.testimony(witnessing) is None
+        ):
+            self._unconfirmed_since = min(self._unconfirmed_since, now)
         else:
+            self.panel.close()
             self.campaign, self._owes_ack = None, False
             self._note_leader(self.name)
             self.leadership = Leadership(self.stable, self.timing, self._answer_reads, now)
+            self._steward = Steward(self.stable, self.timing, self.leadership, self.panel, now)
             self.stable.sync_through, self.led_term = math.inf, self.state.term
             self._set_leader(self.name)

@@ -9,12 +9,15 @@ A rolled-back disk passes its own checksums, so the evidence has to come from th
 4. SEAL: sync that log with a new epoch, and with the current term marked as voted in.
 
 A recovery quorum is a majority of the voters among the others that are not recovering, or else
-all the others, provided that no majority is known to be damaged.
+all the others, provided that no majority is known to be damaged. At a site with witnesses, they
+must answer for any awaited replica that is silent. With them any majority will do, if together
+they prove that it lacks nothing.
 
 On an operator's word any majority will do, though the others may then know of terms that it has
 not heard of. So the replica first leaps to a term past all of those, and never acts in one of them.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
 from random import Random
@@ -26,11 +29,14 @@ from skerry.store.messages import (
     Copy,
     Fetch,
     Position,
+    Stage,
     Survey,
     SurveyReply,
 )
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
+from skerry.store.witnesses.evidence import Proof, Survivor, proof_in
+from skerry.store.witnesses.panel import Panel, host_of, in_force
 
 # A fetch is repeated every heartbeat, so a lossy WAN link must carry its answer in less than one.
 MAX_COPY_BYTES = 32 << 10
@@ -49,13 +55,18 @@ class Recovery:
         stable: Stable,
         timing: Timing,
         random: Random,
+        panel: Panel,
         acquaintances: Callable[[], Iterable[str]],
         enter_term: Callable[[int, float], None],
         now: float,
     ) -> None:
         self._stable, self._timing, self._random = stable, timing, random
         self._acquaintances, self._enter_term = acquaintances, enter_term
+        self._panel = panel
         self.phase = Phase.LEARN
+        self.proof: Proof | None = None
+        self._has_mark = False
+        self._proven_since = math.inf
         # What an operator's word adds to the incarnations, should the word be needed.
         self._word: dict[str, int] = {}
         # A majority is recovering, so a commit may have been known only to disks that went back.
@@ -92,6 +103,10 @@ class Recovery:
     def hear(self, sender: str, reply: SurveyReply, now: float) -> None:
         if reply.nonce == self._nonce and not self.accepts_entries:
             self._replies[sender] = reply
+            self._conclude(now)
+
+    def hear_witness(self, now: float) -> None:
+        if not self.accepts_entries:
             self._conclude(now)
 
     def forget(self, name: str, now: float) -> None:
@@ -136,8 +151,8 @@ class Recovery:
         if self.accepts_entries:
             last = self._stable.log.last
             return f"copying the log from {self.source}: at {last} of {self.target[1]}"
-        voters = self._best()[2].voters
-        if not voters:
+        config = self._best()[2]
+        if not (voters := config.voters):
             return "no replica that answers holds any data; only `init` or a restore makes a group"
         silent = [v for v in voters if v != self._stable.name and v not in self._replies]
         cause = (
@@ -145,6 +160,13 @@ class Recovery:
             if silent
             else "most of the group's disks are empty or went back in time"
         )
+        witnessing = in_force(config, self._stable.state)
+        if silent and self._panel.testimony(witnessing) is not None:
+            cause += ", as its witnesses cannot show that the others have every write"
+        elif silent and self._panel.is_asking(witnessing):
+            cause += (
+                f", or from most of its witnesses ({', '.join(map(host_of, witnessing.seats))})"
+            )
         return f"{cause}; if that cannot be mended, vouch for the disks with `skerry group vouch`"
 
     def _survey(self, phase: Phase, now: float) -> None:
@@ -153,6 +175,7 @@ class Recovery:
         self._nonce = self._random.getrandbits(63)
         self._replies: dict[str, SurveyReply] = {}
         self._survey_began = now
+        self._panel.close()
         self._ask()
 
     def _ask(self) -> None:
@@ -182,6 +205,42 @@ class Recovery:
         damaged = sum(r.damaged for r in replies) + (is_voter and self._stable.state.damaged)
         return 0 < heard == len(config.voters) and damaged < config.quorum
 
+    def _has_evidence(self, config: Config, now: float) -> bool:
+        stable, state, panel = self._stable, self._stable.state, self._panel
+        witnessing, heard = in_force(config, state), {stable.name, *self._replies}
+        if self.phase is Phase.LEARN:
+            self._has_mark = state.stopped_in == state.incarnations.get(stable.name, 0)
+        left_out = panel.testimony(witnessing)
+        if self._has_quorum(config) and (left_out is not None or heard >= set(witnessing.awaited)):
+            return True
+        if witnessing.stage is Stage.NAMED or len(heard & set(config.voters)) < config.quorum:
+            return False
+        if not panel.is_asking(witnessing):
+            panel.ask(witnessing)
+        if left_out is None or not (proof := self._prove(config, left_out)):
+            return False
+        # A replica that is only a moment late makes the proof needless.
+        self._proven_since = min(self._proven_since, now)
+        if now - self._proven_since >= self._timing.heartbeat_s:
+            self.proof = proof
+        return self.proof is not None
+
+    def _prove(self, config: Config, left_out: dict[str, int]) -> Proof | None:
+        stable, own = self._stable, self._stable.log.config
+        witnessing = in_force(config, stable.state)
+        survivors = {
+            name: Survivor(reply.recovering, reply.damaged)
+            for name, reply in self._replies.items()
+            if reply.heeds_witnesses
+        }
+        survivors[stable.name] = Survivor(True, stable.state.damaged)
+        # Its withdrawal may be known only to other members, or other witnesses.
+        is_same = (own.voters, in_force(own, stable.state).since) == (
+            config.voters,
+            witnessing.since,
+        )
+        return proof_in(config, witnessing, survivors, left_out, self._has_mark and is_same)
+
     def _is_majority_recovering(self, best: Position, config: Config) -> bool:
         """Not counting a vouch, or a group that has yet to write since its founding or restore."""
         others = (self._replies.get(name) for name in config.voters)
@@ -203,7 +262,7 @@ class Recovery:
 
     def _conclude(self, now: float) -> None:
         position, holder, config = self._best()
-        if not self._has_quorum(config):
+        if not self._has_evidence(config, now):
             if not self._has_vouched_quorum(config, now):
                 return
             self._leap(now)
@@ -231,6 +290,7 @@ def answer_survey(stable: Stable, asker: str, survey: Survey, is_recovering: boo
         log.config,
         is_recovering,
         state.damaged,
+        heeds_witnesses=True,
     )
     stable.promise(asker, reply)
 

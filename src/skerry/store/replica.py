@@ -30,6 +30,8 @@ from skerry.store.messages import (
     LOSS_SHOWN,
     MAY_DETOUR,
     Message,
+    Stage,
+    Statement,
     Vote,
     VoteRequest,
 )
@@ -39,6 +41,8 @@ from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.transactions import Request, Transactions
 from skerry.store.waiting import RESOLUTION_S, Alarm, Deadlines, fail, settle
+from skerry.store.witnesses.panel import host_of
+from skerry.store.witnesses.polls import WitnessPolls
 from skerry.store.writer import LogWriter
 
 T = TypeVar("T")
@@ -99,6 +103,7 @@ class Replica:
         self.machine.receipts = self._replayed = Replayed()
         self._apply(now)
         self.machine.receipts = None
+        self._witness_polls = WitnessPolls(rpc, self.raft, self._hear_witness)
         rpc.receive(RAFT, self._receive, rpc.own_group)
         rpc.carrier_for = lambda member: self.raft.detours.carrier_for(member, self._now())
         rpc.on_disconnect(self._lose_connection)
@@ -180,6 +185,8 @@ class Replica:
                 f"{self._rpc.name} is held up by its disk: {trouble}. Nothing was done. Use another"
                 f" node of {group}."
             )
+        if hold_up := self._hold_up():
+            return Unavailable(f"{self._rpc.name} is held up: {hold_up}. Nothing was done.")
         return Unavailable(
             f"{self._rpc.name} cannot reach a working majority of {group}: the others are down, or"
             " it is cut off from them. Nothing was done. Try again; if this lasts, `skerry doctor`"
@@ -195,6 +202,8 @@ class Replica:
             "follower": raft.name in config.voters,
             "learner": raft.name in config.learners,
         }
+        witnessing = raft.witnessing
+        is_witnessed = witnessing.stage is Stage.ACTIVE
         return Status(
             name=raft.name,
             role=next((role for role, holds in roles.items() if holds), "outsider"),
@@ -208,6 +217,11 @@ class Replica:
             applied=self.machine.applied,
             keys=self.machine.tables.layers.size,
             disk_trouble=self._disk_trouble(),
+            witnesses=tuple(map(host_of, witnessing.seats)) if is_witnessed else (),
+            in_sync=witnessing.in_sync if is_witnessed else (),
+            held_up=self._hold_up(),
+            resumed_by=raft.resumed_by,
+            replaced=config.replaced,
         )
 
     async def sync(self, timeout_s: float) -> None:
@@ -300,6 +314,18 @@ class Replica:
     def withdraw(self, reason: str) -> None:
         self._withdrawn = reason
 
+    async def stop_cleanly(self) -> None:
+        if not self._withdrawn and self.raft.begin_clean_stop(self._now()):
+            self.withdraw("it is stopping")
+            await self._until_stable()
+            self.raft.mark_clean_stop()
+            await self._until_stable()
+
+    async def _until_stable(self) -> None:
+        self.wake()
+        while self.raft.stable.is_dirty or self.raft.stable.writing:
+            await asyncio.sleep(HAND_OVER_POLL_S)
+
     def wake(self) -> None:
         if not self._is_woken:
             self._is_woken = True
@@ -310,6 +336,14 @@ class Replica:
         if self.raft.has_diverged and not self._withdrawn:
             return "it holds writes that were given up in a vouch, and is copying the group's state"
         return self._withdrawn or (recovery.explain() if recovery else None)
+
+    def _hold_up(self) -> str | None:
+        if not (self.raft.is_held_up(self._now()) and (seats := self.raft.witnessing.seats)):
+            return None
+        return (
+            f"it has lost a replica and most of its witnesses ({', '.join(map(host_of, seats))}) at"
+            " once, and needs either back; if that cannot be mended, run `skerry group vouch`"
+        )
 
     def _disk_fault(self) -> str | None:
         return self._writer.fault or self.compaction.fault
@@ -334,6 +368,12 @@ class Replica:
         now = self._now()
         self.raft.receive(peer.name, message, now)
         self._advance(now)
+
+    def _hear_witness(self, seat: str, nonce: int, stored: Statement) -> None:
+        if not self._withdrawn:
+            self.raft.hear_witness(seat, nonce, stored, self._now())
+            if self.raft.has_news:
+                self.wake()
 
     def _lose_connection(self, member: str) -> None:
         if member == self.raft.leader:
@@ -382,8 +422,8 @@ class Replica:
                 self.machine.feeds.notify()
                 if self.machine.applied > self.compaction.trim_after:
                     self.compaction.trim_memory(now)
-            if leadership and leadership.hedge_at != self._hedge_alarm.due:
-                self._hedge_alarm.set(leadership.hedge_at, now)
+            if leadership and (alarm_at := leadership.alarm_at) != self._hedge_alarm.due:
+                self._hedge_alarm.set(alarm_at, now)
             # Last, as a reader's answer may start another read.
             if raft.read_indexes:
                 self._release_readers()
@@ -425,6 +465,8 @@ class Replica:
         raft.is_late, raft.is_starved = strain.was_late_lately, strain.shed_share > 0
         self._log_hand_over()
         self._change_role(now)
+        if not self._withdrawn:
+            self._witness_polls.announce()
         self._note_work(now)
         self.compaction.check(now)
         self.is_unfit = not raft.leadership and (
@@ -483,6 +525,9 @@ class Replica:
             if known[:2] != self._known[:2]:
                 state = "recovered" if known[1] else "recovering"
                 logger.info("term %d: %s, the leader is %s", raft.state.term, state, raft.leader)
+            if known[1] and not self._known[1] and raft.resumed_by:
+                self._runtime.counts["store_resumptions"] += 1
+                logger.warning("resumed without a silent replica", extra={"by": raft.resumed_by})
             self._known = known
             self._runtime.charges.note_leader(raft.leader)
             is_served = raft.leader is not None and raft.recovery is None

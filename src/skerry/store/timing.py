@@ -14,6 +14,10 @@ class Timing(NamedTuple):
     slow_disk_s: float
     # Requests ride out this long without a leader; after that they are refused at once.
     leaderless_s: float
+    # How long a write that a majority has may wait for another replica, before that is left out.
+    laggard_s: float = 0.05
+    # If not, replicas are awaited only while they are a bare majority, which costs nothing.
+    awaits_all: bool = True
 
 
 SITE = Timing(

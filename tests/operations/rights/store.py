@@ -1,4 +1,4 @@
-from tests.operations.rights.callers import EVERYONE, NODES, OPERATOR, PEER
+from tests.operations.rights.callers import EVERYONE, NODES, OPERATOR, OWN_AGENT, PEER
 
 RIGHTS = {
     # Repairs and keys.
@@ -11,6 +11,7 @@ RIGHTS = {
     "raft": PEER,
     "store.forward": PEER,
     "store.forward_batch": PEER,
+    "store.witness": OWN_AGENT,
     # Carriers.
     "store.read": EVERYONE,
     "store.write": EVERYONE,

@@ -50,7 +50,7 @@ async def _end_wait(
 ) -> list[str]:
     statuses = await crew.statuses(name := group.name)
     heard = [status for status in statuses.values() if isinstance(status, Status)]
-    if any(status.can_serve for status in heard):
+    if any(status.can_serve for status in heard) and not any(status.held_up for status in heard):
         return []
     voters = max(heard, key=lambda status: status.commit).voters if heard else ()
     if heard and not voters:
@@ -64,7 +64,7 @@ async def _end_wait(
             "vouching needs a majority. Nothing was changed. Start the others; if they are lost, "
             "see `skerry group backup --from` and `skerry group restore`."
         )
-    waiting = [status for status in heard if status.recovering]
+    waiting = [status for status in heard if status.recovering or status.held_up]
     if not accept_loss and (damaged := [status.name for status in waiting if status.is_damaged]):
         raise Conflict(
             f"The disk of {listed(damaged)} is empty, damaged or rolled back, so going on may lose "

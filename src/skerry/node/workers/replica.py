@@ -86,7 +86,7 @@ class BorrowedReplica:
         raise AssertionError("only a node may do this")
 
     status = hand_over = withdraw = admit_loss = write_now = on_resuming = _not_for_a_worker
-    keep_receipts = _not_for_a_worker
+    keep_receipts = stop_cleanly = _not_for_a_worker
     take_blackouts_for_losses = _not_for_a_worker
 
     def take(self, lent: Lent) -> None:

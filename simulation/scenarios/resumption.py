@@ -1,0 +1,162 @@
+"""The store's storm at a site that has witnesses, and so resumes with no operator.
+
+Its hosts are killed, paused, cut off and emptied too. Replicas stop cleanly, and are put back to
+the disk of such a stop. At the end the site loses power for certain, and a minority stays dead.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+
+from simulation.checks import Violation
+from simulation.faults import Storm
+from simulation.scenarios.group import GROUP, RECOVERY_S, is_recovered
+from simulation.scenarios.store import StoreScenario
+from simulation.world import Process, World
+from simulation.world.disk import DiskImage
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Identity, Topology
+from skerry.store.witnesses.host import ReplicaWitness
+
+STOP_S = 0.05
+STEADY_S = 90.0
+
+
+class ResumptionScenario(StoreScenario):
+    group_kinds = ("site",)
+    storm_s = 14.0
+    favoured = ("betray", "stop_cleanly", "return_to_a_stop", "stay_dead") * 3
+
+    def __init__(self, world: World) -> None:
+        super().__init__(world)
+        names = [f"host-{n}" for n in range(self.chance.choice((1, 3, 3, 4)))]
+        self._hosts = [world.add(Identity("agent", GROUP, n), self._run_host) for n in names]
+        self._stopped_disks: dict[Process, DiskImage] = {}
+
+    def more_faults(self) -> dict[str, Callable[[Storm], None]]:
+        return {
+            "betray": self._betray,
+            "stop_cleanly": self._stop_cleanly,
+            "return_to_a_stop": self._return_to_a_stop,
+            "stay_dead": self._stay_dead,
+            "hurt_hosts": self._hurt_hosts,
+        }
+
+    def start(self) -> None:
+        for host in self._hosts:
+            host.start()
+        super().start()
+        self._until_all_are_in_sync()
+
+    def run(self) -> Counter[str]:
+        tally = super().run()
+        if not self._vouches:
+            self._lose_power_and_a_minority()
+        return tally
+
+    async def _run_host(self, process: Process) -> Rpc:
+        rpc = Rpc(process.runtime, process.network, Topology([self.group.mapped]))
+        process.runtime.spawn(ReplicaWitness(rpc, process.disk, str).run(), "witness")
+        return rpc
+
+    def _until_all_are_in_sync(self) -> None:
+        def is_steady() -> bool:
+            leader = self.group.leader()
+            status = leader and leader.program.replica.status()
+            return bool(status and status.witnesses and set(status.in_sync) == set(status.voters))
+
+        deadline, since = self.world.now + STEADY_S, self.world.now
+        # For longer than a witness's poll, which may yet bring word of a void ticket.
+        while self.world.now < since + 1.5:
+            if self.world.now > deadline:
+                statuses = [n.program and n.program.replica.status() for n in self.group.nodes]
+                raise Violation("a sound site could resume", "\n".join(map(str, statuses)))
+            self.world.run_for(0.1)
+            since = since if is_steady() else self.world.now
+
+    def _lose_power_and_a_minority(self) -> None:
+        group, chance = self.group, self.chance
+        self.world.run_for(max(0.0, *(n.drive.stalled_until - self.world.now for n in group.nodes)))
+        self._until_all_are_in_sync()
+        names = group.leader().program.replica.status().voters
+        voters = [node for node in group.nodes if node.name in names]
+        survivors = chance.sample(voters, len(voters) // 2 + 1)
+        for machine in (*group.nodes, *self._hosts):
+            machine.power_off()
+        group.note("FAULT lose power, and start only %s", [node.name for node in survivors])
+        for machine in (*survivors, *self._hosts):
+            machine.start()
+        deadline = self.world.now + RECOVERY_S
+        while error := group.client.run(group.bump(group.client, 2.0)):
+            if self.world.now > deadline:
+                statuses = "\n".join(str(node.program.replica.status()) for node in survivors)
+                raise Violation("a site resumes by itself", f"{error!r}\n{statuses}")
+            self.world.run_for(0.2)
+
+    def _betray(self, storm: Storm) -> None:
+        """A bare majority writes. Then its leader dies, and one of the rest forgets the writes."""
+        (target,), chance = storm.targets, storm.chance
+        if (leader := target.leader()) is None:
+            return
+        followers = [node for node in self.group.members() if node is not leader]
+        traitor, *behind = chance.sample(followers, len(followers) // 2 + 1)
+        image = traitor.drive.image()
+        storm.sever([(leader, node) for node in behind], 3.0, 1.0)
+
+        def strike() -> None:
+            if storm.is_raging:
+                self._keep_down(storm, leader)
+                storm.forget(lambda p: p.drive.restore(image), "rolled_back", (target, traitor))
+                if not traitor.running:
+                    traitor.start()
+
+        self.world.after(chance.choice((0.03, 0.06, 0.3, 0.6)), strike)
+
+    def _stop_cleanly(self, storm: Storm) -> None:
+        _, node = storm.victim()
+        if not is_recovered(node) or node.paused:
+            return
+        storm.note("stop %s cleanly", node.name)
+        node.begin(node.program.replica.stop_cleanly())
+
+        def finish() -> None:
+            storm.chance.choice((node.kill, node.power_off))()
+            self._stopped_disks[node] = node.drive.image()
+            node.start()
+
+        self.world.after(STOP_S, finish)
+
+    def _return_to_a_stop(self, storm: Storm) -> None:
+        if self._stopped_disks:
+            (target,), (node, image) = storm.targets, self._stopped_disks.popitem()
+            if (leader := target.leader()) and leader is not node:
+                self._keep_down(storm, leader)
+            storm.forget(lambda p: p.drive.restore(image), "rolled_back", (target, node))
+            for other in target.nodes:
+                if not other.running and (other is node or other is not leader):
+                    other.start()
+
+    def _stay_dead(self, storm: Storm) -> None:
+        if all(node.running for node in self.group.nodes):
+            self._keep_down(storm, storm.victim()[1])
+
+    def _keep_down(self, storm: Storm, node: Process) -> None:
+        storm.note("keep %s down", node.name)
+        node.power_off()
+        storm.later(lambda: node.running or node.start(), 8.0, 3.0)
+
+    def _hurt_hosts(self, storm: Storm) -> None:
+        chance = storm.chance
+        for host in chance.sample(self._hosts, chance.randint(1, len(self._hosts))):
+            match chance.choice(("stop", "stop", "empty", "pause", "cut")):
+                case "pause":
+                    storm.freeze(host)
+                case "cut":
+                    storm.sever([(host, n) for n in self.group.nodes if chance.random() < 0.5])
+                case kind:
+                    storm.stop(host, power=chance.random() < 0.5)
+                    if kind == "empty":
+                        host.drive.wipe()
+
+
+def run(world: World) -> Counter[str]:
+    return ResumptionScenario(world).run()

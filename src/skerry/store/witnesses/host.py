@@ -1,0 +1,138 @@
+"""A host's part: one small file, which keeps the highest of each number that a replica has stated.
+
+It says nothing that is not on its disk. A host that has lost the file, or cannot read it, takes a
+new token, and so counts as a stranger until its site's leader names it again.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from skerry.net.rpc import Rpc
+from skerry.runtime.backoff import Backoff
+from skerry.runtime.disk import Disk
+from skerry.runtime.errors import Invalid, SkerryError
+from skerry.store.frames import SALT_BYTES, Damaged, FrameReader, FrameWriter
+from skerry.store.messages import Statement
+from skerry.store.witnesses.panel import highest
+from skerry.store.witnesses.polls import HOLD_S, OFFERS_HOLD_S, POLL, Poll, seat_of
+
+log = logging.getLogger(__name__)
+
+# No site can have this name, so it can stand beside the agent's other files.
+FILE_NAME = ".replicas"
+MAGIC = b"SKERRWIT"
+ANSWER_MARGIN_S = 2.0
+FIRST_BACKOFF_S = 0.05
+MAX_BACKOFF_S = 0.5
+BAD_DISK_PAUSE_S = 60.0
+
+
+class _File(msgspec.Struct, frozen=True, array_like=True):
+    owner: str
+    token: str
+    stored: Statement = Statement()
+
+
+_FILE = msgspec.msgpack.Decoder(_File)
+
+
+def merged(stored: Statement, told: Statement) -> Statement:
+    """Witnesses are told of a later set only once the end of the earlier one has committed."""
+    if told.since != stored.since:
+        return told if told.since > stored.since else stored
+    return replace(
+        stored,
+        term=max(stored.term, told.term),
+        incarnations=highest(stored.incarnations, told.incarnations),
+        left_out=highest(stored.left_out, told.left_out),
+    )
+
+
+class ReplicaWitness:
+    _file: _File
+
+    def __init__(self, rpc: Rpc, disk: Disk, directory: Callable[[], str]) -> None:
+        """`directory` gives the data directory's identity, which changes if it proves a copy."""
+        self._rpc, self._runtime, self._disk, self._directory = rpc, rpc.runtime, disk, directory
+        self._storing = asyncio.Lock()
+        self._polled: set[str] = set()
+        self._has_news = asyncio.Event()
+
+    async def run(self) -> None:
+        rpc, backoff = self._rpc, self._backoff()
+        self._file = await self._load() or self._blank()
+        rpc.topology.watch(lambda _: self._has_news.set())
+        while True:
+            if not self._is_seated():
+                await self._exchange(None, 0, backoff)
+                continue
+            self._has_news.clear()
+            for node in rpc.topology.names_in(rpc.site):
+                if node not in self._polled:
+                    self._polled.add(node)
+                    self._runtime.spawn(self._attend(node), "witness a replica")
+            await self._has_news.wait()
+
+    async def _attend(self, node: str) -> None:
+        nonce, backoff = 0, self._backoff()
+        while self._is_seated() and self._rpc.topology.member(node):
+            nonce = await self._exchange(node, nonce, backoff)
+        self._polled.remove(node)
+        self._has_news.set()
+
+    async def _exchange(self, node: str | None, nonce: int, backoff: Backoff) -> int:
+        """With that node, or else the leader. Returns the nonce of its last stored question."""
+        rpc, poll = self._rpc, Poll(self._file.token, self._file.stored, nonce)
+        try:
+            if node:
+                asked = await rpc.call(node, POLL, poll, HOLD_S + ANSWER_MARGIN_S)
+            else:
+                asked = await rpc.call_group(rpc.site, POLL, poll, OFFERS_HOLD_S + ANSWER_MARGIN_S)
+            backoff.reset()
+            if asked:
+                await self._store(asked[1])
+                return asked[0]
+        except SkerryError:
+            await backoff.pause()
+        except OSError as error:
+            log.warning("cannot be a witness of %s for now: %s", rpc.site, error)
+            await asyncio.sleep(BAD_DISK_PAUSE_S if node is None else MAX_BACKOFF_S + HOLD_S)
+        return nonce
+
+    async def _store(self, told: Statement) -> None:
+        async with self._storing:
+            file = replace(self._file, stored=merged(self._file.stored, told))
+            if file != self._file:
+                writer = FrameWriter(self._runtime.secret_bytes(SALT_BYTES))
+                await self._disk.replace(FILE_NAME, [writer.header(MAGIC), writer.frame(file)])
+                self._file = file
+
+    async def _load(self) -> _File | None:
+        try:
+            if FILE_NAME in await self._disk.names():
+                data = await self._disk.read(FILE_NAME)
+                file = FrameReader(MAGIC, data).next(_FILE)
+                # The last process may have died before the file's new name was synced.
+                await self._disk.replace(FILE_NAME, [data])
+                return file
+        except (OSError, Damaged, Invalid) as error:
+            log.warning("cannot use what it witnessed of %s: %s", self._rpc.site, error)
+        return None
+
+    def _is_seated(self) -> bool:
+        if self._file.owner != self._owner():
+            self._file = self._blank()
+        return seat_of(self._rpc.name, self._file.token) in self._file.stored.seats
+
+    def _owner(self) -> str:
+        return f"{self._rpc.site} {self._directory()}"
+
+    def _blank(self) -> _File:
+        return _File(self._owner(), self._runtime.secret_bytes(8).hex())
+
+    def _backoff(self) -> Backoff:
+        return Backoff(self._runtime.random, FIRST_BACKOFF_S, MAX_BACKOFF_S)

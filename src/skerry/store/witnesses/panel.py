@@ -1,0 +1,74 @@
+"""A replica's one open question to its witnesses, and their answers. No I/O."""
+
+import math
+from random import Random
+
+from skerry.store.messages import VOUCHED, Config, HardState, Statement, Witnessing
+
+UNWITNESSED = Witnessing()
+
+
+def in_force(config: Config, state: HardState) -> Witnessing:
+    """An operator's vouch dismisses the witnesses of its time, which may be gone for good."""
+    witnessing = config.witnessing or UNWITNESSED
+    return witnessing if witnessing.since[0] >= state.incarnations.get(VOUCHED, 0) else UNWITNESSED
+
+
+def host_of(seat: str) -> str:
+    return seat.rpartition("#")[0]
+
+
+def highest(*tables: dict[str, int]) -> dict[str, int]:
+    return {name: max(each.get(name, 0) for each in tables) for table in tables for name in table}
+
+
+class Panel:
+    def __init__(self, state: HardState, random: Random) -> None:
+        self._state, self._random = state, random
+        self.question: Statement | None = None
+        self.nonce = 0
+        self._answers: dict[str, Statement] = {}
+        # Kept by the caller: until when each host that could be a witness counts as present.
+        self.present_until: dict[str, float] = {}
+
+    def present(self, now: float) -> list[str]:
+        return sorted(seat for seat, until in self.present_until.items() if now < until)
+
+    def is_quorate(self, witnessing: Witnessing, now: float) -> bool:
+        seats = witnessing.seats
+        return 2 * sum(now < self.present_until.get(s, -math.inf) for s in seats) > len(seats)
+
+    def ask(self, witnessing: Witnessing, left_out: dict[str, int] | None = None) -> None:
+        state = self._state
+        self.question = Statement(
+            witnessing.since, witnessing.seats, state.term, state.incarnations, left_out or {}
+        )
+        self.nonce, self._answers = self._random.getrandbits(62) + 1, {}
+
+    def is_asking(self, witnessing: Witnessing) -> bool:
+        return self.question is not None and self.question.since == witnessing.since
+
+    def close(self) -> None:
+        self.question, self.nonce, self._answers = None, 0, {}
+
+    def awaits(self, seat: str) -> bool:
+        question = self.question
+        return question is not None and seat in question.seats and seat not in self._answers
+
+    def hear(self, seat: str, nonce: int, stored: Statement) -> bool:
+        """Returns whether it answers the open question."""
+        question = self.question
+        if question and (nonce, stored.since) == (self.nonce, question.since) and self.awaits(seat):
+            self._answers[seat] = stored
+            return True
+        return False
+
+    def testimony(self, witnessing: Witnessing) -> dict[str, int] | None:
+        """Once a majority has stored the question: each replica's latest ticket that is void.
+
+        No leader has acted on a voiding of which a majority knows nothing.
+        """
+        half, tables = len(witnessing.seats) // 2, [a.left_out for a in self._answers.values()]
+        if not self.is_asking(witnessing) or len(tables) <= half:
+            return None
+        return {name: sorted(t.get(name, 0) for t in tables)[half] for name in highest(*tables)}

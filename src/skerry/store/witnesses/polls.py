@@ -1,0 +1,108 @@
+"""A node's end of the talk with hosts. No node calls an agent, so each keeps a long poll open.
+
+A witness polls every node of its site. Any other host polls only the leader, to offer itself.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from skerry.net.rpc import Method, Rpc
+from skerry.net.topology import Identity
+from skerry.runtime.errors import Elsewhere
+from skerry.store.messages import Stage, Statement
+from skerry.store.raft import Raft
+from skerry.store.waiting import settle
+from skerry.store.witnesses.panel import host_of
+
+# The leader must soon notice that its witnesses are gone, while it can still do without them.
+LEADERS_HOLD_S = 1.0
+HOLD_S = 5.0
+OFFERS_HOLD_S = 60.0
+# A host that has been answered, or has lost its connection, is absent unless it is back this soon.
+RETURN_S = 1.0
+
+
+class Poll(Struct, frozen=True, array_like=True):
+    # Names the host's file, so that a host with a new disk is not taken for the same witness.
+    token: Annotated[str, Meta(pattern="^[0-9a-f]{1,32}$")]
+    stored: Statement
+    # The last question of this node's that it has stored.
+    nonce: int = 0
+
+
+# The reply is a nonce and what to store, or None if there is no question.
+POLL = Method[Poll, tuple[int, Statement] | None](
+    "store.witness", Poll, tuple[int, Statement] | None
+)
+
+
+def seat_of(host: str, token: str) -> str:
+    return f"{host}#{token}"
+
+
+class WitnessPolls:
+    def __init__(self, rpc: Rpc, raft: Raft, hear: Callable[[str, int, Statement], None]) -> None:
+        self._rpc, self._raft, self._panel, self._hear = rpc, raft, raft.panel, hear
+        self._now = rpc.runtime.clock.monotonic
+        self._held: dict[str, asyncio.Future[None]] = {}
+        self._announced = 0, False
+        rpc.serve(POLL, self._poll, lambda peer: peer.role == "agent" and peer.site == rpc.group)
+        rpc.on_disconnect(self._lose)
+
+    def announce(self) -> None:
+        """Pass on a new question. A change of leader ends every poll, as their holds differ."""
+        state = self._panel.nonce, self._raft.leadership is not None
+        if state != self._announced:
+            for seat, held in self._held.items():
+                if state[1] != self._announced[1] or self._panel.awaits(seat):
+                    settle(held, None)
+            self._announced = state
+
+    async def _poll(self, host: Identity, poll: Poll) -> tuple[int, Statement] | None:
+        raft, panel, seat = self._raft, self._panel, seat_of(host.name, poll.token)
+        if seat in poll.stored.seats:
+            hold_s = LEADERS_HOLD_S if raft.leadership else HOLD_S
+        elif raft.leadership:
+            hold_s = OFFERS_HOLD_S
+        else:
+            raise Elsewhere(f"{self._rpc.name} does not lead its site.", raft.leader)
+        if seat not in panel.present_until:
+            for former in self._seats_of(host.name):
+                del panel.present_until[former]
+        panel.present_until[seat] = self._now() + hold_s + RETURN_S
+        self._hear(seat, poll.nonce, poll.stored)
+        if not self._question_for(seat, poll):
+            self._held[seat] = held = asyncio.get_running_loop().create_future()
+            await asyncio.wait([held], timeout=hold_s)
+            if self._held.get(seat) is not held:
+                return None
+            del self._held[seat]
+        self._expect_back(seat)
+        return self._question_for(seat, poll)
+
+    def _question_for(self, seat: str, poll: Poll) -> tuple[int, Statement] | None:
+        panel, witnessing = self._panel, self._raft.witnessing
+        if panel.question and panel.awaits(seat) and poll.nonce != panel.nonce:
+            return panel.nonce, panel.question
+        is_replaced = seat in poll.stored.seats and poll.stored.since < witnessing.since
+        is_unaware = seat in witnessing.seats and poll.stored.since < witnessing.since
+        if (is_replaced or is_unaware) and witnessing.stage is Stage.ACTIVE:
+            return 0, Statement(witnessing.since, witnessing.seats)
+        return None
+
+    def _lose(self, host: str) -> None:
+        if not self._rpc.links_from(host):
+            for seat in self._seats_of(host):
+                if held := self._held.pop(seat, None):
+                    settle(held, None)
+                    self._expect_back(seat)
+
+    def _expect_back(self, seat: str) -> None:
+        if seat in self._panel.present_until:
+            self._panel.present_until[seat] = self._now() + RETURN_S
+
+    def _seats_of(self, host: str) -> list[str]:
+        return [seat for seat in self._panel.present_until if host_of(seat) == host]

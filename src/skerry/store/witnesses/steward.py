@@ -1,0 +1,129 @@
+"""The leader's part: choosing the witnesses, and which replicas a commit waits for. No I/O.
+
+Each step is an entry in the log, and the next is taken only once it has committed:
+
+    witnesses:  NAMED -> ACTIVE -> ENDING -> others are NAMED
+    a replica:  left out -> awaited -> in sync
+
+Leaving a replica out cannot wait for a commit, as that replica is holding commits up. The witnesses
+first store that its ticket is void.
+"""
+
+from msgspec.structs import replace
+
+from skerry.store.leadership import MAX_LAZY_ENTRIES, Leadership
+from skerry.store.messages import Stage, Statement, Witnessing
+from skerry.store.stable import Stable
+from skerry.store.timing import Timing
+from skerry.store.witnesses.panel import Panel, highest, in_force
+
+SEATS = 3
+MIN_VOTERS = 3
+NEXT_STEP_S = 0.02
+# While most of the witnesses are there, one that is away is given this long to come back.
+ABSENCE_S = 10.0
+MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
+# A replica that is left out has delayed writes, so one that often does so waits longer.
+FIRST_REJOIN_S = 1.0
+LONGEST_REJOIN_S = 60.0
+
+
+class Steward:
+    def __init__(
+        self, stable: Stable, timing: Timing, leadership: Leadership, panel: Panel, now: float
+    ) -> None:
+        self._stable, self._log, self._timing = stable, stable.log, timing
+        self._leadership, self._panel = leadership, panel
+        self._all_present_at = now
+        # Tickets that some witness holds to be void, perhaps on an earlier leader's word.
+        self._void: dict[str, int] = {}
+        # By each replica that was left out: the index of that, its wait, and when the wait ends.
+        self._left: dict[str, tuple[int, float, float]] = {}
+
+    def overhear(self, stored: Statement) -> None:
+        if stored.since == self._witnessing().since and stored.left_out != self._void:
+            self._void = highest(self._void, stored.left_out)
+
+    def review(self, now: float) -> None:
+        if self._leadership.is_sealed:
+            return
+        self._leave_out(self._witnessing(), now)
+        if self._log.config_is_committed and not self._leadership.successor:
+            witnessing = self._witnessing()
+            if (following := self._after(witnessing, now)) != witnessing:
+                self._write(following, now)
+
+    def _witnessing(self) -> Witnessing:
+        return in_force(self._log.config, self._stable.state)
+
+    def _write(self, witnessing: Witnessing, now: float) -> None:
+        self._leadership.reconfigure(replace(self._log.config, witnessing=witnessing))
+        self._leadership.review_at = now + NEXT_STEP_S
+        self._leadership.count_syncs(now)
+
+    def _leave_out(self, witnessing: Witnessing, now: float) -> None:
+        panel, laggards = self._panel, self._leadership.laggards(now)
+        asked = panel.question.left_out if panel.question and panel.is_asking(witnessing) else {}
+        void = highest(self._void, asked)
+        leaving = {
+            name: ticket
+            for name, ticket in witnessing.awaited.items()
+            if name in laggards or ticket <= void.get(name, 0)
+        }
+        if leaving and leaving != asked:
+            panel.ask(witnessing, leaving)
+        elif leaving and panel.testimony(witnessing) is not None:
+            panel.close()
+            awaited = {n: ticket for n, ticket in witnessing.awaited.items() if n not in leaving}
+            in_sync = tuple(name for name in witnessing.in_sync if name in awaited)
+            self._write(replace(witnessing, awaited=awaited, in_sync=in_sync), now)
+            for name in leaving:
+                _, wait_s, ended = self._left.get(name, (0, 0.0, now))
+                wait_s = 2 * wait_s if now - ended < LONGEST_REJOIN_S else 0.0
+                wait_s = min(max(wait_s, FIRST_REJOIN_S), LONGEST_REJOIN_S)
+                self._left[name] = self._log.last, wait_s, now + wait_s
+
+    def _after(self, witnessing: Witnessing, now: float) -> Witnessing:
+        panel, seats = self._panel, self._choose_seats(witnessing, now)
+        if witnessing.stage is Stage.ACTIVE:
+            if seats != witnessing.seats:
+                return replace(witnessing, stage=Stage.ENDING)
+            ticket = max([self._log.last, *self._void.values()]) + 1
+            awaited = dict.fromkeys(self._fit_to_await(now), ticket) | witnessing.awaited
+            if not self._timing.awaits_all and len(awaited) > self._log.config.quorum:
+                return replace(witnessing, stage=Stage.ENDING) if witnessing.awaited else witnessing
+            return replace(witnessing, awaited=awaited, in_sync=tuple(sorted(witnessing.awaited)))
+        if witnessing.stage is Stage.ENDING or seats != witnessing.seats:
+            self._void = {}
+            return Witnessing((self._leadership.term, self._log.last + 1), seats)
+        if seats and not panel.is_asking(witnessing):
+            panel.ask(witnessing)
+        if panel.testimony(witnessing) is None:
+            return witnessing
+        return replace(witnessing, stage=Stage.ACTIVE)
+
+    def _choose_seats(self, witnessing: Witnessing, now: float) -> tuple[str, ...]:
+        # A replica of 0.6.0 would lead without them. If one is away now, it is given no vote.
+        followers = self._leadership.followers.values()
+        if len(self._log.config.voters) < MIN_VOTERS or any(f.is_old for f in followers):
+            return ()
+        if not witnessing.seats and any(f.is_old is None and f.is_heard for f in followers):
+            return ()
+        present = sorted(self._panel.present(now), key=lambda seat: seat not in witnessing.seats)
+        if set(witnessing.seats) <= set(present):
+            self._all_present_at = now
+        elif now - self._all_present_at < ABSENCE_S and self._panel.is_quorate(witnessing, now):
+            return witnessing.seats
+        # A majority of two is both, which is less likely to be there than one.
+        return tuple(sorted(present[: SEATS if len(present) >= SEATS else 1]))
+
+    def _fit_to_await(self, now: float) -> list[str]:
+        log, leadership, fit = self._log, self._leadership, []
+        synced = {f.name: f.match for f in leadership.successors() if not f.is_catching_up}
+        if self._stable.name in log.config.voters:
+            synced[self._stable.name] = log.durable
+        for name, index in synced.items():
+            left_at, _, waits_until = self._left.get(name, (leadership.first_index, 0.0, now))
+            if now >= waits_until and index >= max(left_at, log.commit - MAX_LAG_TO_REJOIN):
+                fit.append(name)
+        return fit

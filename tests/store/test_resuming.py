@@ -1,0 +1,198 @@
+"""A site with a dead replica resumes by itself if it can prove that nothing is missing."""
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.runtime.errors import OutcomeUnknown
+from skerry.store.operations import VOUCH, Vouch
+from skerry.store.replica import Replica
+from tests.store.witnessed import WitnessedSite
+
+
+@pytest.fixture
+def site(world):
+    return WitnessedSite(world)
+
+
+@pytest.mark.parametrize("dead", [0, 1, 2])
+@pytest.mark.parametrize("hosts", [1, 4])
+def test_after_a_power_cut_the_survivors_serve_even_if_one_disk_went_back(world, dead, hosts):
+    site = WitnessedSite(world, hosts=hosts)
+    gone, forgetful = site.roles()[dead], site.roles()[dead - 1]
+    image = forgetful.drive.image()
+    assert site.do("add") == b"2"
+    site.lose_power(gone, forgetful)
+    forgetful.drive.restore(image)
+    forgetful.start()
+    assert site.add_within(5) == 3
+    assert site.status(forgetful).resumed_by == "in_sync"
+
+
+def test_three_of_five_resume_with_two_of_three_witnesses(world):
+    site = WitnessedSite(world, voters=5)
+    site.lose_power(*site.roles()[:2], site.hosts[0])
+    assert site.add_within(5) == 2
+
+
+@pytest.mark.parametrize("awaits_all", [True, False])
+def test_with_one_replica_dead_it_rides_out_one_power_cut_after_another(world, awaits_all):
+    site = WitnessedSite(world, awaits_all=awaits_all)
+    site.leader().power_off()
+    for count in (2, 3, 4):
+        world.run_for(5)
+        site.lose_power()
+        assert site.add_within(5) == count
+
+
+def test_a_site_that_does_not_await_every_replica_cannot_prove_itself_after_a_power_cut(world):
+    site = WitnessedSite(world, awaits_all=False)
+    site.lose_power(site.leader())
+    assert site.add_within(20) is None
+
+
+def test_a_survivor_that_was_left_out_is_no_evidence_though_one_witness_missed_that(site):
+    leader, forgetful, behind = site.roles()
+    image = forgetful.drive.image()
+    behind.power_off()
+    site.hosts[0].power_off()
+    assert site.do("add") == b"2"
+    site.lose_power(leader, forgetful, site.hosts[1])
+    forgetful.drive.restore(image)
+    for machine in (forgetful, behind, site.hosts[0]):
+        machine.start()
+    assert site.add_within(20) is None
+    assert "its witnesses cannot show" in site.status(behind).recovering
+    leader.start()
+    assert site.add_within(5) == 3
+
+
+def test_a_witness_with_a_new_disk_is_not_counted(site):
+    emptied, dead, _ = site.hosts
+    site.lose_power(site.nodes[0], emptied, dead)
+    emptied.drive.wipe()
+    emptied.start()
+    assert site.add_within(20) is None
+    assert "most of its witnesses (host-0, host-1, host-2)" in site.status(site.nodes[1]).recovering
+    dead.start()
+    assert site.add_within(5) == 2
+
+
+@pytest.mark.parametrize("awaits_all", [True, False])
+def test_a_cleanly_stopped_replica_needs_no_second_disk_in_sync(world, awaits_all):
+    site = WitnessedSite(world, awaits_all=awaits_all)
+    leader, stopped, behind = site.roles()
+    behind.power_off()
+    world.run_for(3)
+    assert site.do("add") == b"2"
+    site.shut_down(stopped)
+    leader.power_off()
+    stopped.start()
+    behind.start()
+    assert site.add_within(5) == 3
+    assert site.status(stopped).resumed_by == "clean_stop"
+
+
+@pytest.mark.parametrize("told", ["witnesses", "replicas"])
+def test_the_disk_of_an_earlier_clean_stop_proves_nothing(site, told):
+    leader, stopped, behind = site.roles()
+    site.shut_down(stopped)
+    image = stopped.drive.image()
+    unaware = [behind] if told == "witnesses" else site.hosts
+    site.world.internet.partition([stopped.name], [each.name for each in unaware])
+    if told == "witnesses":
+        behind.power_off()
+    stopped.start()
+    site.world.run_for(5)
+    site.world.internet.heal()
+    behind.power_off()
+    assert site.add_within(5) == 2
+    leader.power_off()
+    stopped.power_off()
+    stopped.drive.restore(image)
+    stopped.start()
+    behind.start()
+    assert site.add_within(20) is None
+
+
+def test_a_dead_replica_delays_one_write_briefly_and_is_awaited_again_when_it_is_back(site):
+    dead, began = site.roles()[2], site.world.now
+    dead.power_off()
+    site.do("add")
+    assert site.world.now - began < 0.08
+    site.do("add")
+    assert site.world.now - began < 0.09
+    assert dead.name not in site.account().in_sync
+    dead.start()
+    site.world.run_until(lambda: dead.name in site.account().in_sync, 10)
+
+
+def test_a_dead_witness_is_replaced(world):
+    site = WitnessedSite(world, hosts=4)
+    dead = next(host for host in site.hosts if host.name in site.account().witnesses)
+    dead.power_off()
+    world.run_for(15)
+    assert site.account().witnesses == tuple(h.name for h in site.hosts if h is not dead)
+    site.lose_power(site.leader(), next(host for host in site.hosts if host.running))
+    assert site.add_within(5) == 2
+
+
+def test_a_site_that_has_lost_its_hosts_still_survives_the_loss_of_a_replica(site):
+    for host in site.hosts:
+        host.power_off()
+    site.world.run_for(3)
+    site.leader().power_off()
+    assert site.add_within(3) == 2
+
+
+def test_witnesses_that_were_given_up_in_their_absence_are_no_evidence(site):
+    leader, forgetful, behind = site.roles()
+    image = forgetful.drive.image()
+    for host in site.hosts:
+        host.power_off()
+    site.world.run_for(3)
+    behind.power_off()
+    assert site.do("add") == b"2"
+    site.lose_power(leader, forgetful)
+    forgetful.drive.restore(image)
+    for machine in (forgetful, behind, *site.hosts):
+        machine.start()
+    assert site.add_within(20) is None
+
+
+@pytest.mark.parametrize("role", [0, 2])
+@pytest.mark.parametrize("remedy", ["host", "vouch"])
+def test_losing_a_replica_and_the_witnesses_at_once_holds_writes_up(site, role, remedy):
+    for machine in (site.roles()[role], *site.hosts[:2]):
+        machine.power_off()
+    if role:
+        with pytest.raises(OutcomeUnknown):
+            site.do("put", b"other=1")
+    site.world.run_for(5)
+    held = [node for node in site.awake() if site.status(node).held_up]
+    assert held
+    if remedy == "host":
+        site.hosts[0].start()
+    else:
+        site.ask(VOUCH, Vouch(), held[0])
+    assert site.add_within(10) == 2
+
+
+def test_a_replica_of_the_last_release_is_no_evidence_and_ends_the_witnessing(site, monkeypatch):
+    leader, _, old = site.roles()
+    send = Replica._send
+
+    def send_as_before(replica, member, message, now):
+        if replica.raft.name == old.name and hasattr(message, "heeds_witnesses"):
+            message = replace(message, heeds_witnesses=False)
+        send(replica, member, message, now)
+
+    monkeypatch.setattr(Replica, "_send", send_as_before)
+    site.lose_power(leader)
+    site.world.run_for(10)
+    new = next(node for node in site.awake() if node is not old)
+    assert site.status(new).recovering
+    leader.start()
+    assert site.add_within(10) == 2
+    site.world.run_for(2)
+    assert site.leader() is not old
+    assert site.account().witnesses == ()

@@ -1,0 +1,103 @@
+/* What recovery.pml adds for a site with WITNESSES: src/skerry/store/witnesses/.
+ *
+ * Every commit, election and recovery involves all the awaited replicas, or else a majority of the
+ * witnesses. A replica's ticket is the index of the entry from which it has been awaited.
+ * The founders begin awaited and in sync, but for those in LEFT_OUT (a set).
+ * CLEAN_STOPS, REJOINS and ENDINGS, as 0 or 1, allow more. No second set of witnesses is modelled.
+ */
+
+#define AWAITED(p)   logs[TERM_OF(p)].awaited[INDEX_OF(p)]
+#define IN_SYNC(p)   logs[TERM_OF(p)].in_sync[INDEX_OF(p)]
+#define IS_ENDING(p) logs[TERM_OF(p)].is_ending[INDEX_OF(p)]
+
+#ifdef WITHOUT_A_MAJORITY_OF_WITNESSES
+#define IS_WITNESSED(i) (replica[i].witnessed != 0)
+#else
+#define IS_WITNESSED(i) (COUNT(replica[i].witnessed) > WITNESSES / 2)
+#endif
+
+hidden int ticket, sound, is_proven;
+
+inline find_ticket(its_log, who) {
+    ticket = INDEX_OF(its_log);
+    do
+    :: ticket > 1 && logs[TERM_OF(its_log)].awaited[ticket - 1] & BIT(who) -> ticket--
+    :: else -> break
+    od
+}
+
+/* Leaves `counted` true only if each awaited replica has said at least `least`. */
+inline await_all(i, least) {
+    for (m : 0 .. MACHINES - 1) {
+        counted = counted && (m == i || !(AWAITED(replica[i].position) & BIT(m)) || replica[i].said[m] >= least)
+    }
+}
+
+/* The entry that a leader has just appended says what the one before it did, and who is in sync. */
+inline carry_over(t) {
+    logs[t].awaited[logs[t].last] = logs[t].awaited[logs[t].last - 1];
+    logs[t].is_ending[logs[t].last] = logs[t].is_ending[logs[t].last - 1];
+    sound = logs[t].awaited[logs[t].last];
+    for (m : logs[t].commit .. logs[t].last) { sound = sound & logs[t].awaited[m] }
+    logs[t].in_sync[logs[t].last] = logs[t].in_sync[logs[t].last - 1] | sound
+}
+
+/* evidence.py. It reads `best`, `heard`, `ready` and `spoiled` as `conclude` has left them. */
+inline weigh_evidence(i) {
+    is_proven = best && IS_WITNESSED(i) && COUNT(heard & VOTERS(best)) >= QUORUM(VOTERS(best));
+#ifndef WITHOUT_HEEDING_THE_END
+    is_proven = is_proven && !IS_ENDING(best);
+#endif
+    sound = IN_SYNC(best) & VOTERS(best) & heard & ~spoiled;
+#ifdef WITHOUT_COMMITTING_A_REJOIN
+    sound = AWAITED(best) & heard & ~spoiled;
+#endif
+    for (m : 0 .. MACHINES - 1) {
+        find_ticket(best, m);
+        sound = (replica[i].left_out[m] >= ticket -> sound & ~BIT(m) : sound)
+    }
+    is_proven = is_proven && (sound & ready || COUNT(sound) >= QUORUM(VOTERS(best))
+#ifdef WITHOUT_A_SECOND_DISK
+        || sound
+#endif
+        || replica[i].is_whole && COUNT(VOTERS(best)) <= 4 && VOTERS(best) == VOTERS(replica[i].position)
+            && COUNT(heard & ~spoiled & VOTERS(best)) >= QUORUM(VOTERS(best)))
+}
+
+/* A clean stop's mark stands only while no later incarnation is known. */
+inline check_the_mark(i) {
+#ifdef WITHOUT_WITHDRAWING_THE_MARK
+    replica[i].is_whole = replica[i].parted_in != 0
+#else
+    replica[i].is_whole = replica[i].parted_in == 1 + INCARNATION(replica[i].incarnations, i)
+#endif
+}
+
+/* A witness keeps the highest of each number that it is told, and answers with all of them. */
+inline ask_witness(i, w, is_lost) {
+    witness[w].term = (replica[i].term > witness[w].term -> replica[i].term : witness[w].term);
+#ifndef WITHOUT_INCARNATIONS_AT_WITNESSES
+    witness[w].incarnations = witness[w].incarnations | replica[i].incarnations;
+#endif
+    for (m : 0 .. MACHINES - 1) {
+        find_ticket(replica[i].position, m);
+        if
+        :: replica[i].leaving & BIT(m) && ticket > witness[w].left_out[m] -> witness[w].left_out[m] = ticket
+        :: else
+        fi
+    }
+    sound = replica[i].role;
+    if :: !is_lost -> arrive(i, 0, witness[w].term, witness[w].incarnations, true) :: else fi;
+    if
+    :: !is_lost && replica[i].role == sound ->
+        replica[i].witnessed = replica[i].witnessed | BIT(w);
+        for (m : 0 .. MACHINES - 1) {
+            if
+            :: RECOVERING(i) && witness[w].left_out[m] > replica[i].left_out[m] ->
+                replica[i].left_out[m] = witness[w].left_out[m]
+            :: else
+            fi
+        }
+    :: else
+    fi
+}
