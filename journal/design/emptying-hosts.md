@@ -33,3 +33,13 @@ failed it.
 Naming all the hosts in one command avoids second moves. Separate commands must still end with the rack empty. So a move
 whose target was disabled while its guest stopped picks another target, and a drain sends a busy server as soon as its
 step has ended.
+
+## A group that is left unconfirmed
+
+A fence or a restore can still leave the members in VERIFY_RESIZE, where reverting one split the group. Now no move may
+end by giving up the host where the others are for one where they are not. Members that have no choice left decide where
+that is, and those on fenced hosts do not count.
+
+Two other rules were not built. If one revert took the whole group back, it would erase what the other guests had
+written, though nobody had asked. If the first revert only forbade the others to confirm, the group would run on two hosts
+until its tenant finished. The chosen rule's cost is that a whole group goes back only after its new host is fenced.

@@ -11,7 +11,9 @@ from skerry.node.repair import emptying
 from skerry.runtime import batches
 from skerry.runtime.errors import Conflict
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, HOST_4, Site, new_flavor
+from tests.compute.test_adoption import go_back
 from tests.compute.test_placement import begin_member, new_group
+from tests.compute.test_restore import back_up
 from tests.operations.simulated import Office
 
 
@@ -170,12 +172,49 @@ def unconfirmed_group(site):
     return ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each member's move ends by itself")
 def test_reverting_one_members_move_does_not_split_its_group(site):
     ids = unconfirmed_group(site)
     site.admin.act(ids[0], "confirmResize"), site.admin.act(ids[1], "revertResize")
     site.world.run_for(10)
     assert len(running_on(site, ids)) == 1
+
+
+def test_no_member_goes_back_while_the_others_await_confirmation(site):
+    ids = unconfirmed_group(site)
+    assert b"Confirm its move" in site.admin.act(ids[0], "revertResize").expect(409).body
+    site.admin.destroy(ids[1]).expect(204)
+    site.admin.act(ids[0], "revertResize").expect(202)
+    site.world.run_for(10)
+    assert running_on(site, ids) == {HOST_1}
+
+
+def test_an_unconfirmed_group_goes_back_whole_from_a_fenced_host(site):
+    ids = unconfirmed_group(site)
+    site.change(HOST_2, fenced=True)
+    for each in ids:
+        site.admin.act(each, "revertResize").expect(202)
+        site.world.run_for(10)
+        if each == ids[0]:
+            with pytest.raises(Conflict, match="affinity"):
+                site.change(HOST_2, fenced=False)
+    assert running_on(site, ids) == {HOST_1}
+
+
+@pytest.mark.parametrize("stage", ["leaving_together", "arriving_together", "checking"])
+@pytest.mark.parametrize("goes_on_s", [0, 1.2])
+@pytest.mark.parametrize("first", [0, 1])
+def test_no_choice_splits_a_group_whose_move_a_restore_interrupted(site, stage, goes_on_s, first):
+    ids = group_on(site, HOST_1, "c1", "c2")
+    site.misbehave(boot_ms=1000, change_ms=1000)
+    site.run(site.hosts.drain(None, site.host(HOST_1)))
+    site.world.run_until(lambda: site.store.get(Server, ids[0]).move.stage == stage)
+    backup = back_up(site)
+    site.world.run_for(goes_on_s)
+    go_back(site, backup)
+    for each, action in (ids[first], "revertResize"), (ids[1 - first], "confirmResize"):
+        site.admin.act(each, action).expect(202, 204, 409)
+        site.world.run_for(10)
+        assert len({site.host_of(each) for each in ids}) == 1
 
 
 def test_a_group_keeps_its_new_disks_if_their_host_is_fenced_as_it_starts_there(site):

@@ -8,7 +8,8 @@ A restore may forget that fence. The group then takes no new member until moves 
 from collections.abc import Iterator
 from itertools import chain
 
-from skerry.compute.claims import host_named, is_declared_off
+from skerry.compute.claims import host_named, hosts_of, is_declared_off
+from skerry.compute.servers.lifecycle import DELETING
 from skerry.directory import log
 from skerry.mapper import Reader
 from skerry.models.directory import ServerGroup
@@ -98,6 +99,36 @@ def check_may_build(reader: Reader, server: Server, host: str) -> None:
             f"Instance {server.id} has no guest, and one on its host would break its group's "
             f"{rule.policy} policy. Nothing was done. Delete it, and launch another."
         )
+
+
+def check_may_end_move(reader: Reader, server: Server, kept: str, given_up: str) -> None:
+    """Before a confirmation or a revert. Neither may take a member from its group's host."""
+    rule = server.group
+    if rule is None or rule.policy != "affinity" or is_deleted(reader, rule):
+        return
+    hosts = _hosts_of_others(reader, rule, server.id)
+    if given_up in hosts and kept not in hosts:
+        instead = "Revert" if kept == server.host else "Confirm"
+        raise Conflict(
+            f"That would leave instance {server.id} on another host than the rest of its affinity "
+            f"group. Nothing was done. {instead} its move instead."
+        )
+
+
+def _hosts_of_others(reader: Reader, rule: GroupRule, server_id: str) -> set[str]:
+    """The working hosts of the members that have no choice left, or else of those that have."""
+    settled: set[str] = set()
+    unconfirmed: set[str] = set()
+    for claim, member in reader.query(Claim).where(group_id=rule.id).join("server_id", Server):
+        move, host = member.move, member.host
+        if move and move.confirms_itself and reader.row(Claim, move.target, member.id):
+            host = move.target
+        binds = claim.host == host and member.id != server_id and member.task != DELETING
+        if binds and not is_declared_off(reader, host_named(reader, claim.host)):
+            (unconfirmed if len(hosts_of(member)) > 1 and not member.task else settled).add(
+                claim.host
+            )
+    return settled or unconfirmed
 
 
 def left_behind(reader: Reader, host: str) -> list[str]:

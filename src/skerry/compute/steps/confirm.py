@@ -4,6 +4,7 @@ A confirmation begins by asking the new host whether it still has its copy.
 """
 
 from skerry.compute import claims
+from skerry.compute.server_groups import groups
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (
     Answer,
@@ -42,6 +43,7 @@ def start(tx: Transaction, books: Books, server: Server) -> Server:
     move = move_of(server)
     if move.source != move.target:
         require_up(tx, server, move.target)
+        groups.check_may_end_move(tx, server, move.target, move.source)
     tx.delete(UnconfirmedResize(server_id=server.id))
     if move.source == move.target:
         return end_move(tx, books, server, move.target, move.new_flavor)

@@ -4,6 +4,7 @@ A revert that fails leaves both copies as they were, even if their hosts are fen
 """
 
 from skerry.compute import claims
+from skerry.compute.server_groups import groups
 from skerry.compute.servers import left_copies
 from skerry.compute.steps import confirm, found
 from skerry.compute.steps.books import Books
@@ -38,6 +39,7 @@ def start(tx: Transaction, books: Books, server: Server) -> Server:
         tx.delete(UnconfirmedResize(server_id=server.id))
         return restart_at_source(tx, starting(server, "revert"))
     confirm.require_up(tx, server, move.source)
+    groups.check_may_end_move(tx, server, move.source, move.target)
     tx.delete(UnconfirmedResize(server_id=server.id))
     return instructed(tx, turned(server), TURNING, move.target, "stopped")
 
