@@ -1,5 +1,7 @@
 # A site's restore changed its usage reports
 
+[A later design](../design/usage-gaps.md) supersedes what this entry leaves open.
+
 A host now keeps a server's earlier spans and the time of its delete, so a restore changes no line of a server that the
 backup or a host has. A server that came and went since the backup is still forgotten.
 

@@ -131,6 +131,23 @@ def test_deletes_outlive_their_process_a_torn_line_and_a_full_file(tmp_path, mon
     assert len(list(tmp_path.iterdir())) == 2
 
 
+def test_a_host_knows_how_far_a_torn_line_or_a_dropped_file_may_reach(tmp_path):
+    log = DeleteLog(path := tmp_path / "deletes")
+
+    def lacks_to():
+        list(log.after(0))
+        return log.lacks_to
+
+    log.add([Deleted("a", 3)])
+    assert lacks_to() == 0
+    path.replace(log.paths[0])
+    assert lacks_to() == 3
+    path.write_bytes(b'["torn')
+    assert lacks_to() == float("inf")
+    log.add([Deleted("b", 7)])
+    assert lacks_to() == 7
+
+
 def test_deletes_that_a_disk_refused_are_saved_with_the_next(tmp_path):
     path, told = tmp_path / "later" / "deletes", [Deleted("a", 1), Deleted("b", 2)]
     (log := DeleteLog(path)).add(told[:1])

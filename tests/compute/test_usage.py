@@ -115,8 +115,8 @@ def test_what_ends_during_a_cut_and_a_crash_is_billed_to_that_moment(fleet):
     fleet.cut("site-003")
     fleet.world.run_for(10)
     inside.destroy(server_id).expect(204)
-    inside.wait_for(server_id, "DELETED")
     lived_s = fleet.world.now - began_at
+    inside.wait_for(server_id, "DELETED")
     fleet.leader("site-003").power_off()
     fleet.world.run_for(30)
     fleet.heal()
@@ -142,6 +142,9 @@ def test_a_server_that_a_restore_forgot_is_billed_once_from_its_launch(fleet):
         "boot 2 backup revertResize",
         "boot 2 confirmResize backup 4 confirmResize 2 confirmResize",
         "backup boot 2 confirmResize 4 confirmResize",
+        "backup boot 2 confirmResize 4 revertResize delete",
+        "backup boot 2 delete",
+        "boot delete backup",
         "boot backup delete",
         "boot 2 confirmResize backup delete",
         "boot backup 2 confirmResize delete",
@@ -151,7 +154,6 @@ def test_a_restore_changes_no_line_of_a_server_that_the_backup_or_a_host_has(fle
     check_lines_through_restore(fleet, story)
 
 
-@pytest.mark.xfail(strict=True, reason="no host keeps the usage of a server that is gone")
 def test_a_restore_keeps_the_usage_of_a_server_that_came_and_went_since_the_backup(fleet):
     check_lines_through_restore(fleet, "backup boot delete")
 

@@ -4,8 +4,8 @@ Only a restore reads them, so none is kept in memory (journal/bugs/restore-undid
 """
 
 import logging
+import math
 from collections.abc import Iterator
-from contextlib import suppress
 from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO
@@ -34,10 +34,15 @@ class DeleteLog:
         self._unsaved: list[Deleted] = []
         # The size at which the file's deletes are next counted, as their lengths differ.
         self._count_at = 0
+        # As of the last reading: deletes up to this revision may be missing.
+        self.lacks_to: float = 0
+        self._dropped_to = 0
 
     def add(self, deletes: list[Deleted]) -> None:
         """What a full disk refuses is saved with the next, as a delete makes room."""
         self._unsaved += deletes
+        for dropped in self._unsaved[:-MAX_UNSAVED]:
+            self._dropped_to = max(self._dropped_to, dropped.revision)
         del self._unsaved[:-MAX_UNSAVED]
         if not (self.paths and self._unsaved):
             return
@@ -57,11 +62,30 @@ class DeleteLog:
 
     def after(self, revision: int) -> Iterator[list[Deleted]]:
         """In batches that suit one call. A batch is quick to read, and may be empty."""
+        # The older file may have replaced another.
+        follows_hole = any(path.exists() for path in self.paths[:1])
+        self.lacks_to = self._dropped_to
+        for batch in self._read():
+            for each in batch:
+                if each and follows_hole:
+                    self.lacks_to = max(self.lacks_to, each.revision)
+                follows_hole = each is None
+            yield [each for each in batch if each and each.revision > revision]
+        if follows_hole:
+            self.lacks_to = math.inf
+
+    def _read(self) -> Iterator[list[Deleted | None]]:
+        """None stands for whatever cannot be read."""
         lines = _encode(self._unsaved)
         for path in self.paths:
-            with suppress(OSError), path.open("rb") as file:
-                yield from _batches(file, revision)
-        yield from _batches(BytesIO(lines), revision)
+            try:
+                with path.open("rb") as file:
+                    yield from _batches(file)
+            except FileNotFoundError:
+                pass
+            except OSError:
+                yield [None]
+        yield from _batches(BytesIO(lines))
 
 
 def _count(path: Path) -> int:
@@ -69,10 +93,13 @@ def _count(path: Path) -> int:
         return sum(part.count(b"]\n") for part in iter(lambda: file.read(1 << 20), b""))
 
 
-def _batches(file: BinaryIO, revision: int) -> Iterator[list[Deleted]]:
+def _batches(file: BinaryIO) -> Iterator[list[Deleted | None]]:
     while lines := file.readlines(BATCH_BYTES):
-        batch = []
-        for line in filter(bytes.strip, lines):
-            with suppress(msgspec.DecodeError, UnicodeDecodeError):
-                batch.append(_decode(line))
-        yield [each for each in batch if each.revision > revision]
+        yield [_parsed(line) for line in lines if line.strip()]
+
+
+def _parsed(line: bytes) -> Deleted | None:
+    try:
+        return _decode(line)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None

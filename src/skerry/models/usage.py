@@ -38,6 +38,30 @@ class UsageSum(Record, kw_only=True, frozen=True):
     moment: tuple[str, ...]
 
 
+@model("usage_lapse", home="site", key=("restored_at",))
+class Lapse(Record, kw_only=True, frozen=True):
+    """What one restore, or one loss of writes, made the site forget."""
+
+    restored_at: int
+    # The backup had seen no delete end that was asked for after this revision.
+    after: int
+    # From the backup's last change to a server, until the restore.
+    since_ms: int
+    until_ms: int
+    # Some of its use may be lost for good.
+    is_short: bool = False
+    # The site still has the `EndedUse` rows, without which it might count a server twice.
+    is_open: bool = True
+
+
+@model("ended_use", home="site", key=("server_id",))
+class EndedUse(Record, kw_only=True, frozen=True):
+    """All the use of this server is stored, though a host may yet tell of its delete."""
+
+    server_id: str
+    ended_at: int
+
+
 @model("site_user", home="region", key=("site", "project_id"))
 class SiteUser(Record, kw_only=True, frozen=True):
     """A project that has had a server at a site of this region.

@@ -98,7 +98,13 @@ async def _answer(call: Call, project_id: str | None) -> Response:
     if report.has_more and call.version >= 40:
         body[f"{name}_links"] = next_link(request, report.lines[-1].span.server_id)
     age_ms = at_most_ms(clock.monotonic() - began_at)
-    return aged_response(request, body, Freshness(age_ms, unavailable_sites=tuple(report.silent)))
+    lacking = tuple(sorted({*report.silent, *(site for site, _, _ in report.gaps)}))
+    gaps = {"usage_gaps": [_shown_gap(*gap) for gap in report.gaps]} if report.gaps else {}
+    return aged_response(request, body | gaps, Freshness(age_ms, unavailable_sites=lacking))
+
+
+def _shown_gap(site: str, start_ms: int, end_ms: int) -> dict[str, str]:
+    return {"site": site, "start": show_exact_time(start_ms), "end": show_exact_time(end_ms)}
 
 
 async def _require_exact(call: Call, project_id: str | None, report: Report) -> None:
@@ -108,6 +114,13 @@ async def _require_exact(call: Call, project_id: str | None, report: Report) -> 
         raise Invalid(
             f"The usage from {start} to {end} is kept only as one sum, so a report cannot start or "
             "end between those times. Give one of them instead."
+        )
+    if report.gaps and (wants_every_site(request) or not wants_ages(request)):
+        site, start, end = _shown_gap(*report.gaps[0]).values()
+        raise Unavailable(
+            f"The report may lack usage at {site} from {start} to {end}. That site lost its "
+            "records of this time, and its hosts have not given all of them back. Ask for another "
+            "period or availability_zone, or send freshness=true to get what is known."
         )
     if wants_every_site(request):
         missed = set(report.silent)

@@ -58,7 +58,7 @@ class Deleted(msgspec.Struct, frozen=True, array_like=True, gc=False):
     may_have_copy: bool = False
     # When it was deleted, by its site's clock.
     at_ms: int | None = None
-    # Its use of each flavor, if it had several.
+    # Its use of each flavor.
     used: tuple[UsedSpan, ...] = ()
 
 
@@ -89,6 +89,8 @@ class Inventory(msgspec.Struct, frozen=True):
     unrecorded: tuple[str, ...] = ()
     # The revision of each keepsake that it has, by its server.
     keepsakes: dict[str, int] = {}
+    # Its agent has told every delete that the welcome asked for. One of 0.6.0 keeps none.
+    has_told_all: bool = False
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -126,18 +126,14 @@ class Adoption:
         return {deletions.server_of(each).id for each in deletions.recorded_after(tx, since)}
 
     def _revive(self, kept: Kept, guest: Guest) -> None:
-        tx, server = self._tx, kept.server
+        tx, server = self._tx, meter.as_revived(self._tx, kept.server, kept.used)
         for claim, _ in unknown_copies(tx, server.id):
             self._books.strays.supersede(tx, claim)
         bare = replace(server, status="ERROR", power="absent", task=None, generation=0, move=None)
         bare = replace(attachments.release(tx, bare), host=None, left_on=(), silent_host=None)
         bare = replace(bare, found_size=None, found_shape=None, group=self._group_of(server))
-        # Its host is usually sent the record before the boot, which is far nearer than today.
-        bare = replace(bare, launched_at=server.launched_at or server.created_at)
         tx.put(take_back(tx, self._with_setup(bare, kept), server).stamped(tx.now_ms))
         self._books.quota.charge(tx, server.project_id, bare.charge)
-        for span in kept.used:
-            tx.put(span)
         if kept.key:
             held = tx.get(LaunchKey, server.project_id, kept.key.key)
             key = held if held and held.reservation_id == kept.key.reservation_id else kept.key

@@ -58,8 +58,7 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
 
 
 def delete_of(reader: Reader, server: Server, revision: int, may_have_copy: bool) -> Deleted:
-    last = meter.span_of(server, server.updated_at) if server.flavor_since else None
-    used = (*meter.earlier_spans(reader, server), replace(last, was_deleted=True)) if last else ()
+    used = meter.final_spans(reader, server)
     return Deleted(server.id, revision, may_have_copy, server.updated_at, used)
 
 

@@ -27,8 +27,10 @@ def was_told(reader: Reader, server: Server) -> bool:
 
 
 def matters(reader: Reader, deleted: Deleted) -> bool:
-    """Most servers that a host names came and went since the backup."""
-    return deleted.may_have_copy or reader.row(Server, deleted.server_id) is not None
+    """A host also names deletes that the backup has, or that have been told already."""
+    if deleted.may_have_copy or reader.row(Server, deleted.server_id):
+        return True
+    return bool(deleted.used) and meter.is_forgotten(reader, deleted.server_id, deleted.revision)
 
 
 def redo(tx: Transaction, books: Books, hosts: list[str], told: list[Deleted]) -> list[Deleted]:
@@ -41,7 +43,9 @@ def redo(tx: Transaction, books: Books, hosts: list[str], told: list[Deleted]) -
             continue
         if deleted.may_have_copy:
             tx.put(RecalledDelete(server_id=deleted.server_id))
-        if server and deleted.at_ms is not None:
+        if server is None:
+            meter.recall(tx, deleted.server_id, deleted.used, deleted.revision)
+        elif deleted.at_ms is not None:
             server = tx.put(
                 meter.as_deleted(tx, server, deleted.used, deleted.at_ms).stamped(tx.now_ms)
             )

@@ -12,6 +12,7 @@ from skerry.compute.site.settings import may_hide_guests, next_serial, region_do
 from skerry.compute.steps import engine
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import is_awaited
+from skerry.compute.usage import lapses
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.fencing import Bmc
 from skerry.models.hosts import (
@@ -196,6 +197,7 @@ def remove(tx: Transaction, name: str) -> None:
         tx.delete(bmc)
     tx.delete(HostImages(host=name))
     tx.delete(HostLayout(host=name, layout=Layout(())))
+    lapses.note_short(tx, host)
     tx.delete(host)
 
 

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from sortedcontainers import SortedDict
 
 from skerry.compute.site.settings import require_all_known
+from skerry.compute.usage import lapses
 from skerry.compute.usage.meter import span_of
 from skerry.compute.usage.sums import HOUR_MS, NOTHING, Amounts, Tally, plus, size_of, times
 from skerry.directory import Tokens
@@ -49,6 +50,8 @@ class Share(Struct, frozen=True, array_like=True):
     has_more: bool
     # The period of a sum that the report's start or end would cut in two.
     split: tuple[int, int] | None
+    # The periods that touch the report's, and of which a restore may have lost some use.
+    gaps: list[tuple[int, int]]
 
 
 SHARE = Method[Question, Share]("usage.share", Question, Share, may_shed=True)
@@ -98,7 +101,8 @@ class _Count:
             for project_id, total in self._totals.items()
         }
         lines = [line for of_server in self._lines.values() for line in of_server]
-        return Share(hours, lines, self._left_out is not None, self._split)
+        gaps = lapses.gaps(self._reader, self._question.start_ms, self._question.end_ms)
+        return Share(hours, lines, self._left_out is not None, self._split, gaps)
 
     def _add_sum(self, row: UsageSum) -> None:
         start_ms, end_ms, tally = self._question.start_ms, self._question.end_ms, Tally.of(row)

@@ -3,9 +3,11 @@
 from collections.abc import Sequence
 
 from skerry.compute import claims
+from skerry.compute.servers.lifecycle import DELETING
+from skerry.compute.usage import lapses
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.servers import Server, ServerFlavor, Shape
-from skerry.models.usage import UsedSpan
+from skerry.models.usage import EndedUse, Lapse, UsageSum, UsedSpan
 
 # A host keeps so many of a server's earlier spans, for a restore of its site.
 SPANS_KEPT = 16
@@ -20,7 +22,7 @@ def span_of(server: Server, until_ms: int) -> UsedSpan | None:
     flavor, started_at = server.flavor, server.flavor_since or server.launched_at
     return UsedSpan(
         project_id=server.project_id,
-        ended_at=max(until_ms, started_at),
+        ended_at=max(server.delete_asked_at or until_ms, started_at),
         server_id=server.id,
         started_at=started_at,
         name=server.name,
@@ -37,9 +39,22 @@ def metered(tx: Transaction, server: Server) -> Server:
         tx.put(span)
         server = replace(server, flavor_since=span.ended_at)
         claims.touch(tx, server)
+    if server.task == DELETING and server.delete_asked_at is None:
+        server = replace(server, delete_asked_at=tx.now_ms)
     if server.status == "DELETED" and (span := span_of(server, tx.now_ms)):
         tx.put(span)
+        lapse = tx.last(Lapse) if tx.restored_at else None
+        if lapse and lapse.is_open and server.created_at <= lapse.until_ms:
+            tx.put(EndedUse(server_id=server.id, ended_at=span.ended_at))
     return server
+
+
+def final_spans(reader: Reader, server: Server) -> tuple[UsedSpan, ...]:
+    """The latest of a server whose delete has been asked for, with the one that this ends."""
+    if server.flavor_since == _ENDED and (ended := reader.get(EndedUse, server.id)):
+        return earlier_spans(reader, replace(server, flavor_since=ended.ended_at))
+    last = span_of(server, server.updated_at)
+    return (*earlier_spans(reader, server), replace(last, was_deleted=True)) if last else ()
 
 
 def earlier_spans(reader: Reader, server: Server) -> tuple[UsedSpan, ...]:
@@ -71,9 +86,56 @@ def as_kept(
 
 def as_deleted(tx: Transaction, stored: Server, spans: Sequence[UsedSpan], at_ms: int) -> Server:
     """After a restore: the stored server, whose use ended with a delete that a host recalls."""
-    gone = stored if spans else replace(stored, status="DELETED")
-    _caught_up(tx, gone, spans, at_ms)
+    if stored.flavor_since != _ENDED:
+        _caught_up(tx, stored if spans else replace(stored, status="DELETED"), spans, at_ms)
+        tx.put(EndedUse(server_id=stored.id, ended_at=spans[-1].ended_at if spans else at_ms))
     return replace(stored, flavor_since=_ENDED)
+
+
+def as_revived(tx: Transaction, kept: Server, spans: Sequence[UsedSpan]) -> Server:
+    """After a restore: a server that only its host had a record of."""
+    # Its host is usually sent the record before the boot, which is far nearer than today.
+    server = replace(kept, launched_at=kept.launched_at or kept.created_at)
+    if ended := tx.get(EndedUse, kept.id):
+        return replace(server, flavor_since=_ENDED if kept.task == DELETING else ended.ended_at)
+    _store(tx, spans, kept.launched_at or 0)
+    return server
+
+
+def is_forgotten(reader: Reader, server_id: str, deleted_by: int) -> bool:
+    """Whether a restore took the use of a server that has no record, and no host has told it."""
+    return not reader.row(EndedUse, server_id) and lapses.that_lost(reader, deleted_by) is not None
+
+
+def recall(tx: Transaction, server_id: str, spans: Sequence[UsedSpan], deleted_by: int) -> None:
+    """After a restore: store the use of a server that came and went since the backup."""
+    spans, lapse = [s for s in spans if s.server_id == server_id], lapses.that_lost(tx, deleted_by)
+    if not (spans and lapse) or tx.row(EndedUse, server_id):
+        return
+    # An older backup may have been restored before this one, and the server deleted once more.
+    if spans[0].started_at <= lapse.since_ms and _may_be_stored(tx, spans[0]):
+        return
+    if lapse.is_open:
+        _store(tx, spans, lapse.since_ms)
+        tx.put(EndedUse(server_id=server_id, ended_at=spans[-1].ended_at))
+    else:
+        tx.put(lapse, is_short=True)
+
+
+def _may_be_stored(reader: Reader, span: UsedSpan) -> bool:
+    later = reader.query(UsedSpan).where(project_id=span.project_id, ended_at__gt=span.started_at)
+    sums = reader.query(UsageSum).where(project_id=span.project_id)
+    return any(row.last_at > span.started_at for row in sums) or any(
+        each.server_id == span.server_id for each in later
+    )
+
+
+def _store(tx: Transaction, spans: Sequence[UsedSpan], known_to_ms: int) -> None:
+    """A host keeps only the latest, which may not reach back to what the site knows."""
+    if len(spans) >= SPANS_KEPT and spans[0].started_at > known_to_ms:
+        lapses.note_untold(tx, known_to_ms, spans[0].started_at)
+    for span in spans:
+        tx.put(span)
 
 
 def _caught_up(tx: Transaction, stored: Server, spans: Sequence[UsedSpan], until_ms: int) -> Server:
@@ -81,6 +143,8 @@ def _caught_up(tx: Transaction, stored: Server, spans: Sequence[UsedSpan], until
     own = (s for s in spans if (s.project_id, s.server_id) == (stored.project_id, stored.id))
     lost = [span for span in own if span.started_at >= (stored.flavor_since or 0)]
     first = span_of(stored, min(lost[0].started_at if lost else until_ms, tx.now_ms))
-    for span in [first, *lost] if first and first.ended_at > first.started_at else lost:
-        tx.put(span)
+    is_whole_life = not stored.flavor_since and 0 < len(lost) < SPANS_KEPT
+    if first and first.ended_at > first.started_at and not is_whole_life:
+        tx.put(first)
+    _store(tx, lost, stored.flavor_since or stored.launched_at or 0)
     return replace(stored, flavor_since=until_ms)

@@ -29,6 +29,8 @@ class Report(NamedTuple):
     silent: list[str]
     # Those of the silent sites whose regions cannot say that the project never used them.
     missed: list[str]
+    # A site, and a period of which it may have lost some use.
+    gaps: list[tuple[str, int, int]]
 
 
 async def gather(homes: Homes, question: Question, sites: list[str]) -> Report:
@@ -58,7 +60,8 @@ async def gather(homes: Homes, question: Question, sites: list[str]) -> Report:
     totals = {project: tuple(map(fsum, zip(*each, strict=True))) for project, each in parts.items()}
     split = next((share.split for share in heard if share.split), None)
     silent, missed = ([site for site in some if site not in shares] for some in (sites, needed))
-    return Report(totals, *_page(heard, question.servers), split, silent, missed)
+    gaps = sorted((site, *gap) for site, share in shares.items() for gap in share.gaps)
+    return Report(totals, *_page(heard, question.servers), split, silent, missed, gaps)
 
 
 async def _needed(homes: Homes, project_id: str | None, late: list[str]) -> list[str]:

@@ -1,0 +1,136 @@
+"""After a site has gone back, a usage report is whole, or it names the site and the gap."""
+
+import pytest
+
+from skerry.agent.deletes import DeleteLog
+from skerry.compute.agents import host_identity
+from skerry.compute.usage import lapses, meter, sums, upkeep
+from skerry.models.usage import EndedUse, UsedSpan
+from tests.compute.sites import HOST_1, HOST_2
+from tests.compute.test_adoption import go_back
+from tests.compute.test_recalled_deletes import boot, delete, fence
+from tests.compute.test_restore import back_up
+from tests.compute.test_restored_guests import do, migrate
+from tests.compute.test_usage import ALWAYS, between, core_seconds, live, now_ms, report, rows
+from tests.quota.test_mistaken_vouch import vouch_after
+
+
+@pytest.fixture(params=["lines", "sums"])
+def site(make_site, monkeypatch, request):
+    if request.param == "sums":
+        monkeypatch.setattr(sums, "MAX_SPANS", 0)
+        monkeypatch.setattr(upkeep, "CHANGES_A_LOOK", 1)
+    return make_site(hosts=3)
+
+
+def use(site, server_id=None, moves=False):
+    server_id = server_id or boot(site)
+    site.world.run_for(10)
+    if moves:
+        migrate(site, server_id, HOST_2)
+    delete(site, server_id)
+    site.world.run_for(3)
+    return pytest.approx(core_seconds(site.admin), abs=0.1)
+
+
+def at_leader(site, work):
+    leader = site.fleet.leader(site.name)
+
+    async def run():
+        await work(leader.program.homes)
+
+    leader.run(run())
+
+
+def test_each_server_counts_once_whichever_backups_are_restored_in_turn(site):
+    use(site)
+    old = boot(site)
+    backups = [back_up(site)]
+    use(site, old, moves=True), use(site, moves=True)
+    backups.append(back_up(site))
+    for number in (0, 0, 1, 2, 0, 4):
+        total = use(site)
+        go_back(site, backups[number])
+        assert core_seconds(site.admin) == total
+        assert len(rows(site.fleet, UsedSpan)) <= sums.MAX_SPANS
+        backups.append(back_up(site))
+
+
+def test_a_delete_that_was_under_way_counts_once_and_not_until_the_restore(site):
+    ids = [boot(site)]
+    early = back_up(site)
+    ids.append(boot(site))
+    site.world.run_for(10)
+    site.misbehave(remove_ms=5000)
+    for each in ids:
+        site.admin.destroy(each).expect(204)
+    total = pytest.approx(core_seconds(site.admin), abs=0.1)
+    site.world.run_for(1)
+    for backup in early, back_up(site):
+        go_back(site, backup)
+        assert core_seconds(site.admin) == total
+
+
+def test_a_mistaken_vouch_loses_no_usage(fleet):
+    vouch_after(
+        fleet, lambda: live(fleet.tenant.at("site-001"), 10, site="site-003"), group="site-003"
+    )
+    fleet.world.run_for(30)
+    assert fleet.leader("site-003").program.homes.local.restored_at
+    assert core_seconds(fleet.tenant) == pytest.approx(10, abs=0.5)
+
+
+@pytest.mark.parametrize("fate", ["returns", "too late", "removed"])
+def test_a_gap_is_named_until_every_host_has_told_all(site, monkeypatch, fate):
+    earlier = between(0, now_ms(site.fleet))
+    use(site)
+    backup = back_up(site)
+    total = use(site)
+    site.switch_off(HOST_1)
+    go_back(site, backup)
+    site.change(HOST_1, fenced=True)
+    go_back(site, back_up(site))
+    fence(site, HOST_1)
+    assert b"may lack usage at site-001" in report(site.admin).expect(503).body
+
+    if fate == "too late":
+        monkeypatch.setattr(lapses, "OPEN_FOR_MS", 0)
+        at_leader(site, lapses.close_old)
+    elif fate == "new disk":
+        at_leader(site, lambda h: h.write_now(lambda tx: host_identity.accept_disk(tx, HOST_1)))
+    elif fate == "torn file":
+        monkeypatch.setattr(DeleteLog, "_read", lambda _: [[None]])
+    if fate == "removed":
+        site.run(site.hosts.remove(None, site.host(HOST_1)))
+    else:
+        site.switch_on(HOST_1)
+    site.world.run_for(10)
+
+    if fate == "returns":
+        assert core_seconds(site.admin) == total
+        return
+    for query in ALWAYS, f"{ALWAYS}&freshness=true&complete=true":
+        assert b"may lack usage at site-001" in report(site.admin, query).expect(503).body
+    known = report(site.admin, f"{ALWAYS}&freshness=true").expect(200).json
+    assert known["freshness"]["unavailable_sites"] == [known["usage_gaps"][0]["site"]]
+    for query in earlier, between(now_ms(site.fleet) - 5000, now_ms(site.fleet)):
+        report(site.admin, query).expect(200)
+    assert fate != "too late" or not rows(site.fleet, EndedUse)
+
+
+@pytest.mark.parametrize("is_in_the_backup", [True, False])
+@pytest.mark.parametrize("is_deleted", [True, False])
+def test_more_resizes_than_a_host_keeps_are_a_gap(
+    make_site, monkeypatch, is_in_the_backup, is_deleted
+):
+    monkeypatch.setattr(meter, "SPANS_KEPT", 2)
+    backup = back_up(site := make_site())
+    server_id = boot(site)
+    backup = back_up(site) if is_in_the_backup else backup
+    for flavor in "c2", "c4", "c2":
+        do(site, server_id, "resize", {"flavorRef": flavor}, "VERIFY_RESIZE")
+        do(site, server_id, "confirmResize")
+    if is_deleted:
+        delete(site, server_id)
+    go_back(site, backup)
+    assert b"may lack usage" in report(site.admin).expect(503).body
