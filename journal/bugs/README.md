@@ -201,6 +201,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [Small breaks of the API's rules](small-api-rules.md)
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
+- [Ports that a restore brought back were not counted](restored-ports-were-not-counted.md)
 - [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
 - [Stolen keys reached far](stolen-keys-reach-far.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
