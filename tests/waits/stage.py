@@ -105,9 +105,14 @@ class Stage:
     ) -> int | str:
         """How many it made with only those to wait for, or why it did not end within `most`."""
 
+        def is_of_one_region(choice: tuple[list[str], ...]) -> bool:
+            named = zip(waits_for, choice, strict=True)
+            return len({names[0] for who, names in named if who in ("keepers", "trustees")}) < 2
+
         def count() -> int | str:
             trial = prepare(self)
-            *choices, last = product(*(self._choices(who, trial) for who in waits_for))
+            every = product(*(self._choices(who, trial) for who in waits_for))
+            *choices, last = filter(is_of_one_region, every)
             for choice in choices:
                 if isinstance(outcome := _in_a_fork(partial(self._run, trial, choice, most)), int):
                     return outcome
