@@ -80,7 +80,7 @@ def test_a_mistaken_vouch_loses_no_usage(fleet):
     assert core_seconds(fleet.tenant) == pytest.approx(10, abs=0.5)
 
 
-@pytest.mark.parametrize("fate", ["returns", "too late", "removed"])
+@pytest.mark.parametrize("fate", ["returns", "too late", "removed", "new disk", "torn file"])
 def test_a_gap_is_named_until_every_host_has_told_all(site, monkeypatch, fate):
     earlier = between(0, now_ms(site.fleet))
     use(site)

@@ -41,6 +41,7 @@ from skerry.compute.site import hosts, silence
 from skerry.compute.site.settings import has_forgotten, settings_of
 from skerry.compute.site.standing import ASKS_AGAIN_S, RETURNS_S, Contact
 from skerry.compute.steps.books import Books
+from skerry.compute.usage import lapses
 from skerry.directory import Tokens
 from skerry.listing import deletions
 from skerry.mapper import Homes, Parked, Postponed, RecordChange, Transaction, replace
@@ -348,6 +349,9 @@ class Sessions:
 
         def reconcile(tx: Transaction) -> tuple[list[Guest], list[Pair]]:
             self._session(peer, session.number)
+            record = hosts.existing(tx, host)
+            if record.accepted_at or not inventory.has_told_all:
+                lapses.note_short(tx, record)
             left = to_compare(tx, host, inventory.guests) if pairs is None else pairs
             compared = self._reconciler.reconcile(
                 tx, host, left, session.revision, inventory.unfinished, kept
