@@ -14,7 +14,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cached_property
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from simulation.world.loop import Loop, Timeline
 from skerry.net.channel import MESSAGE
@@ -266,6 +267,14 @@ class SimulatedNetwork:
     @cached_property
     def key(self) -> Ed25519PrivateKey:
         return certified_key(self.identity.name, self.identity.generation)
+
+    @property
+    def credential(self) -> bytes:
+        return msgspec.msgpack.encode(self.identity)
+
+    def holder_of(self, credential: bytes) -> tuple[Identity, Ed25519PublicKey]:
+        holder = msgspec.msgpack.decode(credential, type=Identity)
+        return holder, certified_key(holder.name, holder.generation).public_key()
 
     def listen_for_datagrams(self, address: str, take: Callable[[bytes], bool]) -> None:
         self.internet.datagram_ports[address] = (self, take)

@@ -14,7 +14,7 @@ from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Group, Identity, Member, Topology
 from skerry.runtime import real_runtime
-from skerry.runtime.errors import Forbidden, OutcomeUnknown, Unavailable
+from skerry.runtime.errors import Forbidden, Invalid, OutcomeUnknown, Unavailable
 
 WHO = Method("who", bytes, tuple[str, int])
 SERVER = Identity("site", "a", "a/1")
@@ -64,6 +64,23 @@ def ask(tmp_path, dates, monkeypatch):
             await asyncio.sleep(0)
 
     return lambda *arguments, **options: uvloop.run(call(*arguments, **options))
+
+
+def test_a_stored_certificate_counts_only_under_an_authority_of_the_fleet(tmp_path):
+    old, new, key = Authority.create(), Authority.create(), Ed25519PrivateKey.generate()
+    (tmp_path / "ca").write_bytes(new.certificate_pem + old.certificate_pem)
+    (tmp_path / "cert").write_bytes(old.issue(SERVER, key.public_key()))
+    (tmp_path / "key").write_bytes(key_to_pem(key))
+    network = TlsNetwork(tmp_path / "ca", tmp_path / "cert", tmp_path / "key")
+    outdated = network.credential
+    assert network.holder_of(outdated) == (SERVER, key.public_key())
+    (tmp_path / "ca").write_bytes(new.certificate_pem)
+    namesake = Authority(key, new.certificate_pem)
+    (tmp_path / "cert").write_bytes(namesake.issue(SERVER, key.public_key()))
+    network.reload()
+    for credential in (outdated, network.credential, outdated[:-1], b""):
+        with pytest.raises(Invalid):
+            network.holder_of(credential)
 
 
 def test_the_server_learns_who_calls_and_a_large_frame_arrives(ask):

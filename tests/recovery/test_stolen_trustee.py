@@ -1,4 +1,4 @@
-"""What a thief with one trustee's key can make a restored region believe."""
+"""A thief with one trustee's key cannot change what a restored region takes back."""
 
 from types import SimpleNamespace
 
@@ -7,34 +7,91 @@ import pytest
 from skerry.mapper import decode_record, encode_record, replace
 from skerry.models.plans import StoredPlan
 from skerry.models.recovery import Deposit, DepositedRow
+from skerry.recovery.deposits import trustee
+from skerry.recovery.deposits.seals import Digest, seal
+from skerry.runtime.errors import Conflict
 from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import SSH, Neutron
 
-STOLEN, RULE = "site-003", "security_group_rule"
+# Of equally full copies, the first site's is read.
+FIRST, RULE = "site-001", "security_group_rule"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A region believes its fullest copy")
-def test_one_trustee_cannot_widen_a_tenants_rule(make_fleet):
+@pytest.fixture
+def region(make_fleet):
     fleet = make_fleet(sites=4, replicas=1)
-    neutron, region = Neutron(fleet.tenant), SimpleNamespace(fleet=fleet, name=fleet.regions[0])
+    return SimpleNamespace(fleet=fleet, name=fleet.regions[0])
+
+
+def write_at(fleet, site, change):
+    async def write():
+        homes = thief.program.homes
+        await homes.write_now(lambda tx: change(tx, homes.rpc.network))
+
+    (thief := fleet.leader(site)).run(write())
+
+
+def plans_in(tx):
+    rows = [r for r in tx.query(DepositedRow) if r.key.startswith(StoredPlan.schema.primary.prefix)]
+    assert rows
+    return rows
+
+
+def widen(tx, _):
+    for row in plans_in(tx):
+        stored = decode_record(StoredPlan, row.body)
+        items = stored.plan.items
+        (rule,) = (key for key in items if getattr(items[key], "last_port", None) == 22)
+        items[rule] = replace(items[rule], last_port=65535)
+        tx.put(replace(row, body=encode_record(stored)))
+
+
+def widen_and_claim_more(tx, network):
+    widen(tx, network)
+    held = tx.query(Deposit).first()
+    tx.put(replace(held, through=held.through + 1))
+
+
+def widen_and_sign(tx, network):
+    widen_and_claim_more(tx, network)
+    digest = Digest().after((row.key, row.body) for row in tx.query(DepositedRow))
+    held = tx.query(Deposit).first()
+    tx.put(replace(held, seal=seal(network, held, digest)))
+
+
+def hide(tx, _):
+    for row in plans_in(tx):
+        tx.delete(row)
+
+
+def check_a_rule_outlives(region, theft):
+    fleet, neutron = region.fleet, Neutron(region.fleet.tenant)
     backup = back_up(region)
     rule = neutron.allow(neutron.make("security_group", name="web"), **SSH).json[RULE]
     fleet.world.run_for(30)
-
-    def forge(tx):
-        for row in tx.query(DepositedRow).all():
-            if row.key.startswith(StoredPlan.schema.primary.prefix):
-                stored = decode_record(StoredPlan, row.body)
-                items = stored.plan.items
-                items[rule["id"]] = replace(items[rule["id"]], last_port=65535)
-                tx.put(replace(row, body=encode_record(stored)))
-        held = tx.get(Deposit, region.name)
-        tx.put(replace(held, through=held.through + 1))
-
-    async def store_forgery():
-        await thief.program.homes.write_now(forge)
-
-    (thief := fleet.leader(STOLEN)).run(store_forgery())
+    theft()
     restore(region, backup)
     fleet.world.run_for(60)
     assert neutron.show(RULE, rule)["port_range_max"] == 22
+
+
+@pytest.mark.parametrize("stolen", [FIRST, "site-003"])
+@pytest.mark.parametrize("forge", [widen, widen_and_claim_more, widen_and_sign, hide])
+def test_one_trustee_cannot_change_a_tenants_rule(region, forge, stolen):
+    check_a_rule_outlives(region, lambda: write_at(region.fleet, stolen, forge))
+
+
+@pytest.mark.parametrize("is_endless", [False, True], ids=["refused", "endless"])
+def test_one_trustee_cannot_hold_up_the_reading(request, monkeypatch, is_endless):
+    def read(reader, place, honest=trustee._read):
+        if not reader.get(Deposit, "stolen"):
+            return honest(reader, place)
+        asked.append(place)
+        if is_endless:
+            return [(b"", b"")]
+        raise Conflict("No.")
+
+    monkeypatch.setattr(trustee, "_read", read)
+    region, mark, asked = request.getfixturevalue("region"), Deposit(region="stolen"), []
+    check_a_rule_outlives(region, lambda: write_at(region.fleet, FIRST, lambda tx, _: tx.put(mark)))
+    assert asked

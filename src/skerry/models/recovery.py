@@ -39,6 +39,8 @@ class Deposit(Record, kw_only=True, frozen=True):
     """The region's latest epoch. Nothing from an earlier one is stored."""
     stamp: int = 0
     """Only the leader that was last given this may change the copy."""
+    seal: bytes = b""
+    """The region's signature of `trustees`, `epoch`, `through` and the rows."""
 
 
 @model("deposited_row", home="site", key=("region", "generation", "key"))

@@ -8,8 +8,10 @@ clock can lock a machine out (see journal/design/certificate-expiry.md).
 import datetime
 import secrets
 import ssl
+from contextlib import suppress
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -53,6 +55,17 @@ def identity_in(certificate: x509.Certificate) -> Identity:
     site, name = fields.get(NameOID.LOCALITY_NAME, ""), fields.get(NameOID.COMMON_NAME, "")
     generation = certificate.serial_number >> _RANDOM_SERIAL_BITS
     return Identity(role, site, name, generation)  # type: ignore[arg-type]
+
+
+def holder_of(der: bytes, authorities: list[x509.Certificate]) -> tuple[Identity, Ed25519PublicKey]:
+    faults = (ValueError, TypeError, x509.InvalidVersion, InvalidSignature, UnsupportedAlgorithm)
+    for authority in authorities:
+        with suppress(*faults):
+            certificate = x509.load_der_x509_certificate(der)
+            certificate.verify_directly_issued_by(authority)
+            if isinstance(key := certificate.public_key(), Ed25519PublicKey):
+                return identity_in(certificate), key
+    raise Invalid("The fleet's authority did not issue that certificate.")
 
 
 class Authority:

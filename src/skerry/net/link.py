@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Protocol
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from skerry.net.topology import Identity
 
@@ -42,6 +42,13 @@ class Network(Protocol):
     @property
     def key(self) -> Ed25519PrivateKey:
         """Its certificate's."""
+
+    @property
+    def credential(self) -> bytes:
+        """Its certificate, to keep beside something that it signs."""
+
+    def holder_of(self, credential: bytes) -> tuple[Identity, Ed25519PublicKey]:
+        """Raises Invalid unless the fleet's authority issued it. It may have been revoked since."""
 
     async def listen(self, address: str, accept: Callable[[Link], None]) -> None: ...
 

@@ -9,9 +9,11 @@ from functools import partial
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from skerry.net import addresses
-from skerry.net.certificates import identity_in, ignore_dates, key_from_pem
+from skerry.net.certificates import holder_of, identity_in, ignore_dates, key_from_pem
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.link import Link
 from skerry.net.listener import Listener, share_of_files
@@ -49,7 +51,12 @@ class TlsNetwork:
         self.key = key_from_pem(self._files[2].read_bytes())
         self.certificate = x509.load_pem_x509_certificate(self._files[1].read_bytes())
         self.identity = identity_in(self.certificate)
+        self.credential = self.certificate.public_bytes(Encoding.DER)
+        self._authorities = x509.load_pem_x509_certificates(self._files[0].read_bytes())
         self._client, self._server = client, server
+
+    def holder_of(self, credential: bytes) -> tuple[Identity, Ed25519PublicKey]:
+        return holder_of(credential, self._authorities)
 
     async def listen(self, address: str, accept: Callable[[Link], None]) -> None:
         welcome = partial(self._welcome, accept)

@@ -24,12 +24,16 @@ def to_show(trustees: Sites) -> int:
 def fullest_copy(shown: Mapping[str, Deposit]) -> str | None:
     """The site that has all that ever counted, if these answers prove that one does.
 
-    A set is told that it has ended before the next begins, so no two sets have enough copies.
+    A set is told that it has ended before the next begins, so no two sets have enough copies,
+    unless a thief shows one from before the end. A later copy of another set gives that away.
     """
+    latest = max((held.through for held in shown.values() if held.trustees), default=0)
     for trustees in sorted({held.trustees for held in shown.values()}, key=lambda s: (-len(s), s)):
         sites = [site for site in trustees if site in shown and shown[site].trustees == trustees]
         if trustees and len(sites) >= to_show(trustees):
-            return max(sites, key=lambda site: shown[site].through)
+            fullest = max(sites, key=lambda site: shown[site].through)
+            if shown[fullest].through == latest:
+                return fullest
     return None
 
 

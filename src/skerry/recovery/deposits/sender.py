@@ -9,6 +9,7 @@ from skerry.mapper import Homes, Record
 from skerry.mapper.homes import StoredChange
 from skerry.models.recovery import Deposit
 from skerry.recovery.deposits.quorums import Sites
+from skerry.recovery.deposits.seals import Digest, seal, sealed_digest
 from skerry.recovery.deposits.trustee import OPEN, STORE, TIMEOUT_S, Batch, first_page, size_of
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import SkerryError, Unavailable
@@ -30,6 +31,9 @@ class Sender:
         self._homes, self._kinds, self._site, self._on_news = homes, kinds, site, on_news
         self._trustees = self._named = trustees
         self._held = Deposit(region=homes.group)
+        # What the next seal builds on. None of it rests on the trustee's word.
+        self._digest, self._epoch, self._counts = Digest(), 0, False
+        self._sealed_as = b""
         self._woken, self._must_write = asyncio.Event(), False
         self._backoff = Backoff(homes.runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
         # No copy there that counts will ever lack a change up to this revision.
@@ -51,7 +55,12 @@ class Sender:
         """A site that may have gone back has dropped its copy, and must get another."""
         if found.stamp != self._held.stamp:
             self._must_write = True
+        if self._must_write or self._is_seal_old():
             self.wake()
+
+    def _is_seal_old(self) -> bool:
+        """An earlier certificate's authority may be about to end."""
+        return self._sealed_as != self._homes.rpc.network.credential
 
     async def run(self) -> None:
         while True:
@@ -73,12 +82,17 @@ class Sender:
             self.lost_revision = max(held.fence, held.through)
             raise Unavailable(f"{self._site} has seen a later state of {homes.group}.")
         self._note(revision)
-        if held.through > 0 and held.epoch == epoch and self._changes(held.through) is not None:
+        digest = sealed_digest(homes.rpc.network, homes.group, held)
+        self._epoch, self._counts = epoch, bool(digest) and held.trustees == self._trustees
+        if digest and held.epoch == epoch and self._changes(held.through) is not None:
+            self._digest = digest
             return held.generation, held.through
+        self._digest, view = Digest(), homes.replica.view.frozen()
         for kind in self._kinds:
             start = kind.schema.primary.prefix
             end = start[:-1] + b"\1"
-            while page := first_page(homes.replica.view.scan(start, end), size_of):
+            while page := first_page(view.scan(start, end), size_of):
+                self._digest = self._digest.after(page)
                 await self._write(Batch(held.stamp, held.revision, [*page]))
                 start = page[-1][0] + b"\0"
         return held.revision, revision
@@ -91,13 +105,23 @@ class Sender:
             is_level = len(some) == len(changes)
             since = self._homes.local.revision if is_level else some[-1].revision
             is_told = (held.generation, held.trustees) == (generation, self._named)
-            if some or self._must_write or not is_told:
-                rows = list({change.key: change.after for change in some}.items())
-                named = self._named if is_level else None
-                await self._write(Batch(held.stamp, generation, rows, since, named))
+            if some or self._must_write or not is_told or self._is_seal_old():
+                self._counts = bool(self._named) if is_level else self._counts
+                await self._write(self._sealed_batch(generation, some, since))
             else:
                 self._note(since, is_level=True)
                 await self._woken.wait()
+
+    def _sealed_batch(self, generation: int, changes: list[StoredChange], through: int) -> Batch:
+        rows = list({change.key: change.after for change in changes}.items())
+        replaced = {change.key: change.before for change in reversed(changes)}
+        network, named = self._homes.rpc.network, self._trustees if self._counts else ()
+        self._digest = digest = self._digest.after(rows, replaced.items())
+        self._sealed_as = network.credential
+        head = Deposit(region=self._homes.group, trustees=named, epoch=self._epoch, through=through)
+        return Batch(
+            self._held.stamp, generation, rows, through, named, seal(network, head, digest)
+        )
 
     def _changes(self, since: int) -> list[StoredChange] | None:
         feeds = [self._homes.stored_changes(kind, since) for kind in self._kinds]

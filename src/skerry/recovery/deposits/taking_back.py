@@ -17,7 +17,8 @@ from skerry.models.directory import Republication
 from skerry.models.recovery import Deposit, Trustees
 from skerry.recovery.asking import HOLDERS_AT_ONCE, ITEMS_AT_ONCE
 from skerry.recovery.deposits.quorums import fullest_copy, is_retired, to_show
-from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place
+from skerry.recovery.deposits.seals import Digest, if_sealed, sealed_digest
+from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place, Row
 from skerry.recovery.resources import Resource
 from skerry.runtime.errors import OTHER_VERSION, SkerryError
 
@@ -43,6 +44,8 @@ class Found:
         rows = self.tables.get(kind.schema.primary.prefix, ())
         return (decode_record(kind, row) for row in rows)
 
+
+NO_COPY = Found(Deposit(region=""), {})
 
 # A transaction, or None where the leader may pause for other work.
 Taking = Callable[[Transaction], None] | None
@@ -79,6 +82,24 @@ def newer_wins(kind: type[Record], reader: Reader, found: Found) -> Iterator[Tak
         is_same = own is not None and replace(own, revision=row.revision) == row
         yield None if is_same else partial(take, row, True)
     yield from (partial(take, row, False) for row in others.values())
+
+
+def in_tables(rows: Iterable[Row]) -> dict[bytes, list[bytes]]:
+    tables = defaultdict[bytes, list[bytes]](list)
+    for key, row in rows:
+        tables[key[: key.find(b"\0") + 1]].append(row)
+    return tables
+
+
+async def read_copy(homes: Homes, site: str, head: Deposit) -> Found | None:
+    """None unless its rows are exactly those that its region sealed."""
+    if (sealed := sealed_digest(homes.rpc.network, head.region, head)) is None:
+        return None
+    place, rows, digest = Place(head.generation, head.through, b""), list[Row](), Digest()
+    while digest.size <= sealed.size and (page := await homes.read(site, READ, place, TIMEOUT_S)):
+        rows += page
+        place, digest = replace(place, after=page[-1][0]), digest.after(page)
+    return Found(head, in_tables(rows)) if digest.has_same_rows(sealed) else None
 
 
 class TakingBack:
@@ -126,18 +147,22 @@ class TakingBack:
         if not any(held.trustees for held in self._shown.values()):
             silent -= self._outdated
         has_heard_all = not silent and _knows_every_site(homes.local)
-        # One stolen site could name itself as the only trustee.
+        # One stolen site could show a copy from when it was the only trustee.
         credible = {
             site: held
             for site, held in self._shown.items()
             if has_heard_all or held.trustees == self._known or to_show(held.trustees) > 1
         }
         if source := fullest_copy(credible):
-            await self._take(self._merges, await self._read(source))
+            if not (found := await self._read(source)):
+                return
+            await self._take(self._merges, found)
             await homes.write_now(partial(self._finish, credible[source]))
         elif has_heard_all:
             left = [(held.through, site) for site, held in credible.items() if held.trustees]
-            found = await self._read(max(left)[1]) if left else Found(Deposit(region=""), {})
+            found = await self._read(max(left)[1]) if left else NO_COPY
+            if not found:
+                return
             await self._take(self._salvages, found)
             await homes.write_now(partial(self._finish, None))
         elif silent and waited_s >= FIRST_TRY_S:
@@ -145,27 +170,32 @@ class TakingBack:
             if state is None or set(state.awaited) != silent:
                 await homes.write_now(partial(DEPOSITS.note, holders=silent))
 
-    async def _ask(self, site: str) -> None:
+    async def _ask(self, site: str, after_s: float = 0) -> None:
         homes = self._homes
+        await asyncio.sleep(after_s)
         while site not in self._shown:
             try:
                 async with self._turns:
                     epoch = homes.local.restored_at
-                    self._shown[site] = await homes.write(site, OPEN, epoch, TIMEOUT_S)
+                    head = await homes.write(site, OPEN, epoch, TIMEOUT_S)
+                    self._shown[site] = if_sealed(homes.rpc.network, homes.group, head)
             except SkerryError as error:
                 if OTHER_VERSION in error.message:
                     self._outdated.add(site)
                 await asyncio.sleep(2 * RETRY_S)
         self._news.set()
 
-    async def _read(self, site: str) -> Found:
-        homes, head, tables = self._homes, self._shown[site], defaultdict[bytes, list[bytes]](list)
-        place = Place(head.generation, head.through, b"")
-        while page := await homes.read(site, READ, place, TIMEOUT_S):
-            for key, row in page:
-                tables[key[: key.find(b"\0") + 1]].append(row)
-            place = replace(place, after=page[-1][0])
-        return Found(head, tables)
+    async def _read(self, site: str) -> Found | None:
+        """A site that withholds its rows counts as silent, and one that alters them as empty."""
+        homes, head = self._homes, self._shown.pop(site)
+        self._news.set()
+        try:
+            found = await read_copy(homes, site, head)
+        except SkerryError:
+            self._asked[site] = homes.runtime.spawn(self._ask(site, RETRY_S), "ask for a deposit")
+            return None
+        self._shown[site] = head if found else Deposit(region=homes.group)
+        return found
 
     async def _take(self, merges: list[Merge], found: Found) -> None:
         homes = self._homes

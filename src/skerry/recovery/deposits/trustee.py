@@ -29,7 +29,8 @@ class Batch(Struct, frozen=True, array_like=True):
     rows: list[tuple[bytes, bytes | None]]
     through: int = 0
     """If set, that generation is now the region's state at this revision."""
-    trustees: Sites | None = None
+    trustees: Sites = ()
+    seal: bytes = b""
 
 
 class Place(Struct, frozen=True, array_like=True):
@@ -49,7 +50,7 @@ READ = Procedure[Place, list[Row]]("deposits.read", Place, list[Row])
 def serve_as_trustee(homes: Homes) -> None:
     homes.serve_write(OPEN, _open, regions)
     homes.serve_write(STORE, _store, regions)
-    homes.serve_read(LOOK, lambda reader, _: _held(reader), regions)
+    homes.serve_read(LOOK, lambda reader, _: replace(_held(reader), seal=b""), regions)
     homes.serve_read(READ, _read, regions)
     homes.before_leading(partial(_doubt_after_blackout, homes))
 
@@ -85,14 +86,13 @@ def _store(tx: Transaction, batch: Batch) -> tuple[Deposit, bool]:
             tx.put(replace(row, body=body))
     if batch.through:
         held = replace(held, generation=batch.generation, epoch=held.fence, through=batch.through)
-    if batch.trustees is not None:
-        held = replace(held, trustees=batch.trustees)
+        held = replace(held, trustees=batch.trustees, seal=batch.seal)
     rows = tx.query(DepositedRow).where(region=held.region).limit(ROWS_CLEARED_AT_ONCE)
     unused = rows.where(generation__lt=held.generation).all()
     unused = unused or rows.where(generation__gt=batch.generation).all()
     for row in unused:
         tx.delete(row)
-    return tx.put(held), len(unused) == ROWS_CLEARED_AT_ONCE
+    return replace(tx.put(held), seal=b""), len(unused) == ROWS_CLEARED_AT_ONCE
 
 
 def _read(reader: Reader, place: Place) -> list[Row]:
