@@ -226,3 +226,4 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [`openstack role remove` exited with 0 though the access stayed](role-remove-hides-refusal.md)
 - [openstacksdk could not page role assignments or services](role-assignments-cannot-be-paged.md)
 - [openstacksdk took a refused check of a role for its absence](refused-role-check-read-as-absent.md)
+- [Two messages meant one thing to 0.6.0 and another to 0.7.0](messages-between-releases.md)

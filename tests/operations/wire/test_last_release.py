@@ -28,7 +28,7 @@ HARMLESS_FROM_NEW = {
     # It is 0 until the upgrade has ended.
     "Claims.ahead_s: is given withdrawals",
     *(f"Claims.ahead_s: {bound} is stricter" for bound in ("ge", "le")),
-    # The old leader refuses it, and the endpoint deletes the image that awaited it.
+    # It is not sent until the upgrade has ended.
     "Act.action: Snapshot is unknown",
     # It is None, or what a node of 0.6.0 put there.
     "LogBatch.gaps: any is unknown",

@@ -10,9 +10,9 @@ from skerry.api.image.routes import IMAGES
 from skerry.api.messages import Response, json_response
 from skerry.compute.orders import Snapshot
 from skerry.compute.servers.lifecycle import allowed_step
-from skerry.images.settling import require_upgraded
+from skerry.directory import ticks
 from skerry.models.directory import Image
-from skerry.runtime.errors import Refused, SkerryError
+from skerry.runtime.errors import Refused, SkerryError, Unavailable
 
 
 class NewSnapshot(Fields):
@@ -24,6 +24,11 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
     services, caller = call.services, call.request.caller
     server = await services.compute.show(caller, call.request.params["id"])
     allowed_step(server, "snapshot")
+    if not ticks.has_begun(services.homes.local):
+        raise Unavailable(
+            "Some nodes are not upgraded yet, and cannot take a snapshot. Nothing was done. "
+            "Finish the upgrade, and try again."
+        )
     services.image_data.check_room(caller.project_id, 1)
     base = services.homes.local.get(Image, server.image_id)
     origin = {"instance_uuid": server.id, "base_image_ref": server.image_id}
@@ -45,7 +50,6 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
     )
     draft = document.with_properties(draft, properties | origin | sent.metadata)
     with services.image_data.asking_for_snapshot(server.id):
-        await require_upgraded(services.homes, caller.project_id)
         image = await services.directory.images.create(caller, draft)
         try:
             await act(call, Snapshot(image.id))
