@@ -3,7 +3,8 @@
 import pytest
 
 from benchmarks.lives import give_each_host_an_agent
-from skerry.compute.agents import sessions
+from skerry.compute.agents import feed
+from skerry.compute.agents.feed import Feed
 from skerry.compute.agents.protocol import (
     ATTACH,
     EXCHANGE,
@@ -15,7 +16,7 @@ from skerry.compute.agents.protocol import (
     Report,
 )
 from skerry.compute.agents.reports import REMOVALS_WAIT_S
-from skerry.compute.agents.sessions import Session, Sessions
+from skerry.compute.agents.session import Session
 from skerry.models.servers import Server
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
@@ -192,15 +193,15 @@ def test_a_held_exchange_ends_in_time_and_at_once_with_its_session(puppet):
 
 
 def test_a_busy_leader_gives_its_agents_fewer_and_fuller_answers(make_site, monkeypatch):
-    monkeypatch.setattr(sessions, "NEWS_PER_S", 10)
-    monkeypatch.setattr(sessions, "NEWS_BURST", 2)
+    monkeypatch.setattr(feed, "NEWS_PER_S", 10)
+    monkeypatch.setattr(feed, "NEWS_BURST", 2)
     site = make_site(hosts=4, host_vcpus=32)
     give_each_host_an_agent(site.fleet)
     site.tenant.boot()
     site.world.run_for(1)
-    sizes, news = [], Sessions._news
+    sizes, news = [], Feed._news
     monkeypatch.setattr(
-        Sessions, "_news", lambda s, told, kept: sizes.append(len(told)) or news(s, told, kept)
+        Feed, "_news", lambda s, told, kept: sizes.append(len(told)) or news(s, told, kept)
     )
     launches = []
     for _ in range(40):

@@ -1,28 +1,23 @@
-"""The leader's side of its agents' sessions: the feed of claims, reports, and liveness.
+"""The leader's side of its agents' sessions: greetings, attaching, and liveness.
 
 A host has at most one session, and only that session's inventory and reports count. Sessions live
 in the leader's memory, so a heartbeat writes nothing and a new leader reconciles every host.
 """
 
 import asyncio
-import math
 import re
 from contextlib import suppress
-from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
-
-import msgspec
 
 from skerry.compute import claims
 from skerry.compute.agents import host_identity
 from skerry.compute.agents.boots import Boots
+from skerry.compute.agents.feed import Feed
 from skerry.compute.agents.protocol import (
     ATTACH,
     EXCHANGE,
     GIVE_BACK,
     HELLO,
-    HOLD_S,
     SETUP,
     TELL_DELETES,
     Deleted,
@@ -35,37 +30,25 @@ from skerry.compute.agents.protocol import (
     Welcome,
 )
 from skerry.compute.agents.reports import Reports
+from skerry.compute.agents.session import Session, has_ended
 from skerry.compute.restores import keepsakes, recalled_deletes
 from skerry.compute.restores.reconcile import Pair, Reconciler, put_off, to_compare
 from skerry.compute.site import hosts, silence
 from skerry.compute.site.settings import has_forgotten, settings_of
-from skerry.compute.site.standing import ASKS_AGAIN_S, RETURNS_S, Contact
+from skerry.compute.site.standing import ASKS_AGAIN_S, RETURNS_S
 from skerry.compute.steps.books import Books
 from skerry.compute.usage import lapses
 from skerry.directory import Tokens
-from skerry.listing import deletions
-from skerry.mapper import Homes, Parked, Postponed, RecordChange, Transaction, replace
-from skerry.models.deletions import Deletion
+from skerry.mapper import Homes, Parked, Postponed, Transaction, replace
 from skerry.models.hosts import REFUSALS, Claim, Guest, Host, Ratios, Refusal
 from skerry.models.servers import GuestSetup, Server
 from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
-from skerry.runtime import batches
-from skerry.runtime.budget import Budget
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, Unavailable
 
 # Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
 ROUND_S = 5.0
 SILENT_ROUNDS = 3
-# An exchange may be answered this much early, so that one wake-up serves many.
-HOLD_SLACK_S = 0.2
-# An answer with news and the next exchange cost the leader about as much as a launch. Past this
-# many, agents wait their turn, and each answer carries more (journal/design/request-path.md).
-NEWS_PER_S, NEWS_BURST, NEWS_STEP_S = 1000, 500, 0.01
-# More than any instruction takes that has no options.
-PLAIN_GUEST_BYTES = 2048
-# So many agents are told of a delete that no host carried out.
-STAND_INS = 3
 RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
 # An agent that is connected has this long to show that it is alive. It is less than a hello's time.
@@ -74,63 +57,6 @@ PROBE_S, PROBE_POLL_S = 2.5, 0.02
 # Makes every agent attach again, so that the claims are compared with the guests afresh.
 # Returns the hosts that count as up but did not.
 RECHECK = Method[None, list[str]]("compute.recheck", None, list[str])
-
-
-@dataclass
-class Session:
-    number: int
-    agent: str
-    revision: int
-    hosts: frozenset[str]
-    unattached: set[str]
-    contact: Contact
-    # As its agent's greeting had them.
-    directory: str = ""
-    run: int = 0
-    since: int = 0
-    stepped_at: int = 0
-    # How often its agent has asked for news.
-    polls: int = 0
-    # Hosts whose comparison with their claims is committed.
-    reconciled: set[str] = field(default_factory=set)
-    is_heard: bool = True
-    # Servers whose guests must be compared again once their moves have ended.
-    put_off: list[str] = field(default_factory=list)
-    # The latest instruction for each guest, by host and server, until a reply has room for it.
-    unsent: dict[tuple[str, str], Guest] = field(default_factory=dict)
-    # Its hosts' claims that have changed since the revision that the agent last said it has.
-    changed: dict[tuple[str, str], Claim] = field(default_factory=dict)
-    # Its exchanges that wait for news, each with the revision that the agent has.
-    held: dict[asyncio.Future[News], int] = field(default_factory=dict)
-    # The guests whose keepsakes its agent lacks, by host and server, with the delete of any gone.
-    unkept: dict[tuple[str, str], Deleted | None] = field(default_factory=dict)
-    # The bodies that each host has given back, by server, until it attaches.
-    given_back: dict[str, dict[str, bytes]] = field(default_factory=dict)
-
-    def may_have_news(self, after: int) -> bool:
-        for claim in self.changed.values():
-            if claim.instructed_at > after:
-                return True
-        return bool(self.unsent or self.unkept)
-
-    def instructions(self, after: int) -> list[tuple[str, Guest]]:
-        changed, unsent = self.changed, self.unsent
-        for key, claim in list(changed.items()):
-            if claim.instructed_at <= after:
-                del changed[key]
-            elif claim.guest and claim.is_for_agent:
-                unsent[key] = claim.guest
-        return self.send(list(unsent)) if unsent else []
-
-    def send(self, keys: list[tuple[str, str]]) -> list[tuple[str, Guest]]:
-        """As many of those unsent instructions as suit one reply."""
-        taken, room = [], batches.BATCH_BYTES
-        for key in keys:
-            taken.append(item := (key[0], guest := self.unsent.pop(key)))
-            room -= len(msgspec.msgpack.encode(item)) if guest.options else PLAIN_GUEST_BYTES
-            if room <= 0:
-                break
-        return taken
 
 
 class Sessions:
@@ -153,15 +79,8 @@ class Sessions:
         self._steps: dict[str, int] = {}
         # Whether a host's agent answered, while the transaction that asked is run again.
         self._probed: dict[str, bool] = {}
-        self._news_budget = Budget(homes.runtime.clock, NEWS_PER_S, NEWS_BURST)
-        # The sessions that may have news for a held exchange, in the order of their turns.
-        self._due: dict[int, Session] = {}
-        self._is_pacing = False
         self._next_recheck = 0.0
-        # Every held exchange, oldest first, with the time at which it gets an empty answer.
-        self._held: dict[asyncio.Future[News], tuple[Session, float]] = {}
-        self._loop = asyncio.get_running_loop()
-        self._timer: asyncio.TimerHandle | None = None
+        self._feed = Feed(homes, self.boots, self._sessions, self._of_host, self._end_all)
         homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
         homes.rpc.serve(GIVE_BACK, self._take_back, is_agent_of(homes.site))
         homes.rpc.serve(TELL_DELETES, self._redo_deletes, is_agent_of(homes.site))
@@ -170,7 +89,6 @@ class Sessions:
         homes.rpc.serve(SETUP, self._setup, is_agent_of(homes.site))
         homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
         homes.rpc.on_disconnect(self._note_closed)
-        self._is_watching = False
         homes.while_leading(self._watch_liveness)
 
     def reattach(self, host: str) -> None:
@@ -218,8 +136,7 @@ class Sessions:
                 # One exchange may have been on its way when its agent died, but not two.
                 if latest.polls >= first_polls.setdefault(latest.number, latest.polls) + 2:
                     return True
-                for reply, after in list(latest.held.items()):
-                    self._release(reply, latest.instructions(after))
+                self._feed.release_held(latest)
             elif name and self._homes.rpc.links_from(name) <= 1:
                 return False
             await asyncio.sleep(PROBE_POLL_S)
@@ -383,58 +300,11 @@ class Sessions:
                     raise Forbidden(f"{peer.name} may report only on its own hosts.")
             self._reports.add(session.number, exchange.reports)
             self.boots.note_reports(exchange.reports)
-        reply: asyncio.Future[News] = self._loop.create_future()
         session.polls += after is not None
         if exchange.stepped_at > session.stepped_at:
             session.stepped_at = exchange.stepped_at
             self._steps |= dict.fromkeys(sorted(session.hosts), exchange.stepped_at)
-        if after is None:
-            reply.set_result(self._news([], []))
-        elif not self._is_pacing and ((found := session.instructions(after)) or session.unkept):
-            reply.set_result(self._news_for(session, found))
-        else:
-            session.contact.due_by, session.contact.is_attached = math.inf, True
-            if self._is_pacing and session.may_have_news(after):
-                self._due[session.number] = session
-            session.held[reply] = after
-            self._held[reply] = session, self._loop.time() + HOLD_S
-            self._timer = self._timer or self._loop.call_later(HOLD_S, self._release_overdue)
-        return reply
-
-    def _news_for(self, session: Session, instructions: list[tuple[str, Guest]]) -> News:
-        session.contact.due_by, session.contact.is_attached = self._now() + ASKS_AGAIN_S, True
-        self.boots.note_sent(instructions)
-        return self._news(instructions, self._keepsakes_for(session))
-
-    def _news(self, instructions: list[tuple[str, Guest]], kept: list[Keepsake]) -> News:
-        homes, local = self._homes, self._homes.local
-        ratios = settings_of(local, homes.site).ratios
-        return News(local.revision, instructions, ratios, homes.replica.last_written, kept)
-
-    def _keepsakes_for(self, session: Session) -> list[Keepsake]:
-        """As many of those that it lacks as suit one reply."""
-        local, taken, room = self._homes.local, [], batches.BATCH_BYTES
-        for key in list(session.unkept):
-            if deleted := session.unkept.pop(key):
-                taken.append(Keepsake(*key, deleted.revision, b"", deleted))
-            elif keepsake := keepsakes.keepsake_of(local, *key):
-                taken.append(keepsake)
-                if (room := room - len(keepsake.body)) <= 0:
-                    break
-        return taken
-
-    def _release(self, reply: asyncio.Future[News], found: list[tuple[str, Guest]]) -> None:
-        session, _ = self._held.pop(reply)
-        del session.held[reply]
-        reply.set_result(self._news_for(session, found))
-
-    def _release_overdue(self) -> None:
-        self._timer, now = None, self._loop.time()
-        for reply, (session, due) in list(self._held.items()):
-            if due > now + HOLD_SLACK_S:
-                self._timer = self._loop.call_later(due - now, self._release_overdue)
-                break
-            self._release(reply, session.instructions(session.held[reply]))
+        return self._feed.answer(session, after)
 
     async def _setup(self, peer: Identity, guest: tuple[str, str]) -> Setup | None:
         host, server_id = guest
@@ -458,66 +328,10 @@ class Sessions:
             "Rebuild the server, or create it again."
         )
 
-    def _pass_on(self, changes: list[RecordChange[Claim]] | None) -> None:
-        """Only to each claim's own session: a site may have thousands, and they all wait."""
-        # One that has just been deposed must not send what its successor takes for unsent.
-        if changes is None or not self._homes.is_leader:
-            return self._end(list(self._sessions.values()))
-        for change in changes:
-            claim = (after := change.after) or change.before
-            assert claim is not None
-            self.boots.note_change(change, claim)
-            if session := self._of_host.get(claim.host):
-                if after is None:
-                    session.changed.pop((claim.host, claim.server_id), None)
-                else:
-                    session.changed[claim.host, claim.server_id] = claim
-                    self._due[session.number] = session
-                    if session.run and keepsakes.is_kept(claim):
-                        session.unkept[claim.host, claim.server_id] = None
-        if not self._is_pacing:
-            self._release_due()
-
-    def _pass_on_deletes(self, changes: list[RecordChange[Deletion]] | None) -> None:
-        """Those that have ended before any host had them in a keepsake."""
-        local = self._homes.local
-        for change in changes if changes and self._sessions else ():
-            if (deletion := change.after) is None:
-                continue
-            server = deletions.server_of(deletion)
-            key, own = (server.host or "", server.id), self._of_host.get(server.host or "")
-            was_told = recalled_deletes.was_told(local, server)
-            if own and was_told:
-                keepers = [own] if key in own.unkept else []
-            else:
-                listening = (each for each in self._sessions.values() if each.run and each.polls)
-                keepers = list(islice(listening, STAND_INS))
-            for session in keepers:
-                may_have_copy = bool(server.evacuated_from or (server.host and not was_told))
-                session.unkept[key] = keepsakes.delete_of(
-                    local, server, deletion.revision, may_have_copy
-                )
-                self._due[session.number] = session
-        if self._due and not self._is_pacing:
-            # Not yet. The reply's revision would pass over the claims that changed with these.
-            self._loop.call_soon(self._pass_on, [])
-
-    def _release_due(self) -> None:
-        self._is_pacing = False
-        for session in list(self._due.values()):
-            for reply, revision in list(session.held.items()):
-                if session.may_have_news(revision) and not self._news_budget.take():
-                    self._is_pacing = True
-                    self._loop.call_later(NEWS_STEP_S, self._release_due)
-                    return
-                if (found := session.instructions(revision)) or session.unkept:
-                    self._release(reply, found)
-            del self._due[session.number]
-
     def _session(self, peer: Identity, number: int) -> Session:
         session = self._sessions.get(number)
         if session is None or session.agent != peer.name:
-            raise _ended()
+            raise has_ended()
         session.is_heard = True
         self._acceptance.note_host()
         return session
@@ -525,24 +339,20 @@ class Sessions:
     def _end(self, sessions: list[Session]) -> None:
         for session in sessions:
             del self._sessions[session.number]
-            self._due.pop(session.number, None)
             for host in session.hosts:
                 del self._of_host[host]
-            self._fail_held(session)
+            self._feed.forget(session)
             if session.contact.due_by > self._now():
                 session.contact.due_by = self._now() + ASKS_AGAIN_S
 
-    def _fail_held(self, session: Session) -> None:
-        for reply in session.held:
-            del self._held[reply]
-            reply.set_exception(_ended())
-        session.held.clear()
+    def _end_all(self) -> None:
+        self._end(list(self._sessions.values()))
 
     def _note_closed(self, agent: str) -> None:
         """Its session stays, so that its last reports count, but is sent nothing more."""
         for session in self._sessions.values():
             if session.agent == agent and not self._homes.rpc.links_from(agent):
-                self._fail_held(session)
+                self._feed.fail_held(session)
                 session.contact.due_by = self._now()
 
     async def _recheck(self, _peer: Identity, _request: None) -> list[str]:
@@ -551,7 +361,7 @@ class Sessions:
         # Attaching pauses an agent's work, so no caller may keep it at that.
         if clock.monotonic() >= self._next_recheck:
             self._next_recheck = clock.monotonic() + ROUND_S
-            self._end(list(self._sessions.values()))
+            self._end_all()
         deadline = clock.monotonic() + RECHECK_WAIT_S
         while (unattached := self._unattached_hosts()) and clock.monotonic() < deadline:
             await asyncio.sleep(RECHECK_POLL_S)
@@ -568,11 +378,7 @@ class Sessions:
         return server is not None and server.move is None and server.task is None
 
     async def _watch_liveness(self) -> None:
-        if not self._is_watching:
-            # Only now, so that a replica that has never led keeps no feed of claims.
-            self._is_watching = True
-            self._homes.watch(Deletion, self._pass_on_deletes)
-            self._homes.watch(Claim, self._pass_on)
+        self._feed.start()
         self._standing.begin_term()
         silent: dict[str, int] = {}
         try:
@@ -596,7 +402,7 @@ class Sessions:
                     for host in self._homes.local.query(Host).keep(silence.is_behind).all():
                         await self._show_silence(host.name)
         finally:
-            self._end(list(self._sessions.values()))
+            self._end_all()
             self._latest.clear()
             self._refused.clear()
             self._steps.clear()
@@ -626,10 +432,6 @@ class Sessions:
         is_behind = host is not None and silence.is_behind(host)
         while is_behind:
             is_behind = await self._homes.write_now(partial(silence.show, name=name))
-
-
-def _ended() -> Conflict:
-    return Conflict("That session has ended. Say hello again.")
 
 
 def is_agent_of(site: str) -> Allow:

@@ -1,0 +1,183 @@
+"""Answering agents' exchanges: each is held until its hosts have news, and answers are paced."""
+
+import asyncio
+import math
+from collections.abc import Callable, Mapping
+from itertools import islice
+
+from skerry.compute.agents.boots import Boots
+from skerry.compute.agents.protocol import (
+    HOLD_S,
+    Keepsake,
+    News,
+)
+from skerry.compute.agents.session import Session, has_ended
+from skerry.compute.restores import keepsakes, recalled_deletes
+from skerry.compute.site.settings import settings_of
+from skerry.compute.site.standing import ASKS_AGAIN_S
+from skerry.listing import deletions
+from skerry.mapper import Homes, RecordChange
+from skerry.models.deletions import Deletion
+from skerry.models.hosts import Claim, Guest
+from skerry.runtime import batches
+from skerry.runtime.budget import Budget
+
+# An exchange may be answered this much early, so that one wake-up serves many.
+HOLD_SLACK_S = 0.2
+# An answer with news and the next exchange cost the leader about as much as a launch. Past this
+# many, agents wait their turn, and each answer carries more (journal/design/request-path.md).
+NEWS_PER_S, NEWS_BURST, NEWS_STEP_S = 1000, 500, 0.01
+# So many agents are told of a delete that no host carried out.
+STAND_INS = 3
+
+
+class Feed:
+    """Shares the two tables of sessions with their owner, and changes neither."""
+
+    def __init__(
+        self,
+        homes: Homes,
+        boots: Boots,
+        sessions: Mapping[int, Session],
+        of_host: Mapping[str, Session],
+        end_all: Callable[[], None],
+    ) -> None:
+        self._homes, self._boots, self._end_all = homes, boots, end_all
+        self._sessions, self._of_host = sessions, of_host
+        self._now = homes.runtime.clock.monotonic
+        self._is_watching = False
+        self._news_budget = Budget(homes.runtime.clock, NEWS_PER_S, NEWS_BURST)
+        # The sessions that may have news for a held exchange, in the order of their turns.
+        self._due: dict[int, Session] = {}
+        self._is_pacing = False
+        # Every held exchange, oldest first, with the time at which it gets an empty answer.
+        self._held: dict[asyncio.Future[News], tuple[Session, float]] = {}
+        self._loop = asyncio.get_running_loop()
+        self._timer: asyncio.TimerHandle | None = None
+
+    def start(self) -> None:
+        """Called on leading, so that a replica that has never led keeps no feed of claims."""
+        if not self._is_watching:
+            self._is_watching = True
+            self._homes.watch(Deletion, self._pass_on_deletes)
+            self._homes.watch(Claim, self._pass_on)
+
+    def answer(self, session: Session, after: int | None) -> asyncio.Future[News]:
+        reply: asyncio.Future[News] = self._loop.create_future()
+        if after is None:
+            reply.set_result(self._news([], []))
+        elif not self._is_pacing and ((found := session.instructions(after)) or session.unkept):
+            reply.set_result(self._news_for(session, found))
+        else:
+            session.contact.due_by, session.contact.is_attached = math.inf, True
+            if self._is_pacing and session.may_have_news(after):
+                self._due[session.number] = session
+            session.held[reply] = after
+            self._held[reply] = session, self._loop.time() + HOLD_S
+            self._timer = self._timer or self._loop.call_later(HOLD_S, self._release_overdue)
+        return reply
+
+    def release_held(self, session: Session) -> None:
+        for reply, after in list(session.held.items()):
+            self._release(reply, session.instructions(after))
+
+    def fail_held(self, session: Session) -> None:
+        for reply in session.held:
+            del self._held[reply]
+            reply.set_exception(has_ended())
+        session.held.clear()
+
+    def forget(self, session: Session) -> None:
+        self._due.pop(session.number, None)
+        self.fail_held(session)
+
+    def _news_for(self, session: Session, instructions: list[tuple[str, Guest]]) -> News:
+        session.contact.due_by, session.contact.is_attached = self._now() + ASKS_AGAIN_S, True
+        self._boots.note_sent(instructions)
+        return self._news(instructions, self._keepsakes_for(session))
+
+    def _news(self, instructions: list[tuple[str, Guest]], kept: list[Keepsake]) -> News:
+        homes, local = self._homes, self._homes.local
+        ratios = settings_of(local, homes.site).ratios
+        return News(local.revision, instructions, ratios, homes.replica.last_written, kept)
+
+    def _keepsakes_for(self, session: Session) -> list[Keepsake]:
+        """As many of those that it lacks as suit one reply."""
+        local, taken, room = self._homes.local, [], batches.BATCH_BYTES
+        for key in list(session.unkept):
+            if deleted := session.unkept.pop(key):
+                taken.append(Keepsake(*key, deleted.revision, b"", deleted))
+            elif keepsake := keepsakes.keepsake_of(local, *key):
+                taken.append(keepsake)
+                if (room := room - len(keepsake.body)) <= 0:
+                    break
+        return taken
+
+    def _release(self, reply: asyncio.Future[News], found: list[tuple[str, Guest]]) -> None:
+        session, _ = self._held.pop(reply)
+        del session.held[reply]
+        reply.set_result(self._news_for(session, found))
+
+    def _release_overdue(self) -> None:
+        self._timer, now = None, self._loop.time()
+        for reply, (session, due) in list(self._held.items()):
+            if due > now + HOLD_SLACK_S:
+                self._timer = self._loop.call_later(due - now, self._release_overdue)
+                break
+            self._release(reply, session.instructions(session.held[reply]))
+
+    def _pass_on(self, changes: list[RecordChange[Claim]] | None) -> None:
+        """Only to each claim's own session: a site may have thousands, and they all wait."""
+        # One that has just been deposed must not send what its successor takes for unsent.
+        if changes is None or not self._homes.is_leader:
+            return self._end_all()
+        for change in changes:
+            claim = (after := change.after) or change.before
+            assert claim is not None
+            self._boots.note_change(change, claim)
+            if session := self._of_host.get(claim.host):
+                if after is None:
+                    session.changed.pop((claim.host, claim.server_id), None)
+                else:
+                    session.changed[claim.host, claim.server_id] = claim
+                    self._due[session.number] = session
+                    if session.run and keepsakes.is_kept(claim):
+                        session.unkept[claim.host, claim.server_id] = None
+        if not self._is_pacing:
+            self._release_due()
+
+    def _pass_on_deletes(self, changes: list[RecordChange[Deletion]] | None) -> None:
+        """Those that have ended before any host had them in a keepsake."""
+        local = self._homes.local
+        for change in changes if changes and self._sessions else ():
+            if (deletion := change.after) is None:
+                continue
+            server = deletions.server_of(deletion)
+            key, own = (server.host or "", server.id), self._of_host.get(server.host or "")
+            was_told = recalled_deletes.was_told(local, server)
+            if own and was_told:
+                keepers = [own] if key in own.unkept else []
+            else:
+                listening = (each for each in self._sessions.values() if each.run and each.polls)
+                keepers = list(islice(listening, STAND_INS))
+            for session in keepers:
+                may_have_copy = bool(server.evacuated_from or (server.host and not was_told))
+                session.unkept[key] = keepsakes.delete_of(
+                    local, server, deletion.revision, may_have_copy
+                )
+                self._due[session.number] = session
+        if self._due and not self._is_pacing:
+            # Not yet. The reply's revision would pass over the claims that changed with these.
+            self._loop.call_soon(self._pass_on, [])
+
+    def _release_due(self) -> None:
+        self._is_pacing = False
+        for session in list(self._due.values()):
+            for reply, revision in list(session.held.items()):
+                if session.may_have_news(revision) and not self._news_budget.take():
+                    self._is_pacing = True
+                    self._loop.call_later(NEWS_STEP_S, self._release_due)
+                    return
+                if (found := session.instructions(revision)) or session.unkept:
+                    self._release(reply, found)
+            del self._due[session.number]
