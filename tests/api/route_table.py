@@ -122,7 +122,7 @@ _CLASS = "/os-quota-class-sets/default"
 _PROVIDERS = "/placement/resource_providers"
 
 # fmt: off
-_NEVER_ANY = ("subnetpools", "service-providers")
+_NEVER_ANY = ("subnetpools", "service-providers", "agents")
 # For each kind, the fields of a new one.
 _NEUTRON = {
     "network": {"name": "a", "mtu": 1400, "availability_zone_hints": [SITE]},
@@ -404,8 +404,13 @@ CASES = [
     Case("anyone", 200, "GET", "/image/versions"),
     *(
         Case("reader", 200, "GET", f"/image/v2/schemas/{name}")
-        for name in ("image", "images", "member", "members")
+        for name in (
+            "image", "images", "member", "members", "metadefs/namespace", "metadefs/resource_type",
+        )
     ),
+    Case("reader", 200, "GET", "/image/v2/metadefs/namespaces"),
+    Case("member", 400, "POST", "/image/v2/metadefs/namespaces"),
+    Case("reader", 200, "GET", "/image/v2/metadefs/resource_types"),
     Case("reader", 200, "GET", "/image/v2/info/import"),
     Case("reader", 200, "GET", "/image/v2/images"),
     Case("member", 201, "POST", "/image/v2/images", {"name": "a", "min_ram": 1, "tags": ["a"]}),

@@ -18,6 +18,8 @@ from skerry.runtime.errors import Forbidden, Invalid, NotFound
 from skerry.runtime.long_work import LongWork
 
 IMAGES = "/image/v2/images"
+# Horizon edits no metadata unless it can list these definitions, of which there are none.
+METADEFS = "/image/v2/metadefs"
 
 
 class ImageRoutes:
@@ -30,6 +32,9 @@ class ImageRoutes:
             ("GET", "/image", _versions, Access.PUBLIC),
             ("GET", "/image/versions", _versions, Access.PUBLIC),
             ("GET", "/image/v2/info/import", _import_methods, Access.READER),
+            ("GET", f"{METADEFS}/namespaces", partial(_none, "namespaces"), Access.READER),
+            ("POST", f"{METADEFS}/namespaces", _no_definitions, Access.MEMBER),
+            ("GET", f"{METADEFS}/resource_types", partial(_none, "resource_types"), Access.READER),
             ("GET", IMAGES, self._list, Access.READER),
             ("POST", IMAGES, self._create, Access.MEMBER),
             ("GET", one, self._show, Access.READER),
@@ -50,6 +55,9 @@ class ImageRoutes:
             for name in (noun, noun + "s"):
                 show = partial(_schema, name, item)
                 routes.add("GET", f"/image/v2/schemas/{name}", show, Access.READER)
+        for name in ("namespace", "resource_type"):
+            show = partial(_schema, name, partial(dict, name=name, properties={}))
+            routes.add("GET", f"/image/v2/schemas/metadefs/{name}", show, Access.READER)
 
     async def _list(self, request: Request) -> Response:
         body = await listing.page(
@@ -163,6 +171,14 @@ async def _schema(name: str, item: Callable[[], document.Json], request: Request
 async def _import_methods(request: Request) -> Response:
     methods = {"description": "Skerry takes only direct uploads.", "type": "array", "value": []}
     return json_response({"import-methods": methods})
+
+
+async def _none(collection: str, request: Request) -> Response:
+    return json_response({collection: []})
+
+
+async def _no_definitions(request: Request) -> Response:
+    raise HttpRefusal(400, "Skerry does not support metadata definitions. Nothing was done.")
 
 
 async def _no_import(request: Request) -> Response:

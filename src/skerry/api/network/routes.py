@@ -42,7 +42,11 @@ EXTENSIONS = {
     "standard-attr-tag": "Tags",
 }
 # Clients look for these, and carry on when there are none.
-_LACKED = {"subnetpool": "subnet pools", "service_provider": "service providers"}
+_LACKED = {
+    "subnetpool": "subnet pools",
+    "service_provider": "service providers",
+    "agent": "network agents",
+}
 
 _Handler = Callable[[Services, Request], Awaitable[Response]]
 
