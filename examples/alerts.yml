@@ -30,6 +30,41 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is still recovering."
           action: "`skerry doctor` says what it waits for."
+      - alert: SkerryWritesHeldUp
+        expr: max by (group) (skerry_store_held_up) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} lost a replica and its witnesses at once, and commits nothing."
+          action: Start that replica or those hosts' agents. If all are lost, run `skerry group vouch`.
+      - alert: SkerryReplicaLeftOut
+        expr: max by (group) (skerry_store_left_out) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica of {{ $labels.group }} is too slow, so a power cut might need a vouch."
+          action: "`skerry doctor` names it. Check its disk, its CPU and its link."
+      - alert: SkerryWitnessesLost
+        expr: >-
+          max by (group) (skerry_store_witnesses) == 0
+          and max by (group) (max_over_time(skerry_store_witnesses[1d])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} no longer has witnesses, so a power cut might need a vouch."
+          action: Start its hosts' agents, and upgrade any node that runs an older release.
+      - alert: SkerrySiteResumedByItself
+        expr: skerry_store_resumptions_total > 0 and time() - skerry_process_start_time_seconds < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} came back without a replica that is silent. Nothing was lost."
+          action: Mend that replica, as the site survives no further failure.
+      - alert: SkerrySpareTookOver
+        expr: sum by (group) (increase(skerry_store_replacements_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} has given the vote of a dead replica to its spare."
+          action: Mend the dead machine, which then is the spare. Or remove it, and add another.
       - alert: SkerryDiskTrouble
         expr: skerry_store_disk_trouble == 1
         for: 1m

@@ -23,6 +23,18 @@ tests:
       - {series: 'skerry_store_can_serve{group="b"}', values: 1x70}
       - {series: 'skerry_store_recovering{group="a"}', values: 1x70}
       - {series: 'skerry_store_recovering{group="b"}', values: 0x70}
+      - {series: 'skerry_store_held_up{group="a"}', values: 1x70}
+      - {series: 'skerry_store_held_up{group="b"}', values: 0x70}
+      - {series: 'skerry_store_left_out{group="a"}', values: 1x70}
+      - {series: 'skerry_store_left_out{group="b"}', values: 0x70}
+      - {series: 'skerry_store_witnesses{group="a"}', values: 3x10 0x60}
+      - {series: 'skerry_store_witnesses{group="b"}', values: 0x70}
+      - {series: 'skerry_store_resumptions_total{group="a"}', values: 1x70}
+      - {series: 'skerry_store_resumptions_total{group="b"}', values: 1x70}
+      - {series: 'skerry_process_start_time_seconds{group="a"}', values: 3000x70}
+      - {series: 'skerry_process_start_time_seconds{group="b"}', values: 0x70}
+      - {series: 'skerry_store_replacements_total{group="a"}', values: 0x60 1x10}
+      - {series: 'skerry_store_replacements_total{group="b"}', values: 1x70}
       - {series: 'skerry_store_disk_trouble{group="a"}', values: 1x70}
       - {series: 'skerry_store_disk_trouble{group="b"}', values: 0x70}
       - {series: 'skerry_store_terms_led_total{group="a"}', values: 0+1x70}
@@ -67,7 +79,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 22}]
+        exp_samples: [{labels: "{}", value: 27}]
       - expr: ALERTS{group="b"} or ALERTS{region="b"}
         eval_time: 65m
         exp_samples: []

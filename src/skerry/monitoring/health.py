@@ -13,6 +13,7 @@ class Health(Struct, frozen=True):
     leader: bool = False
     term: int | None = None
     applied: int | None = None
+    in_sync: bool = False
 
 
 def health_of(status: Status | SkerryError) -> Health:
@@ -22,8 +23,11 @@ def health_of(status: Status | SkerryError) -> Health:
         health, detail = "disk trouble", status.disk_trouble
     elif status.recovering:
         health, detail = "recovering", status.recovering
+    elif status.held_up:
+        health, detail = "held up", status.held_up
     elif not status.can_serve:
         health, detail = "no leader", ""
     else:
         health, detail = "ok", ""
-    return Health(health, detail, status.role, status.role == "leader", status.term, status.applied)
+    leads, in_sync = status.role == "leader", status.name in status.in_sync
+    return Health(health, detail, status.role, leads, status.term, status.applied, in_sync)

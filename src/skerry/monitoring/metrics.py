@@ -33,6 +33,8 @@ ALWAYS_COUNTED = (
     "internal_errors",
     "quota_far_waits",
     "quota_spends",
+    "store_replacements",
+    "store_resumptions",
     "quota_waits",
     "servers_rescued",
     "store_terms_led",
@@ -120,6 +122,7 @@ class Meter:
         yield "store_is_leader", homes.is_leader
         yield "store_recovering", status.recovering is not None
         yield "store_disk_trouble", status.disk_trouble is not None
+        yield "store_held_up", status.held_up is not None
         yield "store_term", status.term
         yield "store_voters", len(status.voters)
         yield "store_applied_revision", status.applied
@@ -128,6 +131,10 @@ class Meter:
         # Only the leader reports what its replicas share, so that a sum over nodes is right.
         if homes.rpc.identity.role == "site" and homes.is_leader:
             room = Room.of(homes.local.query(Host).all())
+            yield "store_witnesses", len(status.witnesses)
+            yield "store_in_sync", len(status.in_sync)
+            yield "store_left_out", len(status.left_out)
+            yield "store_spares", len(status.learners)
             yield "hosts", room.hosts
             yield "hosts_down", room.hosts_down
             for name in ("hosts_failing", "hosts_switched_off", "hosts_not_fenced", "bmcs_unfit"):

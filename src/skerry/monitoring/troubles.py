@@ -8,6 +8,7 @@ from msgspec import Struct
 from skerry.listing.query import BOUND_MS
 from skerry.monitoring.health import health_of
 from skerry.monitoring.reports import GroupReport
+from skerry.store.interface import Status
 
 MAX_FEED_SILENCE_S = 5.0
 MAX_REPLICA_LAG = 10_000
@@ -22,6 +23,10 @@ ADVICE = {
     "cut_off": "Check its WAN link. It still serves its own clients, within the rights it holds.",
     "no_leader": "Start its stopped nodes. After a power cut, see `skerry group vouch`.",
     "replica": "Start it, or mend its disk or link. If it is lost, see `skerry group replace`.",
+    "held_up": "Start that replica or those hosts' agents. If all are lost: `skerry group vouch`.",
+    "left_out": "A power cut might now need a vouch. Check its disk, its CPU and its link.",
+    "resumed": "Nothing was lost. Mend the silent replica, as the site can lose no other.",
+    "replaced": "If it returns, it is the next spare. If not: `skerry group remove`, and add one.",
     "replica_lag": "Check its disk and its link.",
     "short_of_cpu": "See what else runs on its machine, and whether it swaps. Give it more cores.",
     "full_link": "Check whether either site is on a backup link. Clients can ask for fewer rows.",
@@ -80,7 +85,12 @@ def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
             yield Trouble("warning", "replica", name, node)
             continue
         health = health_of(node.status)
-        if health.detail or (is_led and health.health != "ok"):
+        yield from _done_by_itself(report, node.status)
+        if node.status.held_up:
+            yield Trouble(
+                "critical", "held_up", name, f"It commits nothing: {node.status.held_up}."
+            )
+        elif health.detail or (is_led and health.health != "ok"):
             message = f"{health.health.capitalize()}: {health.detail or 'it cannot serve.'}"
             yield Trouble("warning", "replica", name, message)
         elif (lag := commit - node.status.applied) > MAX_REPLICA_LAG:
@@ -97,6 +107,25 @@ def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
             message = f"It has refused listings, as its link to {named} is full."
             yield Trouble("warning", "full_link", name, message)
         yield from _certificate(name, node.certificate_seconds_left)
+
+
+def _done_by_itself(report: GroupReport, status: Status) -> Iterator[Trouble]:
+    """Each is shown for as long as the fault that called for it lasts."""
+    if status.resumed_by and (
+        silent := [name for name in status.voters if name not in report.heard]
+    ):
+        proof = "its clean stop" if status.resumed_by == "clean_stop" else "its witnesses"
+        message = (
+            f"It resumed without {', '.join(silent)}, as {proof} showed that nothing is missing."
+        )
+        yield Trouble("warning", "resumed", status.name, message)
+    for name in status.left_out:
+        yield Trouble("warning", "left_out", name, "It is too slow, so writes do not wait for it.")
+    if status.role == "leader" and status.replaced and status.replaced[0] not in report.heard:
+        dead, spare = status.replaced
+        yield Trouble(
+            "warning", "replaced", dead, f"It stayed dead, so the spare {spare} has its vote."
+        )
 
 
 def is_stale(listing_age_ms: int | None) -> bool:

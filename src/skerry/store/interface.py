@@ -150,6 +150,8 @@ class Status(msgspec.Struct, frozen=True):
     # The hosts that let a site resume by itself, and the replicas that have every write.
     witnesses: tuple[str, ...] = ()
     in_sync: tuple[str, ...] = ()
+    # From the leader: voters that run, but have not kept up for minutes.
+    left_out: tuple[str, ...] = ()
     # Why it cannot commit or be elected although it has a majority.
     held_up: str | None = None
     # "clean_stop" or "in_sync", if this process recovered without a replica that it would need.

@@ -85,7 +85,7 @@ class Raft:
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
         self.panel = Panel(self.state, random)
-        self._steward: Steward | None = None
+        self.steward: Steward | None = None
         # What stood in for a silent replica, if this process's latest recovery did without one.
         self.resumed_by: Proof | None = None
         # Since when it has been winning elections that the witnesses have yet to confirm.
@@ -156,8 +156,8 @@ class Raft:
                 self._escape_bad_disk(self.leadership, now)
             elif self.is_starved and not self.leadership.successor:
                 self._escape_starvation(self.leadership, now)
-            if self._steward:
-                self._steward.review(now)
+            if self.steward:
+                self.steward.review(now)
             return
         if self._timer.has_expired(now, self.is_late):
             self._set_leader(None)
@@ -252,8 +252,8 @@ class Raft:
 
     def hear_witness(self, seat: str, nonce: int, stored: Statement, now: float) -> None:
         """Like a peer's message, its answer may end this term, or void what others have said."""
-        if self._steward and seat in self.witnessing.seats:
-            self._steward.overhear(stored)
+        if self.steward and seat in self.witnessing.seats:
+            self.steward.overhear(stored)
         if not self.panel.hear(seat, nonce, stored):
             return
         self.has_news = True
@@ -261,8 +261,8 @@ class Raft:
             self._forget(name, now)
         if stored.term > self.state.term:
             self._enter_term(stored.term, now)
-        if self._steward:
-            self._steward.review(now)
+        if self.steward:
+            self.steward.review(now)
         elif self.recovery:
             self.recovery.hear_witness(now)
         elif self.campaign and not self.campaign.is_pre_vote:
@@ -354,7 +354,7 @@ class Raft:
     def _stand_down(self, now: float) -> None:
         if self.leadership or self.campaign:
             self._timer.restart(now)
-        self.leadership = self.campaign = self._steward = None
+        self.leadership = self.campaign = self.steward = None
         if not self.recovery:
             self.panel.close()
         self.detours.close_all()
@@ -635,6 +635,6 @@ class Raft:
             self.campaign, self._owes_ack = None, False
             self._note_leader(self.name)
             self.leadership = Leadership(self.stable, self.timing, self._answer_reads, now)
-            self._steward = Steward(self.stable, self.timing, self.leadership, self.panel, now)
+            self.steward = Steward(self.stable, self.timing, self.leadership, self.panel, now)
             self.stable.sync_through, self.led_term = math.inf, self.state.term
             self._set_leader(self.name)

@@ -219,6 +219,7 @@ class Replica:
             disk_trouble=self._disk_trouble(),
             witnesses=tuple(map(host_of, witnessing.seats)) if is_witnessed else (),
             in_sync=witnessing.in_sync if is_witnessed else (),
+            left_out=raft.steward.long_left_out(self._now()) if raft.steward else (),
             held_up=self._hold_up(),
             resumed_by=raft.resumed_by,
             replaced=config.replaced,

@@ -6,7 +6,7 @@ new token, and so counts as a stranger until its site's leader names it again.
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -28,7 +28,10 @@ MAGIC = b"SKERRWIT"
 ANSWER_MARGIN_S = 2.0
 FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 0.5
-BAD_DISK_PAUSE_S = 60.0
+UNFIT_PAUSE_S = 60.0
+
+# Whether this machine also runs one of the site's nodes; None if that cannot be told just now.
+RunsANode = Callable[[], Awaitable[bool | None]]
 
 
 class _File(msgspec.Struct, frozen=True, array_like=True):
@@ -55,9 +58,16 @@ def merged(stored: Statement, told: Statement) -> Statement:
 class ReplicaWitness:
     _file: _File
 
-    def __init__(self, rpc: Rpc, disk: Disk, directory: Callable[[], str]) -> None:
+    def __init__(
+        self,
+        rpc: Rpc,
+        disk: Disk,
+        directory: Callable[[], str],
+        runs_a_node: RunsANode | None = None,
+    ) -> None:
         """`directory` gives the data directory's identity, which changes if it proves a copy."""
         self._rpc, self._runtime, self._disk, self._directory = rpc, rpc.runtime, disk, directory
+        self._runs_a_node = runs_a_node
         self._storing = asyncio.Lock()
         self._polled: set[str] = set()
         self._has_news = asyncio.Event()
@@ -67,15 +77,25 @@ class ReplicaWitness:
         self._file = await self._load() or self._blank()
         rpc.topology.watch(lambda _: self._has_news.set())
         while True:
-            if not self._is_seated():
-                await self._exchange(None, 0, backoff)
-                continue
             self._has_news.clear()
-            for node in rpc.topology.names_in(rpc.site):
-                if node not in self._polled:
-                    self._polled.add(node)
-                    self._runtime.spawn(self._attend(node), "witness a replica")
-            await self._has_news.wait()
+            # Its disk would go back together with that node's, and so prove nothing about it.
+            runs_a_node = await self._runs_a_node() if self._runs_a_node else False
+            if runs_a_node:
+                async with self._storing:
+                    self._file = self._blank()
+            if self._is_seated():
+                self._attend_every_node()
+                await self._has_news.wait()
+            elif runs_a_node is False:
+                await self._exchange(None, 0, backoff)
+            else:
+                await asyncio.sleep(UNFIT_PAUSE_S)
+
+    def _attend_every_node(self) -> None:
+        for node in self._rpc.topology.names_in(self._rpc.site):
+            if node not in self._polled:
+                self._polled.add(node)
+                self._runtime.spawn(self._attend(node), "witness a replica")
 
     async def _attend(self, node: str) -> None:
         nonce, backoff = 0, self._backoff()
@@ -100,7 +120,7 @@ class ReplicaWitness:
             await backoff.pause()
         except OSError as error:
             log.warning("cannot be a witness of %s for now: %s", rpc.site, error)
-            await asyncio.sleep(BAD_DISK_PAUSE_S if node is None else MAX_BACKOFF_S + HOLD_S)
+            await asyncio.sleep(UNFIT_PAUSE_S if node is None else MAX_BACKOFF_S + HOLD_S)
         return nonce
 
     async def _store(self, told: Statement) -> None:

@@ -26,6 +26,8 @@ MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
 # A replica that is left out has delayed writes, so one that often does so waits longer.
 FIRST_REJOIN_S = 1.0
 LONGEST_REJOIN_S = 60.0
+# An operator is told of a running replica that has been left out for this long.
+LONG_OUT_S = 2 * LONGEST_REJOIN_S
 
 
 class Steward:
@@ -34,7 +36,7 @@ class Steward:
     ) -> None:
         self._stable, self._log, self._timing = stable, stable.log, timing
         self._leadership, self._panel = leadership, panel
-        self._all_present_at = now
+        self._all_present_at = self._all_in_sync_at = now
         # Tickets that some witness holds to be void, perhaps on an earlier leader's word.
         self._void: dict[str, int] = {}
         # By each replica that was left out: the index of that, its wait, and when the wait ends.
@@ -44,7 +46,12 @@ class Steward:
         if stored.since == self._witnessing().since and stored.left_out != self._void:
             self._void = highest(self._void, stored.left_out)
 
+    def long_left_out(self, now: float) -> tuple[str, ...]:
+        return self._left_out_though_heard() if now - self._all_in_sync_at > LONG_OUT_S else ()
+
     def review(self, now: float) -> None:
+        if not self._left_out_though_heard():
+            self._all_in_sync_at = now
         if self._leadership.is_sealed:
             return
         self._leave_out(self._witnessing(), now)
@@ -55,6 +62,12 @@ class Steward:
 
     def _witnessing(self) -> Witnessing:
         return in_force(self._log.config, self._stable.state)
+
+    def _left_out_though_heard(self) -> tuple[str, ...]:
+        if not (in_sync := self._witnessing().in_sync):
+            return ()
+        silent = [f.name for f in self._leadership.followers.values() if not f.is_heard]
+        return tuple(name for name in self._log.config.voters if name not in (*in_sync, *silent))
 
     def _write(self, witnessing: Witnessing, now: float) -> None:
         self._leadership.reconfigure(replace(self._log.config, witnessing=witnessing))
