@@ -12,6 +12,7 @@ from skerry.node.workers.relay import RelayedRpc
 from skerry.runtime import admission
 from tests.monitoring.test_audit import search
 from tests.monitoring.test_metrics import scrape
+from tests.quota.test_timing import timed_launch
 
 TOKENS = "/identity/v3/auth/tokens"
 
@@ -151,3 +152,11 @@ def test_a_worker_has_its_own_way_for_all_that_the_api_asks_of_the_network():
     for name in ("call", "call_group"):
         ours, theirs = (inspect.signature(getattr(kind, name)) for kind in (RelayedRpc, Rpc))
         assert list(ours.parameters) == list(theirs.parameters)
+
+
+def test_a_launch_through_a_worker_says_where_its_time_went(fleet):
+    worker, _ = fleet.workers(fleet.followers("site-001")[0])
+    tenant = fleet.new_tenant("web", cores=12).through(worker)
+    reply, parts, _ = timed_launch(tenant, "site-001")
+    assert parts["commit"] > 0
+    assert reply.headers["skerry-waited-for-rights"] and parts["rights"] > 0

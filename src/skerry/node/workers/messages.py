@@ -120,6 +120,9 @@ class Answer(_Message):
     number: int
     value: bytes
     failure: PackedError | None = None
+    # Of a write, as in `Spent`.
+    parked_s: float = 0.0
+    commit_s: float = 0.0
 
 
 class Handled(_Message):

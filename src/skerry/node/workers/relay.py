@@ -23,6 +23,7 @@ from skerry.runtime.admission import Admission
 from skerry.runtime.charges import ticket
 from skerry.runtime.errands import errand
 from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
+from skerry.runtime.timing import spent
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -34,7 +35,7 @@ LAST_WORD_S = 0.25
 class Questions:
     def __init__(self, clock: Clock, line: Line) -> None:
         self._now, self._line = clock.monotonic, line
-        self._open: dict[int, tuple[asyncio.Future[bytes], float, type[SkerryError]]] = {}
+        self._open: dict[int, tuple[asyncio.Future[Answer], float, type[SkerryError]]] = {}
         self._number = 0
 
     def ask(
@@ -44,22 +45,19 @@ class Questions:
         if_unanswered: type[SkerryError],
         *details: Any,
         deadline: float | None = None,
-    ) -> asyncio.Future[bytes]:
+    ) -> asyncio.Future[Answer]:
         self._number += 1
         task, ends_at = errand.get(), self._now() + timeout_s
         deadline = task.deadline if deadline is None else deadline
         payer = (turn := ticket.get()) and (turn.project_id, turn.is_delete)
         self._line.send(kind(self._number, ends_at, deadline, task.request_id, payer, *details))
-        answer: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+        answer: asyncio.Future[Answer] = asyncio.get_running_loop().create_future()
         self._open[self._number] = answer, min(ends_at, deadline) + LAST_WORD_S, if_unanswered
         return answer
 
     def take(self, answer: Answer) -> None:
         if (waiting := self._open.pop(answer.number, None)) and not waiting[0].done():
-            if answer.failure:
-                waiting[0].set_exception(answer.failure.unpack())
-            else:
-                waiting[0].set_result(answer.value)
+            waiting[0].set_result(answer)
 
     def tidy(self, now: float) -> None:
         for number, (answer, ends_at, kind) in list(self._open.items()):
@@ -67,6 +65,12 @@ class Questions:
                 del self._open[number]
                 if not answer.done():
                     answer.set_exception(kind("This node did not answer in time."))
+
+
+def _value_of(answer: Answer) -> bytes:
+    if answer.failure:
+        raise answer.failure.unpack()
+    return answer.value
 
 
 def _leave_to_the_node(*_: Any, **__: Any) -> None:
@@ -81,10 +85,15 @@ class RelayedStore:
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         details = group, name, argument, errand.get().asker
-        return await self._ask(messages.Write, timeout_s, OutcomeUnknown, *details)
+        answer = await self._ask(messages.Write, timeout_s, OutcomeUnknown, *details)
+        if times := spent.get():
+            times.parked_s += answer.parked_s
+            times.commit_s += answer.commit_s
+        return _value_of(answer)
 
     async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
-        return await self._ask(messages.Read, timeout_s, Unavailable, group, name, argument)
+        asked = self._ask(messages.Read, timeout_s, Unavailable, group, name, argument)
+        return _value_of(await asked)
 
 
 class RelayedRpc(Rpc):
@@ -118,7 +127,7 @@ class RelayedRpc(Rpc):
     ) -> Reply:
         details = member, (method.name, method.may_shed), Raw(encode(request))
         asked = self._ask(messages.Call, timeout_s, OutcomeUnknown, *details, deadline=deadline)
-        return method.decode_reply(await asked)
+        return method.decode_reply(_value_of(await asked))
 
     async def call_group(
         self,
@@ -139,4 +148,4 @@ class RelayedRpc(Rpc):
             has_effects,
         )
         asked = self._ask(messages.CallGroup, timeout_s, OutcomeUnknown, *details)
-        return method.decode_reply(await asked)
+        return method.decode_reply(_value_of(await asked))

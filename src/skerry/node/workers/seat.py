@@ -23,6 +23,7 @@ from skerry.runtime.errors import (
     SkerryError,
     Unavailable,
 )
+from skerry.runtime.timing import Spent, spent
 from skerry.runtime.workers import Workers
 from skerry.store.lending import Lender, Place
 
@@ -134,6 +135,7 @@ class Seat:
         asker = asked.asker if isinstance(asked, messages.Write) else None
         errand.set(Errand(min(asked.deadline, asked.ends_at), asked.request_id, asker=asker))
         ticket.set(turn := asked.payer and Ticket(*asked.payer, self._now()))
+        spent.set(times := Spent())
         try:
             # All processes' requests queue as one, or a tenant would gain a share with each worker.
             if turn and (isinstance(asked, messages.Write) or turn.project_id in self._paced):
@@ -149,6 +151,7 @@ class Seat:
             answer = messages.Answer(asked.number, b"", PackedError.of(unknown))
         if turn:
             self._admission.leave(turn, answer.failure.unpack() if answer.failure else None)
+        answer.parked_s, answer.commit_s = times.parked_s, times.commit_s
         self.line.send(answer)
 
     async def _do(self, asked: messages.Question) -> bytes:
