@@ -175,3 +175,18 @@ def test_a_missing_feature_is_named(openstack):
         (f"{CREATE} --hint different_host=any web", "scheduler hint 'different_host'"),
     ):
         assert cause in openstack(line, fails=True)
+
+
+def test_one_network_takes_servers_at_two_sites(openstack):
+    openstack("network create wide")
+    openstack("subnet create --network wide --subnet-range 192.168.7.0/24 wide")
+    addresses = set()
+    for site in ("site-002", "site-003"):
+        made = openstack(f"{CREATE} --network wide --availability-zone {site} at-{site} -f json")
+        assert (made["status"], made["OS-EXT-AZ:availability_zone"]) == ("ACTIVE", site)
+        addresses.update(made["addresses"]["wide"])
+    ports = openstack("port list --network wide -f json")
+    assert {port["Fixed IP Addresses"][0]["ip_address"] for port in ports} == addresses
+    assert len(addresses) == 2 and all(each.startswith("192.168.7.") for each in addresses)
+    openstack("server delete --wait at-site-002 at-site-003")
+    openstack("network delete wide")

@@ -1,5 +1,7 @@
 # Tenants' networks
 
+[A network at many sites](networks-at-many-sites.md) supersedes the rule below that a network has one site.
+
 **Decision.** A project's groups, rules, networks, subnets and routers are one document, its plan, at its region. The directory carries only the names in it, and a
 site copies the plans of the projects that it serves. Ports and floating addresses are rows at a site, and an attached port is also a field of its server. Hosts
 use a bridge and a VXLAN link for each network, and a namespace for each router. A network has one site.

@@ -20,3 +20,8 @@ def count_no_port(_count, *_arguments):
 @plant("compute.restores.adoption.take_back", "ports and their claims agree")
 def give_a_restored_server_its_ports_without_their_claims(_take_back, _tx, server, kept):
     return replace(server, ports=kept.ports)
+
+
+@plant("networks.blocks.grants.apart_from", "an address is at one site")
+def grant_a_block_that_another_site_has(_apart_from, blocks, _others):
+    return blocks

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any, ClassVar
 
 from simulation.checks import Violation
+from simulation.checks.networks import check_blocks, count_far_ports, unknown_far_ports
 from simulation.faults import KINDS, Storm
 from simulation.fleet import Client, Layout, Reply
 from simulation.fleet.client import IMAGE_ID
@@ -17,8 +18,10 @@ from simulation.scenarios.load import NOT_SERVED, Load
 from simulation.scenarios.repairs import Command, Repairs, Steps
 from simulation.world import World
 from skerry.compute.attachments import ports
+from skerry.compute.orders import HostSpec
 from skerry.directory.taking_back import Word
 from skerry.lab.chaos.network_tenant import ANSWERS, LIMITS, NETWORK, Call, NetworkTenant, Wrong
+from skerry.mapper import replace
 from skerry.networks.ids import site_network_id
 
 CALM_S, STORM_S = 6.0, 30.0
@@ -42,13 +45,21 @@ class _PatientRepairs(Repairs):
         yield from self._insist(command, group, *arguments, word=self.word, **options)
 
 
+class _WithTunnels(Layout):
+    """Its hosts have addresses, at which tenants' tunnels can end."""
+
+    def host_specs(self, site: str) -> list[HostSpec]:
+        specs, number = super().host_specs(site), int(site.rpartition("-")[2])
+        return [replace(spec, ip=f"198.18.{number}.{n}") for n, spec in enumerate(specs, 1)]
+
+
 class NetworkScenario(FleetScenario):
     STYLES: ClassVar = {"crashes": 1, "restores": 2}
 
     def _layout(self) -> Layout:
         sites, regions = self.chance.choice(((3, 1), (4, 1), (4, 2)))
         geography, workers = self.chance.randrange(1000), self.chance.choice((0, 0, 1))
-        return Layout(sites=sites, regions=regions, geography=geography, workers=workers)
+        return _WithTunnels(sites=sites, regions=regions, geography=geography, workers=workers)
 
     def _run(self, desk: Desk) -> Counter[str]:
         world, fleet, records = self.world, self.fleet.start(), self.records
@@ -86,6 +97,8 @@ class NetworkScenario(FleetScenario):
         audit.eventually("every node serves", fleet.not_serving)
         audit.eventually("every task ends", lambda: [s for s in records.living.values() if s.task])
         world.run_for(DIRECTORY_SPREAD_S)
+        audit.eventually("sites know each other's ports", lambda: unknown_far_ports(fleet))
+        load.tally["far ports"] = count_far_ports(fleet)
         for each in tenants:
             self._audit(*each)
         audit.check_replicas(self.true_logs)
@@ -95,6 +108,7 @@ class NetworkScenario(FleetScenario):
         for leader in filter(None, map(self.fleet.current_leader, self.fleet.sites)):
             for finding in filter(None, ports.check(leader.program.homes.local)):
                 raise Violation("ports and their claims agree", f"{leader.name}: {finding}")
+        check_blocks(self.fleet)
         if load.is_running:
             self.world.after(CHECK_EVERY_S, partial(self._check_ports, load))
 

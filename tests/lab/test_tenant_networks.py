@@ -77,13 +77,14 @@ class TenantSite(Site):
         }
         return self.make(tenant, "security_group_rule", **rule)
 
-    def launch_on(self, tenant, number, subnet):
+    def launch_on(self, tenant, number, subnet, zone=SITE):
         name, gateway = f"{tenant}{number}", self.addresses["gateway"]
         script = PROBER.format(name=name, other=13 - number, gateway=gateway).encode()
         server = {"name": name, "flavorRef": "42", "imageRef": BOOTABLE_IMAGE}
         server |= {
             "networks": [{"uuid": subnet["network_id"], "fixed_ip": f"192.168.1.{10 + number}"}],
             "security_groups": [{"name": "web"}],
+            "availability_zone": zone,
             "user_data": base64.b64encode(script).decode(),
         }
         made = self.send(tenant, "POST", SERVERS, {"server": server}).expect(202).json["server"]
@@ -159,6 +160,24 @@ def test_networks_groups_and_floating_addresses_hold_through_a_cut_and_restarts(
     }
     site.send("red", "DELETE", f"{nics}/{made.json['interfaceAttachment']['port_id']}").expect(202)
     site.expect(red1=APART["red1"])
+
+
+def test_guests_at_two_sites_reach_their_groups_members(make_real_fleet, tmp_path):
+    need_real_guests(), need_networks()
+    with ExitStack() as stack:
+        site = TenantSite(make_real_fleet(sites=3, hosts=1, driver="libvirt"), stack, tmp_path)
+        for tenant in site.tenants:
+            web = site.make(tenant, "security_group", name="web")
+            site.allow(tenant, 80, remote_group_id=web["id"])
+            subnet = site.subnet(tenant, "192.168.1.0/24")
+            site.launch_on(tenant, 1, subnet), site.launch_on(tenant, 2, subnet, "site-003")
+        reached = {f"{t}{n}": {f"{t}{3 - n}:80"} for t in site.tenants for n in (1, 2)}
+        site.expect(**reached)
+        site.lab.cut("site-003")
+        site.expect(red1=set())
+        site.lab.heal()
+        site.expect(red1=reached["red1"])
+        assert {name: set().union(*site.rounds(name)) for name in reached} == reached
 
 
 def test_a_guest_that_was_saved_before_it_let_go_of_a_nic_resumes(make_real_fleet, tmp_path):

@@ -2,7 +2,9 @@
 
 import pytest
 
+from skerry.directory import project_region
 from skerry.networks.shares import share_of
+from tests.networks.neutron import Neutron
 from tests.networks.test_quotas import FAR, begin_at
 
 each_loss = pytest.mark.parametrize("loss", ["pause", "kill"])
@@ -55,3 +57,21 @@ def test_a_leader_that_hands_over_while_it_asks_the_region_passes_the_request_on
     leader = once_it_asks_the_region(fleet, neutron)
     assert leader.run(leader.program.homes.replica.hand_over())
     sent.result().expect(201)
+
+
+@pytest.mark.parametrize("node", range(3))
+def test_a_far_sites_leader_is_reached_while_its_region_is_frozen(make_fleet, node):
+    fleet = make_fleet(sites=6, regions=2)
+    neutron, topology = Neutron(fleet.tenant), fleet.leader(FAR).program.homes.topology
+    home = project_region(topology, fleet.tenant.project_id)
+    here, *_, there = sorted(fleet.sites, key=lambda site: topology.group(site).region != home)
+    network = neutron.network(cidr="192.168.1.0/30")
+    neutron.set_limits(port=1).expect(200)
+    fleet.world.run_for(10)
+    for each in fleet.nodes(topology.group(there).region):
+        each.pause()
+    neutron = neutron.at(fleet.nodes(here)[node].name)
+    for site in (there, here):
+        began_at, port = fleet.world.now, neutron.port(network, availability_zone_hints=[site])
+        assert fleet.world.now - began_at < 4
+        neutron.at(site).delete("port", port).expect(204)

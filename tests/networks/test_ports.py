@@ -126,7 +126,12 @@ def test_a_cut_site_serves_its_ports_and_nobody_calls_them_missing(fleet, neutro
     fleet.world.run_for(20)
     there = neutron.at(FAR)
     there.client.boot(**on(port, there.port(network), network))
-    assert len(there.ids("port", f"network_id={network['id']}")) == 3
+    unseen = neutron.port(network, availability_zone_hints=["site-002"])
+    url = f"{path_of('port')}?network_id={network['id']}"
+    there.client.get(url).expect(503)
+    own = there.client.get(f"{url}&freshness=true").expect(200).json
+    assert (len(own["ports"]), own["freshness"]["unavailable_sites"]) == (3, fleet.sites[:3])
+    neutron.delete("port", unseen).expect(204)
     neutron.get("port", port).expect(503)
     fleet.tenant.get(path_of("port")).expect(503)
     partial = fleet.tenant.get(path_of("port") + "?freshness=true").expect(200).json

@@ -42,57 +42,30 @@ def test_the_usual_tutorial_is_built_and_can_be_taken_down_only_in_order(fleet, 
     assert neutron.listed("port") == neutron.listed("floatingip") == []
 
 
-def test_launches_that_race_for_a_new_network_agree_on_its_one_site(fleet, neutron):
-    network = neutron.network()
-    sent = [fleet.tenant.at(s).begin_launch(site=s, **on(network)) for s in fleet.sites * 2]
-    replies = [each.result() for each in sent]
-    assert sorted(reply.status for reply in replies) == [202] * 2 + [400] * 6
-    fleet.world.run_for(5)
-    zones = {s["OS-EXT-AZ:availability_zone"] for s in fleet.tenant.list().json["servers"]}
-    assert list(zones) == neutron.show("network", network)["availability_zones"]
+def test_a_hint_chooses_a_site_only_for_a_request_that_names_none(fleet, neutron):
+    tenant, network = fleet.tenant, neutron.network(availability_zone_hints=[FAR, "site-003"])
+    for endpoint, named, chosen in (
+        ("site-001", None, FAR),
+        ("site-003", None, "site-003"),
+        ("site-003", "site-002", "site-002"),
+    ):
+        server_id = tenant.at(endpoint).boot(site=named, **on(network))
+        assert tenant.show(server_id).server["OS-EXT-AZ:availability_zone"] == chosen
+    assert b"hints" in tenant.launch(site="site-002", **on(neutron.port(network))).expect(400).body
+    tenant.boot(site="site-002", **on(neutron.port(network, availability_zone_hints=["site-002"])))
+    neutron.post("port", network_id=network["id"], availability_zone_hints=["none"]).expect(400)
 
 
-def test_only_a_hint_or_a_port_keeps_a_network_at_a_site(fleet, neutron):
-    tenant, network = fleet.tenant, neutron.network()
-    tenant.launch(site="site-002", flavorRef="none", **on(network)).expect(400)
-    server_id = tenant.boot(site=FAR, **on(network))
-    assert FAR.encode() in tenant.launch(site="site-002", **on(network)).expect(400).body
-    neutron.destroy(server_id)
-    fleet.cut(FAR)
-    tenant.launch(site="site-002", **on(network)).expect(503)
-    fleet.heal()
-    fleet.world.run_for(10)
-    tenant.boot(site="site-002", **on(network))
-    tenant.launch(site="site-002", **on(neutron.network(site=FAR))).expect(400)
-
-
-def test_a_launch_that_races_a_networks_move_never_puts_it_at_two_sites(fleet, neutron):
-    winners = set()
-    for lead_ms in range(0, 600, 20):
-        network = neutron.network(f"net-{lead_ms}")
-        neutron.destroy(fleet.tenant.boot(site=FAR, **on(network)))
-        fleet.world.run_for(3)
-        moving = fleet.tenant.begin_launch(site="site-002", **on(network))
-        fleet.world.run_for(lead_ms / 1000)
-        replies = {FAR: fleet.tenant.at(FAR).launch(**on(network)), "site-002": moving.result()}
-        made = [reply.id for reply in replies.values() if reply.status == 202]
-        (zone,) = {fleet.tenant.show(each).server["OS-EXT-AZ:availability_zone"] for each in made}
-        winners.add(zone)
-        for server_id in made:
-            neutron.destroy(server_id)
-    assert winners == {FAR, "site-002"}
-
-
-def test_a_routers_networks_share_a_site(fleet, neutron):
-    first, second = neutron.network(), neutron.network("second", "192.168.2.0/24")
+def test_a_router_joins_networks_of_any_sites_and_a_floating_address_has_one(fleet, neutron):
+    first, second = neutron.network(site="site-002"), neutron.network("b", "192.168.2.0/24", FAR)
     router = neutron.router(first, second)
-    fleet.tenant.boot(site=FAR, **on(first))
-    fleet.tenant.launch(site="site-002", **on(second)).expect(400)
-    neutron.interface("add", router, neutron.network("x", "192.168.3.0/24", "site-002")).expect(409)
     neutron.interface("add", router, neutron.network("y", "192.168.0.0/16")).expect(400)
     floating = neutron.floating().json["floatingip"]
     refusal = neutron.put("floatingip", floating, port_id=neutron.port(second)["id"]).expect(400)
     assert FAR.encode() in refusal.body
+    (port,) = neutron.ports_of(fleet.tenant.boot(site="site-003", **on(first)))
+    neutron.floating(port_id=port["id"]).expect(201)
+    neutron.interface("remove", router, first).expect(409)
 
 
 def test_a_subnet_gives_each_address_once_and_two_projects_can_have_the_same(

@@ -73,7 +73,7 @@ def enrol(
             if machine.role == "agent" and plan.settings.driver == "libvirt":
                 home = folder.machines / real_guests.daemon_of(machine)
                 home = directory / os.path.relpath(home, directory)
-                libvirt = real_guests.settings_in(home, source_ips[machine.site])
+                libvirt = real_guests.settings_in(home, machine.site, source_ips[machine.site])
                 settings |= {"driver": "libvirt", "libvirt": libvirt}
             elif machine.role == "agent":
                 settings |= {"driver": "fake", "faults": Faults(boot_ms=plan.settings.boot_ms)}

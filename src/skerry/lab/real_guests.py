@@ -116,12 +116,12 @@ def guard_socket_in(directory: Path) -> Path:
     return directory / "guard" / "socket"
 
 
-def settings_in(directory: Path, source_host: str) -> LibvirtSettings:
+def settings_in(directory: Path, site: str, source_host: str) -> LibvirtSettings:
     """For the agent of the machine in that directory."""
     common = LibvirtSettings(socket=socket_in(directory), source_host=source_host)
     if switches.why_no_switches():
         return replace(common, unplugged=True)
-    common = replace(common, tunnel_address=switches.tunnel_address(directory))
+    common = replace(common, tunnel_address=switches.tunnel_address(site, directory))
     return replace(common, bridge=switches.BRIDGE, guard=guard_socket_in(directory))
 
 
@@ -183,7 +183,7 @@ def run_libvirt(folder: Folder, name: str, site: str) -> None:
         node.notify(node.READY)
         machine.wait()
         return
-    report_ready = switches.enter_own_network(switches.tunnel_address(directory))
+    report_ready = switches.enter_own_network(switches.tunnel_address(site, directory))
     socket = guard_socket_in(directory)
     make_private_directory(socket.parent)
     socket.unlink(missing_ok=True)

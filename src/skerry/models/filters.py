@@ -5,9 +5,9 @@ A host's root service builds firewall rules from these records, so none holds fr
 
 import hashlib
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
-from ipaddress import IPv4Address, IPv4Interface, IPv4Network
+from ipaddress import IPv4Address, IPv4Interface, IPv4Network, collapse_addresses
 from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
@@ -64,6 +64,11 @@ def server_of(key: str) -> str:
 def mac_block(project_id: str, step: int) -> int:
     """A site gives each block to one project, which takes as many steps as it needs to find one."""
     return (_hash_of(project_id) + step) % MAC_BLOCKS
+
+
+def collapsed(prefixes: Iterable[str]) -> tuple[str, ...]:
+    """The firewall takes no set whose members overlap."""
+    return tuple(map(str, collapse_addresses(IPv4Network(p, strict=False) for p in prefixes)))
 
 
 @lru_cache(maxsize=4096)
@@ -143,9 +148,23 @@ class SecurityGroup(Struct, frozen=True):
     members: tuple[Nic, ...] = ()
     # Those on tenant networks: the domain of each, and a network that it may send from.
     senders: tuple[tuple[Vni, str], ...] = ()
+    # The same for other sites. A host believes them only while it hears from its own.
+    far_senders: tuple[tuple[Vni, str], ...] = ()
 
     def __post_init__(self) -> None:
-        _check(IPv4Network, *(prefix for _, prefix in self.senders))
+        _check(IPv4Network, *(prefix for _, prefix in (*self.senders, *self.far_senders)))
+
+
+class FarNic(Struct, frozen=True, array_like=True, gc=False):
+    """The way to a port at another site."""
+
+    nic: Nic
+    # Its host's end of the tunnel, and the id that its network has there.
+    end: str
+    network: Vni
+
+    def __post_init__(self) -> None:
+        _check(IPv4Address, self.end)
 
 
 class Segment(Struct, frozen=True):
@@ -154,8 +173,9 @@ class Segment(Struct, frozen=True):
     # The same for all the networks of one router, among which an address has one meaning.
     domain: Vni
     mtu: Annotated[int, Meta(ge=68, le=9000)]
-    # The other hosts that have ports on it.
+    # The site's other hosts that have ports on it.
     peers: tuple[str, ...] = ()
+    far: tuple[FarNic, ...] = ()
 
     def __post_init__(self) -> None:
         _check(IPv4Address, *self.peers)
@@ -218,6 +238,13 @@ class Filters(Struct, frozen=True):
         named |= {port.network for port in self.ports.values() if port.network}
         if not named <= self.networks.keys():
             raise ValueError("A port or a router is on a network that is not given")
+
+    def far_ends(self) -> dict[int, set[str]]:
+        """For each network that reaches other sites: the hosts there that may send into it."""
+        ends: dict[int, set[str]] = {}
+        for segment in self.networks.values():
+            ends.setdefault(segment.domain, set()).update(each.end for each in segment.far)
+        return {vni: ends[each.domain] for vni, each in self.networks.items() if ends[each.domain]}
 
 
 def _check(kind: Callable[[str], object], *texts: str | None) -> None:

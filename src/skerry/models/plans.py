@@ -4,7 +4,7 @@ Its home is the project's region. Sites that serve the project keep a copy, and 
 every site the names in it, and when it has changed.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Literal, TypeVar
 
 from msgspec import Meta, Struct
@@ -16,6 +16,7 @@ from skerry.models.filters import Direction
 # VXLAN takes 50 of an ordinary link's 1,500 bytes.
 MAX_MTU = 1450
 MAX_NETWORKS = 255
+MAX_HINTS = 16
 DEFAULT_LIMITS = {
     "network": 100,
     "subnet": 100,
@@ -31,6 +32,10 @@ ALLOWED_KINDS: tuple[Allowed, ...] = ("port", "floatingip")
 
 Counts = dict[Allowed, Annotated[int, Meta(ge=0)]]
 Limits = dict[str, Annotated[int, Meta(ge=-1, lt=2**31)]]
+# Runs of IPv4 addresses, each from its first number up to but without its second.
+Spans = tuple[tuple[int, int], ...]
+# A site's addresses by their network. It has ports only on a network that is here.
+Blocks = dict[str, Spans]
 Tags = Annotated[tuple[Name, ...], Meta(max_length=50)]
 
 
@@ -72,9 +77,8 @@ class GroupRule(Item, frozen=True, kw_only=True, tag="security_group_rule"):
 class Network(Item, frozen=True, kw_only=True, tag="network"):
     # No other network of its project has it. It is part of its VXLAN id and its MAC addresses.
     number: int = 0
-    # Empty until it is first used, unless it was made with a hint.
-    site: Text = ""
-    is_hinted: bool = False
+    # The sites that are ready for it before its first use. It works at every other too.
+    hints: Annotated[tuple[Text, ...], Meta(max_length=MAX_HINTS)] = ()
     mtu: int = MAX_MTU
     is_up: bool = True
     # What its new ports begin with.
@@ -143,11 +147,18 @@ class Plan(Struct, frozen=True, omit_defaults=True):
         return self.find(Router, interface.router_id) if interface else None
 
     def networks_with(self, network_id: str) -> list[Network]:
-        """That network, and those that its router joins to it. They are all at one site."""
+        """That network, and those that its router joins to it."""
         router = self.router_of(network_id)
         behind = self.subnets_behind(router.id) if router else []
         ids = {network_id, *(subnet.network_id for subnet in behind)}
         return [network for network in self.all(Network) if network.id in ids]
+
+    def reached_from(self, network_ids: Iterable[str]) -> set[str]:
+        """Those networks, and the others of their routers."""
+        own, on = self.items.keys() & network_ids, {s.id: s.network_id for s in self.all(Subnet)}
+        routers = {on[each.subnet_id]: each.router_id for each in self.all(Interface)}
+        joined = {routers[key] for key in own if key in routers}
+        return own | {key for key, router_id in routers.items() if router_id in joined}
 
     def limit(self, kind: str) -> int:
         """-1 is no limit."""
@@ -163,8 +174,8 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     id_prefix: str
     # Each one's name by its id.
     groups: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
-    # Each one's site by its id.
-    networks: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+    # Each one's hints by its id.
+    networks: dict[str, tuple[str, ...]] = {}  # noqa: RUF012 (msgspec copies it)
     has_routers: bool = False
     limits: Limits = {}  # noqa: RUF012 (msgspec copies it)
     # Whether a site has ever been ready to store ports or floating addresses of the project.
@@ -213,6 +224,9 @@ class Join(Record, kw_only=True, frozen=True):
     # Both only rise, so a message that is lost or repeated does no harm.
     granted: Counts = {}  # noqa: RUF012 (msgspec copies it)
     returned: Counts = {}  # noqa: RUF012 (msgspec copies it)
+    blocks: Blocks = {}  # noqa: RUF012 (msgspec copies it)
+    # It rises whenever those change.
+    blocks_version: int = 0
 
 
 @model("plan_copy", home="site", key=("project_id",), is_cached=True)
@@ -241,6 +255,13 @@ class Share(Record, kw_only=True, frozen=True):
     overdrawn: tuple[Allowed, ...] = ()
     # It only grows, so two equal readings show that nothing was deleted between them.
     freed: Counts = {}  # noqa: RUF012 (msgspec copies it)
+    # As the region had them at this version, without what the site has given back since.
+    blocks: Blocks = {}  # noqa: RUF012 (msgspec copies it)
+    blocks_version: int = 0
+    # The subnets of which the region last had no addresses to spare.
+    spent: tuple[str, ...] = ()
+    # By network: when a search last found fewer addresses than a launch could have used.
+    sought_at: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("plan_use", home="site", key=("project_id", "item_id", "holder_id"))

@@ -12,37 +12,43 @@ from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from skerry.directory import Tokens, project_region
-from skerry.mapper import Homes, Reader, Record, RecordChange, Transaction, replace
+from skerry.mapper import Homes, Reader, Record, RecordChange, Transaction
 from skerry.mapper.ages import some_of
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
 from skerry.models.plans import (
     Allowed,
     ChangedItem,
-    Group,
-    Network,
     NetworkNames,
     Plan,
-    PlanCopy,
     Share,
     Use,
 )
 from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import Server
-from skerry.net.channel import PATIENCE_S
-from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
-from skerry.networks.allowances import has_room, highest, idle_in, limit_of, with_more
-from skerry.networks.protocol import Holding, Inquiry, Readiness, Recall, Standing, Statement, Want
+from skerry.networks.allowances import has_room, idle_in, limit_of, with_more
+from skerry.networks.asking import KEEP_S, PAUSE_S, STEP_S, ask_each, serve_at_leader
+from skerry.networks.blocks.holding import running_low
+from skerry.networks.blocks.seeking import Seeker
+from skerry.networks.protocol import (
+    BlockRecall,
+    BlockWant,
+    Holding,
+    Inquiry,
+    Lack,
+    Readiness,
+    Recall,
+    Standing,
+    Statement,
+    Want,
+)
+from skerry.networks.standings import take
 from skerry.runtime import errands
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
-STEP_S = 3.0
-PAUSE_S = 0.1
-# A site keeps a new allowance from other sites while the requests that waited for it come back.
-KEEP_S = 0.4
 PROJECTS_AT_ONCE = 32
 # A site leaves a project that has had nothing there at two sweeps in a row.
 SWEEP_EVERY_S = 3600.0
@@ -64,35 +70,22 @@ class _Round:
     outcome: asyncio.Future[SkerryError | None] = field(default_factory=asyncio.Future)
 
 
-async def recall(homes: Homes, asked: dict[str, Recall]) -> tuple[dict[str, Holding], list[str]]:
-    """What each of those sites holds afterwards, and the sites that are silent."""
-
-    async def ask(site: str) -> Holding | None:
-        with suppress(SkerryError):
-            return await homes.rpc.call_group(
-                site, protocol.RECALL, asked[site], STEP_S, PATIENCE_S
-            )
-        return None
-
-    answers = zip(asked, await asyncio.gather(*map(ask, asked)), strict=True)
-    held = {site: holding for site, holding in answers if holding}
-    return held, [site for site in asked if site not in held]
-
-
 class Copier:
     def __init__(self, homes: Homes, tokens: Tokens, holders: Holders) -> None:
         self._homes, self._tokens, self._holders = homes, tokens, holders
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        self._next_rounds: dict[tuple[str, Allowed | None], _Round | None] = {}
+        self._next_rounds: dict[tuple[str, Allowed | Lack | None], _Round | None] = {}
         # The latest round, until `KEEP_S` after its end.
-        self._awaited: dict[tuple[str, Allowed | None], _Round] = {}
+        self._awaited: dict[tuple[str, Allowed | Lack | None], _Round] = {}
         self._is_watching, self._has_news = False, asyncio.Event()
         # Projects that may need something done, in order.
         self._noted: dict[str, None] = {}
         self._busy, self._first_tries = set[str](), asyncio.Semaphore(PROJECTS_AT_ONCE)
-        homes.rpc.serve(protocol.PREPARE, self._prepare, any_node)
-        homes.rpc.serve(protocol.FIND_HOLDER, self._find_holder, any_node)
-        homes.rpc.serve(protocol.RECALL, self._recall, any_node)
+        self._seeker = Seeker(homes, self._exchange, holders.require_all_known)
+        serve_at_leader(homes, protocol.PREPARE, self._prepare)
+        serve_at_leader(homes, protocol.FIND_HOLDER, self._find_holder)
+        serve_at_leader(homes, protocol.RECALL, self._recall)
+        serve_at_leader(homes, protocol.RECALL_BLOCKS, self._recall_blocks)
         homes.rpc.serve(protocol.JOIN, self._join, homes.rpc.own_group)
         homes.while_leading(self._run)
         homes.while_leading(self._sweep)
@@ -121,20 +114,22 @@ class Copier:
             self._holders.require_all_known(tx)
             share, names = shares.share_of(tx, project_id), shares.names_in(tx, project_id)
             is_used = share.used or _has_any(tx, project_id, PortRow, FloatingRow)
-            if share.ports_at and not (is_used or self._homes.site in names.networks.values()):
-                tx.put(share, ports_at=0, turn=tx.revision, returned=share.granted)
+            if share.ports_at and not (is_used or _is_hinted(names, self._homes.site)):
+                tx.put(share, ports_at=0, turn=tx.revision, returned=share.granted, blocks={})
 
         await asyncio.sleep(errands.TIMEOUT_S)
         with suppress(SkerryError):
             await self._homes.write_now(undo)
 
-    async def _run_rounds(self, project_id: str, kind: Allowed | None) -> None:
+    async def _run_rounds(self, project_id: str, kind: Allowed | Lack | None) -> None:
         """One exchange at a time, which serves all who began to wait before it."""
         while (due := self._next_rounds[project_id, kind]) is not None:
             self._next_rounds[project_id, kind], self._awaited[project_id, kind] = None, due
             try:
                 if kind is None:
                     await self._exchange(project_id)
+                elif isinstance(kind, Lack):
+                    await self._seeker.gain(due.tokens[-1], project_id, kind, len(due.tokens))
                 else:
                     await self._gain_room(due.tokens[-1], project_id, kind, len(due.tokens))
             except SkerryError as error:
@@ -170,7 +165,7 @@ class Copier:
                 raise Unavailable(
                     f"Cannot check the quota, as {holders} may hold some. Nothing was done."
                 )
-            held, silent = await recall(homes, rivals)
+            held, silent = await ask_each(homes, protocol.RECALL, rivals)
             held[homes.site] = _holding(homes.local, project_id, kind)
             limit = limit_of(shares.confirmed_copy(homes.local, project_id), kind)
             if sum(each.used for site, each in held.items() if each == seen.get(site)) >= limit:
@@ -198,6 +193,10 @@ class Copier:
             await self._exchange(project_id, asked.heir)
         return _holding(homes.local, project_id, kind)
 
+    async def _recall_blocks(self, _: Identity, asked: BlockRecall) -> bool:
+        await self._admit(asked.heir.token, asked.project_id)
+        return await self._seeker.give(asked)
+
     def _give_back(self, project_id: str, kind: Allowed, tx: Transaction) -> bool:
         self._holders.require_all_known(tx)
         share = shares.share_of(tx, project_id)
@@ -205,11 +204,8 @@ class Copier:
             tx.put(share, returned=with_more(share.returned, kind, idle))
         return idle > 0
 
-    async def _find_holder(self, peer: Identity, inquiry: Inquiry) -> str | None:
+    async def _find_holder(self, _: Identity, inquiry: Inquiry) -> str | None:
         homes, project_id = self._homes, inquiry.project_id
-        if homes.leader and not (homes.is_leader or homes.rpc.own_group(peer)):
-            # A far site reaches this node by a door, but the leader only through the region.
-            return await homes.rpc.call(homes.leader, protocol.FIND_HOLDER, inquiry, STEP_S)
         await self._admit(inquiry.token, project_id)
         if (shares.copy_of(homes.local, project_id) or Plan()).version < inquiry.version:
             await homes.write_now(lambda tx: shares.join(tx, project_id))
@@ -231,7 +227,7 @@ class Copier:
         if not self._homes.is_leader:
             raise Elsewhere("This node does not lead its site.", self._homes.leader)
 
-    async def _exchange(self, project_id: str, want: Want | None = None) -> Standing:
+    async def _exchange(self, project_id: str, want: Want | BlockWant | None = None) -> Standing:
         """Tell the region of the site's share, and store its answer."""
         homes = self._homes
         async with self._turns.setdefault(project_id, asyncio.Lock()):
@@ -242,7 +238,14 @@ class Copier:
                 )
             join = shares.as_join(share, homes.site)
             copy = shares.copy_of(homes.local, project_id)
-            statement = Statement(join, want, copy.version if copy else None, share.used)
+            statement = Statement(
+                join,
+                want if isinstance(want, Want) else None,
+                copy.version if copy else None,
+                share.used,
+                want if isinstance(want, BlockWant) else None,
+                self._low(share, copy),
+            )
             region = project_region(homes.topology, project_id)
             try:
                 standing = await homes.write(region, protocol.STATE, statement, STEP_S)
@@ -250,14 +253,18 @@ class Copier:
                 raise Unavailable(
                     f"{homes.site} cannot ask {region} about the project's networks: {error}"
                 ) from None
-            await homes.write_now(partial(_take, share.turn, standing))
+            await homes.write_now(partial(take, share.turn, standing))
         return standing
+
+    def _low(self, share: Share, copy: Plan | None) -> tuple[str, ...]:
+        local, site = self._homes.local, self._homes.site
+        return tuple(running_low(local, share, copy, site)) if copy and share.ports_at else ()
 
     async def _run(self) -> None:
         homes = self._homes
         if not self._is_watching:
             self._is_watching = True
-            for kind in (Share, NetworkNames, ChangedItem, Project):
+            for kind in (Share, NetworkNames, ChangedItem, Project, Use):
                 homes.watch(kind, self._note)
         self._noted = {"": None}
         while True:
@@ -287,12 +294,12 @@ class Copier:
         """Whether the project has a network or a reserve here, and so must be ready for a cut."""
         site, project = self._homes.site, self._homes.local.get(Project, names.project_id)
         reserves = dict(project.reserves) if project and names.sequence else {}
-        return site in reserves or site in names.networks.values()
+        return site in reserves or _is_hinted(names, site)
 
     def _lacks_join(self, project_id: str) -> bool:
         local = self._homes.local
         share, names = shares.share_of(local, project_id), shares.names_in(local, project_id)
-        has_network = self._homes.site in names.networks.values()
+        has_network = _is_hinted(names, self._homes.site)
         return not (share.ports_at if has_network else share.joined_at) and self._is_meant(names)
 
     def _is_due(self, project_id: str) -> bool:
@@ -307,6 +314,7 @@ class Copier:
             or copy is None
             or copy.version < shares.names_in(local, project_id).sequence
             or local.query(ChangedItem).where(project_id=project_id).first() is not None
+            or not set(self._low(share, copy)) <= set(share.spent)
         )
 
     async def _see_to(self, project_id: str) -> None:
@@ -324,8 +332,8 @@ class Copier:
         homes = self._homes
         with suppress(SkerryError):
             if self._lacks_join(project_id):
-                sites = shares.names_in(homes.local, project_id).networks.values()
-                await homes.write_now(lambda tx: shares.join(tx, project_id, homes.site in sites))
+                for_ports = _is_hinted(shares.names_in(homes.local, project_id), homes.site)
+                await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports))
             changed = homes.local.query(ChangedItem).where(project_id=project_id).all()
             await self._exchange(project_id)
             return all([await self._relabel(item) for item in changed])
@@ -363,7 +371,9 @@ class Copier:
         is_used = _has_any(tx, project_id, Use, PortRow, FloatingRow, ChangedItem)
         if not (is_used or self._is_meant(shares.names_in(tx, project_id))):
             share = shares.share_of(tx, project_id)
-            tx.put(share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted)
+            tx.put(
+                share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted, blocks={}
+            )
 
 
 def _holding(reader: Reader, project_id: str, kind: Allowed) -> Holding:
@@ -371,31 +381,9 @@ def _holding(reader: Reader, project_id: str, kind: Allowed) -> Holding:
     return Holding(share.used.get(kind, 0), share.freed.get(kind, 0))
 
 
+def _is_hinted(names: NetworkNames, site: str) -> bool:
+    return any(site in hints for hints in names.networks.values())
+
+
 def _has_any(reader: Reader, project_id: str, *kinds: type[Record]) -> bool:
     return any(reader.query(kind).where(project_id=project_id).first() for kind in kinds)
-
-
-def _take(turn: int, standing: Standing, tx: Transaction) -> None:
-    project_id = standing.join.project_id
-    before, old = shares.share_of(tx, project_id), tx.get(PlanCopy, project_id)
-    if before.turn == turn and not before.joined_at:
-        tx.delete(before)
-        tx.delete(PlanCopy(project_id=project_id, plan=Plan()))
-        return
-    share = replace(before, confirmed=max(before.confirmed, turn), overdrawn=standing.overdrawn)
-    returned = highest(share.returned, standing.join.returned)
-    if (share := replace(share, granted=standing.join.granted, returned=returned)) != before:
-        tx.put(share)
-    if plan := standing.plan:
-        tx.put(PlanCopy(project_id=project_id, plan=plan))
-        uses = tx.query(Use).where(project_id=project_id)
-        for item_id in _changed(old.plan, plan) if old else ():
-            if uses.where(item_id=item_id).first():
-                shares.look_again(tx, project_id, item_id)
-
-
-def _changed(old: Plan, new: Plan) -> list[str]:
-    """What has been withdrawn or renamed."""
-    named = (*old.all(Group), *old.all(Network))
-    renamed = (item.id for item in named if new.items.get(item.id, item).name != item.name)
-    return [*edits.withdrawn(old, new), *renamed]

@@ -7,7 +7,6 @@ import msgspec
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from skerry.models.directory import Text
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
 from skerry.models.plans import (
     DEFAULT_LIMITS,
@@ -49,9 +48,6 @@ class Edit(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # New values of fields, by their item's id. With `old_tags`, it must still have those.
     patch: Annotated[dict[str, dict[str, Any]], _FEW] = {}
     remove: Annotated[tuple[str, ...], _FEW] = ()
-    # By network: the site that it was seen to have, if any, and the one that it is to have instead.
-    # One that has neither by now stays where it is.
-    place: Annotated[dict[str, tuple[Text, Text]], _FEW] = {}
     limits: Limits = {}
     # The default group and its first rules, for an edit of it. A plan that has it ignores them.
     defaults: Annotated[tuple[Group | GroupRule, ...], _FEW] = ()
@@ -89,20 +85,16 @@ def edited(before: Plan, edit: Edit, now_ms: int) -> Plan:
         put(plan, replace(item, created_at=now_ms, updated_at=now_ms))
     for item_id, fields in edit.patch.items():
         put(plan, replace(_patched(required(plan, Item, item_id), fields), updated_at=now_ms))
-    for network_id, (seen_at, site) in edit.place.items():
-        if required(plan, Network, network_id).site == seen_at:
-            _move(plan, network_id, site)
     for item_id in edit.remove:
         _remove(plan, required(plan, Item, item_id))
     _check_room(before, plan)
     return plan
 
 
-def withdrawn(before: Plan, after: Plan) -> dict[str, str | None]:
-    """What servers and ports could use, and now cannot, each with its site. None is any site."""
+def withdrawn(before: Plan, after: Plan) -> dict[str, set[str]]:
+    """What was `usable`, and now is not."""
     kept = usable(after)
-    placed = {item_id: site for item_id, site in usable(before).items() if site != ""}
-    return {item_id: site for item_id, site in placed.items() if kept.get(item_id, "") != site}
+    return {item_id: on for item_id, on in usable(before).items() if item_id not in kept}
 
 
 def counts_in(plan: Plan) -> Counter[str]:
@@ -117,16 +109,19 @@ def gateway_use(subnet: Subnet) -> str:
     return f"{subnet.id} {subnet.gateway}"
 
 
-def usable(plan: Plan) -> dict[str, str | None]:
-    """Each with its site. Only a floating address uses an interface, or a router's gateway."""
-    sites = {network.id: network.site for network in plan.all(Network)}
-    found: dict[str, str | None] = {**sites}
-    found |= {group.id: None for group in plan.all(Group) if group.id != DEFAULT_GROUP}
-    found |= {gateway_use(subnet): sites[subnet.network_id] for subnet in plan.all(Subnet)}
+def usable(plan: Plan) -> dict[str, set[str]]:
+    """What servers and ports can use, each with the networks of those ports. A group has none.
+
+    Only a floating address uses an interface, or a router's gateway.
+    """
+    found = {network.id: {network.id} for network in plan.all(Network)}
+    found |= {group.id: set() for group in plan.all(Group) if group.id != DEFAULT_GROUP}
+    found |= {gateway_use(subnet): {subnet.network_id} for subnet in plan.all(Subnet)}
     for interface in plan.all(Interface):
         if required(plan, Router, interface.router_id).has_gateway:
-            site = sites[required(plan, Subnet, interface.subnet_id).network_id]
-            found |= dict.fromkeys((interface.id, interface.router_id), site)
+            network_id = required(plan, Subnet, interface.subnet_id).network_id
+            for item_id in (interface.id, interface.router_id):
+                found.setdefault(item_id, set()).add(network_id)
     return found
 
 
@@ -182,8 +177,6 @@ def put(plan: Plan, item: AnyItem) -> None:
         case Interface():
             _check_interface(plan, item)
     plan.items[item.id] = item
-    if isinstance(item, Interface):
-        _share_site(plan, required(plan, Subnet, item.subnet_id).network_id)
 
 
 def _check_group(group: Group) -> None:
@@ -230,25 +223,6 @@ def _check_apart(subnet: Subnet, others: list[Subnet], relation: str) -> None:
     for other in others:
         if other.id != subnet.id and network.overlaps(subnets.parse_cidr(other.cidr)):
             raise Invalid(f"{subnet.cidr} overlaps with another subnet {relation}, {other.cidr}.")
-
-
-def _move(plan: Plan, network_id: str, site: str) -> None:
-    for network in plan.networks_with(network_id):
-        if network.is_hinted:
-            raise Conflict(f"Network {network.id} was made for {network.site}. Nothing was done.")
-        plan.items[network.id] = replace(network, site=site)
-
-
-def _share_site(plan: Plan, network_id: str) -> None:
-    joined = plan.networks_with(network_id)
-    sites = sorted({network.site for network in joined} - {""})
-    if len(sites) > 1:
-        raise Conflict(
-            f"A router joins networks at one site, and these are at {sites[0]} and {sites[1]}. "
-            "Nothing was done."
-        )
-    for network in joined if sites else ():
-        plan.items[network.id] = replace(network, site=sites[0])
 
 
 def _remove(plan: Plan, item: Item) -> None:

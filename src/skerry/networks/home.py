@@ -1,4 +1,4 @@
-"""A region's side: it decides its projects' plans, and grants sites their allowances.
+"""A region's side: it decides its projects' plans, and grants sites their allowances and blocks.
 
 Only sites know what is in use. So whatever an edit withdraws is first marked as closing, and goes
 only once every joined site has seen that mark and has no use of it.
@@ -31,6 +31,7 @@ from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.networks import edits, ids, protocol, remains
 from skerry.networks.allowances import allowance_of, highest, limit_of, with_more
+from skerry.networks.blocks.grants import Grants
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
 from skerry.networks.recovery import PLANS, digest_of, digests_in, plan_in, recover_plans
 from skerry.networks.shares import names_in
@@ -96,9 +97,11 @@ class PlanHome:
             raise edits.not_found("project", project_id)
         after = edits.edited(before, change.edit, tx.now_ms)
         gone = edits.withdrawn(before, after)
-        places = set(gone.values())
-        joined = (join.site for join in self._joins(tx, project_id) if join.is_joined)
-        sites = frozenset(site for site in joined if places & {site, None})
+        sites = frozenset(
+            join.site
+            for join in self._joins(tx, project_id)
+            if join.is_joined and any(not on or on & join.blocks.keys() for on in gone.values())
+        )
         is_clear = sites <= proof.sites and proof.epoch == tx.restored_at
         was_seen = all(0 < before.closing.get(item_id, 0) <= proof.version for item_id in gone)
         if not sites or (is_clear and was_seen):
@@ -124,6 +127,8 @@ class PlanHome:
             raise Forbidden("A site speaks only for itself.")
         require_upgraded(tx)
         plan = self._plan(tx, project_id)
+        if block_want := statement.block_want:
+            self._tokens.check(block_want.token).require("member", project_id)
         stored = {each.site: each for each in self._joins(tx, project_id)}
         join = stored.setdefault(site, Join(project_id=project_id, site=site))
         if said.turn >= join.turn:
@@ -148,17 +153,24 @@ class PlanHome:
                 spare = min(max(FIRST_GRANT, held), int(left * SPARE_SHARE))
                 more = min(left, max(want.least, want.most) - held + spare)
                 joins[want.site] = replace(asker, granted=with_more(asker.granted, want.kind, more))
+        grants = Grants(plan, joins)
+        grants.hear(said, may_have_forgotten=stored[site].revision < tx.restored_at)
+        holders = grants.meet(block_want) if block_want else None
+        spent = grants.top_up(said, statement.low)
         changed = [each for name, each in joins.items() if each != stored[name]]
         # A project that never existed gets no rows.
         if changed and (plan.version or tx.row(Project, project_id)):
             for each in changed:
                 tx.put(each)
             has_ports = any(each.has_ports for each in joins.values())
-            if has_come_back or has_ports != names_in(tx, project_id).has_ports:
+            all_must_ask = has_come_back or grants.may_change_peers()
+            if all_must_ask or has_ports != names_in(tx, project_id).has_ports:
                 plan = self._store(tx, project_id, plan)
         news = None if plan.version == statement.version else plan
         overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)
-        return protocol.Standing(joins[site], news, overdrawn, tuple(rivals))
+        return protocol.Standing(
+            joins[site], news, overdrawn, tuple(rivals), grants.peers_of(site), spent, holders
+        )
 
     def _require_home(self, reader: Reader, project_id: str) -> None:
         if project_region(self._homes.topology, project_id) != self._homes.group:
@@ -191,7 +203,7 @@ class PlanHome:
             project_id=project_id,
             id_prefix=ids.prefix_of(project_id),
             groups={group.id: group.name for group in plan.all(Group)},
-            networks={network.id: network.site for network in plan.all(Network)},
+            networks={network.id: network.hints for network in plan.all(Network)},
             has_routers=any(plan.all(Router)),
             limits=plan.limits,
             digest=digest,

@@ -66,6 +66,36 @@ class Holding(Struct, frozen=True):
     freed: int
 
 
+class Lack(Struct, frozen=True, omit_defaults=True):
+    """The free addresses that a request needs its site to have."""
+
+    network_id: str
+    subnet_id: str = ""
+    address: str = ""
+    least: int = 1
+    most: int = 1
+
+
+class BlockWant(Struct, frozen=True):
+    """The addresses that a site asks for, which takes a member's token."""
+
+    token: str
+    lack: Lack
+    count: Annotated[int, Meta(gt=0)]
+    site: str
+    # Of that site's blocks. It gets none once they have changed, so a repeat does nothing.
+    version: int
+
+
+class BlockRecall(Struct, frozen=True):
+    """It asks a site to give idle addresses back, which the region grants on in the same step."""
+
+    project_id: str
+    # Of the asked site's blocks, as the region has them.
+    version: int
+    heir: BlockWant
+
+
 class Statement(Struct, frozen=True):
     """A site's Join as it would have it, except for `granted`."""
 
@@ -74,6 +104,9 @@ class Statement(Struct, frozen=True):
     # It is sent the plan unless it has this version.
     version: int | None = None
     used: Counts = {}
+    block_want: BlockWant | None = None
+    # The subnets of which it would like more addresses before it needs them.
+    low: tuple[str, ...] = ()
 
 
 class Standing(Struct, frozen=True):
@@ -82,6 +115,12 @@ class Standing(Struct, frozen=True):
     overdrawn: tuple[Allowed, ...]
     # If it was granted less than it needs: the other sites that have an allowance.
     rivals: tuple[Join, ...]
+    # The other sites whose ports its own can reach.
+    peers: tuple[str, ...]
+    # Those of `low` of which it got none.
+    spent: tuple[str, ...]
+    # If too few addresses were free: the sites that have any, each with its blocks' version.
+    holders: dict[str, int] | None
 
 
 class Readiness(Struct, frozen=True, omit_defaults=True):
@@ -89,7 +128,7 @@ class Readiness(Struct, frozen=True, omit_defaults=True):
 
     project_id: str
     for_ports: bool = False
-    needs_room_for: Allowed | None = None
+    needs_room_for: Allowed | Lack | None = None
 
 
 class Inquiry(Struct, frozen=True):
@@ -114,5 +153,7 @@ PREPARE = Method[tuple[str, Readiness], str | None](
 # It gives the id of a server or port that uses one of the items.
 FIND_HOLDER = Method[Inquiry, str | None]("networks.find_holder", Inquiry, str | None)
 RECALL = Method[Recall, Holding]("networks.recall", Recall, Holding)
+# It says whether the site had any that are idle.
+RECALL_BLOCKS = Method[BlockRecall, bool]("networks.recall_blocks", BlockRecall, bool)
 # At a site's leader, from its own nodes: join this project.
 JOIN = Method[str, None]("networks.join", str, None)

@@ -4,7 +4,7 @@ A copy is taken whole only if the directory has its digest, so no site can forge
 """
 
 import hashlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
 from itertools import takewhile
 
@@ -14,6 +14,7 @@ from skerry.directory import log, project_region
 from skerry.directory.home import require_restored
 from skerry.mapper import Homes, Procedure, Reader, Record, Transaction, replace
 from skerry.models.plans import (
+    Blocks,
     FoundPlan,
     Join,
     NetworkNames,
@@ -26,6 +27,8 @@ from skerry.models.plans import (
 from skerry.net.rpc import regions
 from skerry.networks import remains
 from skerry.networks.allowances import highest
+from skerry.networks.blocks import holding
+from skerry.networks.blocks.grants import apart_from, with_blocks
 from skerry.networks.shares import as_join
 from skerry.recovery import DEPOSITS, Deposits, Found, Resource, Taking, recover
 from skerry.runtime.batches import until_full
@@ -61,15 +64,22 @@ def plan_in(reader: Reader, region: str, project_id: str) -> Plan:
     return replace(plan, version=names.sequence if names else 0)
 
 
-def serve_shares(homes: Homes) -> None:
+def serve_shares(homes: Homes, require_all_known: Callable[[Reader], None]) -> None:
     """For site nodes."""
 
+    def vouched(reader: Reader, share: Share) -> Share:
+        """A site that has gone back too may have given away the blocks that it remembers."""
+        if share.confirmed >= max(reader.restored_at, 1):
+            return share
+        return replace(share, confirmed=0, blocks=holding.in_use(reader, share.project_id))
+
     def shares(reader: Reader, after: str) -> list[_Held]:
+        require_all_known(reader)
         region = reader.peer.name.partition("/")[0]
         later = reader.query(Share).where(project_id__gt=after).limit(SHARES_AT_ONCE)
         its_own = later.keep(lambda s: project_region(homes.topology, s.project_id) == region)
         copies = ((share, reader.get(PlanCopy, share.project_id)) for share in its_own)
-        held = ((share, copy.plan if copy else None) for share, copy in copies)
+        held = ((vouched(reader, share), copy.plan if copy else None) for share, copy in copies)
         return list(until_full(held, lambda each: len(msgspec.msgpack.encode(each))))
 
     homes.serve_read(_SHARES, shares, regions)
@@ -110,8 +120,9 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
     (share, plan), project_id = held, held[0].project_id
     said = replace(as_join(share, site), granted=share.granted)
     known = tx.get(Join, project_id, site) or said
+    later, earlier = (said, known) if said.turn >= known.turn else (known, said)
     tx.put(
-        said if said.turn >= known.turn else known,
+        with_blocks(later, _make_way(tx, said, is_sure=bool(share.confirmed)), after=earlier),
         granted=highest(known.granted, said.granted),
         returned=highest(known.returned, said.returned),
     )
@@ -120,8 +131,21 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
         since = min(plan.closing.values(), default=None)
         tx.put(StoredPlan(project_id=project_id, plan=plan, closes_since=since))
     elif plan and names and digest_of(own) not in digests_in(names):
-        plan = remains.with_items_of(site, plan, own, names)
+        plan = remains.with_items_of(plan, own, names)
         tx.put(StoredPlan(project_id=project_id, plan=plan))
+
+
+def _make_way(tx: Transaction, said: Join, is_sure: bool) -> Blocks:
+    """A site's word beats the region's old records, and that of a site that is not sure."""
+    joins = tx.query(Join).where(project_id=said.project_id)
+    others = [join for join in joins if join.site != said.site]
+    blocks = apart_from(
+        said.blocks, (j for j in others if j.revision > tx.restored_at and not is_sure)
+    )
+    for join in others:
+        if (left := apart_from(join.blocks, [replace(said, blocks=blocks)])) != join.blocks:
+            tx.put(with_blocks(join, left, after=join))
+    return blocks
 
 
 def _is_later(copy: Plan, own: Plan, names: NetworkNames) -> bool:

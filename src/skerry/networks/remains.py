@@ -15,17 +15,15 @@ from skerry.models.plans import (
     AnyItem,
     Group,
     GroupRule,
-    Interface,
-    Network,
     NetworkNames,
     Plan,
-    Subnet,
 )
 from skerry.networks import edits
 from skerry.runtime.errors import SkerryError
 
 MARK_BYTES = 8
 _SWITCHES = ("is_up", "has_security", "has_dhcp", "has_gateway", "has_snat")
+_FIXED = ("router_id", "subnet_id", "network_id", "cidr", "number", "mtu", "hints")
 
 
 def marks_of(plan: Plan) -> bytes:
@@ -45,14 +43,13 @@ def trimmed(old: Plan, names: NetworkNames) -> Plan:
     return Plan(items=items, limits=names.limits)
 
 
-def with_items_of(site: str, copy: Plan, own: Plan, names: NetworkNames) -> Plan:
-    """For a copy that no digest vouches for. A site is believed only about its own networks."""
+def with_items_of(copy: Plan, own: Plan, names: NetworkNames) -> Plan:
+    """For a copy that no digest vouches for. The marks vouch for what cannot change."""
     plan, marks = Plan(items=_lasting(own, names)), _marks_in(names)
     for item in copy.items.values():
         if item.id not in plan.items and _mark(item) in marks:
             with suppress(SkerryError):
-                if names.networks.get(_network_of(plan, item), site) == site:
-                    edits.put(plan, item)
+                edits.put(plan, item)
     return plan
 
 
@@ -60,22 +57,14 @@ def _lasting(old: Plan, names: NetworkNames) -> dict[str, AnyItem]:
     marks, items = _marks_in(names), dict[str, AnyItem]()
     for item in (item for item in old.items.values() if _mark(item) in marks):
         fields: dict[str, Any] = {s: _mark(item, s) in marks for s in _SWITCHES if hasattr(item, s)}
-        if isinstance(item, Network):
-            fields["site"] = names.networks[item.id]
         items[item.id] = replace(item, **fields)
     return items
 
 
-def _network_of(plan: Plan, item: AnyItem) -> str:
-    if isinstance(item, Interface):
-        item = edits.required(plan, Subnet, item.subnet_id)
-    return item.network_id if isinstance(item, Subnet) else item.id
-
-
 def _mark(item: AnyItem, switch: str = "") -> bytes:
     """A rule never changes, so its mark covers all of it, and no site can forge one."""
-    ends = (item.router_id, item.subnet_id) if isinstance(item, Interface) else ()
-    said = item if isinstance(item, GroupRule) else (item.kind(), item.id, *ends, switch)
+    fixed = [getattr(item, name, None) for name in _FIXED]
+    said = item if isinstance(item, GroupRule) else (item.kind(), item.id, *fixed, switch)
     return hashlib.sha256(msgspec.msgpack.encode(said)).digest()[:MARK_BYTES]
 
 

@@ -17,7 +17,7 @@ from skerry.models.plans import ALLOWED_KINDS, Join, Limits, NetworkNames, Plan
 from skerry.net.channel import PATIENCE_S
 from skerry.networks import ids, protocol, shares
 from skerry.networks.allowances import allowance_of
-from skerry.networks.copier import PAUSE_S, STEP_S, recall
+from skerry.networks.asking import PAUSE_S, STEP_S, ask_each
 from skerry.networks.edits import Edit
 from skerry.networks.protocol import Awaited, Change, Clearance, Inquiry, Readiness, Recall
 from skerry.networks.recovery import digest_of, digests_in
@@ -140,7 +140,7 @@ class Networks:
             held = {join.site: n for join in joins if (n := allowance_of(join, kind))}
             if 0 <= plan.limit(kind) < sum(held.values()):
                 asked = dict.fromkeys(held, Recall(caller.token, project_id, kind))
-                _, silent = await recall(self._homes, asked)
+                _, silent = await ask_each(self._homes, protocol.RECALL, asked)
                 if silent:
                     raise OutcomeUnknown(
                         f"The limit is stored, but {some_of(silent)} can pass it until it hears."

@@ -17,8 +17,9 @@ def share_of(reader: Reader, project_id: str) -> Share:
 
 
 def as_join(share: Share, site: str) -> Join:
-    """Without what it was granted, which only the region decides."""
+    """Without the allowances that it was granted, which only the region decides."""
     join = Join(project_id=share.project_id, site=site, turn=share.turn, returned=share.returned)
+    join = replace(join, blocks=share.blocks, blocks_version=share.blocks_version)
     return replace(join, is_joined=share.joined_at > 0, has_ports=share.ports_at > 0)
 
 

@@ -130,8 +130,9 @@ class Wire:
         self.guard.kill()
         self.guard.wait()
 
-    def order(self, filters, kept=(), bridge="site0"):
-        outcome = asyncio.run(enforce(self.socket, Order(bridge, filters, frozenset(kept))))
+    def order(self, filters, kept=(), bridge="site0", age_s=0):
+        order = Order(bridge, filters, frozenset(kept), age_s=age_s)
+        outcome = asyncio.run(enforce(self.socket, order))
         if fresh := {"wire", *outcome.ports} - self._taps.keys():
             self._taps |= {name: self._attach(name) for name in fresh}
             eventually(lambda: "disabled" not in self.shell("bridge link"))

@@ -9,6 +9,7 @@ RIGHTS = {
     "networks.prepare": NODES | USER,
     "networks.find_holder": NODES | USER,
     "networks.recall": NODES | USER,
+    "networks.recall_blocks": NODES | USER,
     "compute.change_port": NODES | USER,
     "compute.ports": NODES | USER,
     "compute.floating_addresses": NODES | USER,
@@ -16,6 +17,9 @@ RIGHTS = {
     # A site speaks only for itself. It can read any plan, as it can the directory.
     "networks.state": SITES,
     "networks.shares": REGIONS,
+    # A site is shown a project's ports only if its region has named the two as peers.
+    "compute.far_ports": SITES | PEER,
+    "compute.far_ports_changed": SITES | PEER,
     # Inside one site.
     "networks.join": PEER,
     "compute.set_outlets": PEER,

@@ -15,7 +15,7 @@ from typing import Any
 from skerry.agent.guard import names
 from skerry.agent.guard.names import BRIDGE, INNER_END, OUTER_END
 from skerry.agent.guard.protocol import TAP_PREFIX, tap_of
-from skerry.models.filters import Filters
+from skerry.models.filters import Filters, Nic
 
 PASSED = 0x534B0000
 TOOL_TIMEOUT_S = 8
@@ -27,7 +27,7 @@ _LOAD_MARK, _HAND_ON, _DROP = "32 0 0 4294963220", "6 0 0 4294967295", "6 0 0 2"
 _GATE = f"4,{_LOAD_MARK},21 0 1 {PASSED},{_HAND_ON},{_DROP}"
 _WALL = f"1,{_DROP}"
 _OF_TENANTS = re.compile(
-    f"({names.BRIDGE_PREFIX}|{names.TUNNEL_PREFIX}|{names.LEG_PREFIX}|{names.OUTSIDE_PREFIX})[0-9a-f]{{6}}"
+    f"({names.BRIDGE_PREFIX}|{names.FAR_TUNNEL_PREFIX}?|{names.LEG_PREFIX}|{names.OUTSIDE_PREFIX})[0-9a-f]{{6}}"
 )
 
 
@@ -66,7 +66,7 @@ def connect(site_bridge: str, filters: Filters, saved_taps: frozenset[str]) -> d
     } | {tap: f"tuntap add {tap} mode tap user 0" for tap in places if tap.startswith(TAP_PREFIX)}
     changes = [command for name, command in made.items() if name not in found]
     changes += [f"link delete {name}" for name in found.keys() - places if _is_spare(found[name])]
-    _batch("ip", changes)
+    batch("ip", changes)
 
     gates, joins = [], []
     for name, (master, mtu) in places.items():
@@ -84,8 +84,8 @@ def connect(site_bridge: str, filters: Filters, saved_taps: frozenset[str]) -> d
             f"link set {name} mtu {mtu}" + f" master {master}" * bool(master),
             f"link set {name} up",
         ]
-    _batch("tc", gates)
-    _batch("ip", joins)
+    batch("tc", gates)
+    batch("ip", joins)
     return {name: mtu for name, (_, mtu) in places.items()}
 
 
@@ -94,10 +94,23 @@ def learn(mac: str, tap: str) -> None:
     run("bridge", "fdb", "replace", mac, "dev", tap, "master", "dynamic")
 
 
+def set_neighbours(name: str, nics: Iterable[Nic]) -> None:
+    entry = f"{{}} lladdr {{}} dev {name} nud permanent".format
+    fixed = json.loads(run("ip", "-json", "neigh", "show", "dev", name, "nud", "permanent"))
+    held = {entry(each["dst"], each["lladdr"]) for each in fixed}
+    change("ip", "neigh", held, {entry(nic.address, nic.mac) for nic in nics})
+
+
+def change(tool: str, table: str, held: set[str], wanted: set[str]) -> None:
+    gone = [f"{table} del {entry}" for entry in sorted(held - wanted)]
+    batch(tool, gone + [f"{table} replace {entry}" for entry in sorted(wanted - held)])
+
+
 def _places(site_bridge: str, mtu: int, filters: Filters) -> dict[str, tuple[str | None, int]]:
     """Each link's bridge and MTU, in the order in which they are to come up."""
     mtus = {None: mtu} | {vni: segment.mtu for vni, segment in filters.networks.items()}
     networks = {names.uplink_of(vni): vni for vni in mtus}
+    networks |= {names.far_tunnel_of(vni): vni for vni in filters.far_ends()}
     networks |= {tap_of(key): port.network for key, port in sorted(filters.ports.items())}
     legs = (leg for router in filters.routers.values() for leg in router.legs)
     networks |= {names.leg_of(leg.network): leg.network for leg in legs}
@@ -115,6 +128,6 @@ def _is_spare(link: Any) -> bool:
     return is_idle_tap or bool(_OF_TENANTS.fullmatch(link["ifname"]))
 
 
-def _batch(tool: str, commands: list[str]) -> None:
+def batch(tool: str, commands: list[str]) -> None:
     if commands:
         run(tool, "-batch", "-", lines=commands)

@@ -3,7 +3,10 @@
 BRIDGE, INNER_END, OUTER_END = "skerry0", "skerry-in", "skerry-out"
 # Each is followed by a VXLAN id.
 BRIDGE_PREFIX, TUNNEL_PREFIX, LEG_PREFIX, OUTSIDE_PREFIX = "skb", "skv", "skl", "skx"
-VXLAN_PORT = 4789
+# It begins like the site's own tunnel, as the firewall treats the two alike.
+FAR_TUNNEL_PREFIX = f"{TUNNEL_PREFIX}w"
+# Within a site, and between sites.
+VXLAN_PORT, FAR_VXLAN_PORT = 4789, 4790
 
 
 def bridge_of(network: int | None) -> str:
@@ -12,6 +15,10 @@ def bridge_of(network: int | None) -> str:
 
 def tunnel_of(network: int) -> str:
     return f"{TUNNEL_PREFIX}{network:06x}"
+
+
+def far_tunnel_of(network: int) -> str:
+    return f"{FAR_TUNNEL_PREFIX}{network:06x}"
 
 
 def uplink_of(network: int | None) -> str:

@@ -15,6 +15,8 @@ from skerry.runtime.socket_paths import short_path
 TAP_PREFIX = "skt"
 MAX_ORDER_BYTES = 16 << 20
 ANSWER_WITHIN_S = 10.0
+# Groups' members at other sites go on changing while this site is silent, so they last this long.
+FAR_MEMBERS_LAST_S = 30.0
 DEFAULT_SOCKET = Path("/var/lib/skerry-guard/socket")
 
 LinkName = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._-]{1,15}\Z")]
@@ -31,6 +33,8 @@ class Order(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     tunnel_address: str | None = None
     # A saved guest needs these to resume. Those that are no port's pass nothing.
     saved_taps: frozenset[TapName] = frozenset()
+    # Since the site last confirmed those filters.
+    age_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
 
     def __post_init__(self) -> None:
         if self.tunnel_address is not None:

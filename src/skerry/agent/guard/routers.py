@@ -15,7 +15,6 @@ from skerry.agent.guard.names import LEG_PREFIX, OUTSIDE_PREFIX, leg_of, outside
 from skerry.agent.guard.namespaces import Namespace
 from skerry.models.filters import GATEWAY_MAC, Nic, Outside, Router
 
-_PERMANENT = 0x80
 _SETTINGS = {
     "ipv4/ip_forward": 1,
     # Each link answers only for its own addresses, and takes only sources that lie behind it.
@@ -103,14 +102,7 @@ def _set_up(
     for leg in (leg for leg in router.legs if before is None or leg not in before.legs):
         index = with_addresses(leg_of(leg.network), set(leg.addresses))
         # It cannot ask for another host's guest, whose reply would go to that host's own copy.
-        fixed = kernel.get_neighbours(AF_INET, ifindex=index, state=_PERMANENT)
-        known = {Nic(entry.get("dst"), entry.get("lladdr")) for entry in fixed}
-        for verb, nics in (
-            ("del", known - {*leg.neighbours}),
-            ("replace", {*leg.neighbours} - known),
-        ):
-            for nic in nics:
-                kernel.neigh(verb, ifindex=index, dst=nic.address, lladdr=nic.mac, state=_PERMANENT)
+        links.set_neighbours(leg_of(leg.network), leg.neighbours)
     if outside:
         index = with_addresses(outside_of(domain), {f"{each}/32" for each in outside.addresses})
         # A subnet of the tenant's that overlaps the site's network wins.

@@ -26,6 +26,8 @@ from skerry.models.filters import (
     Filters,
     Port,
     Rule,
+    SecurityGroup,
+    collapsed,
 )
 
 # A mark holds the sender's slot, and above it the receiver's.
@@ -38,6 +40,7 @@ MAX_PORTS = SLOT_MASK - UPLINK_SLOT
 ZONE = 0x534B
 _WAYS: tuple[Direction, ...] = ("ingress", "egress")
 _ARP = "ether type arp arp htype 1 arp ptype ip arp hlen 6 arp plen 4"
+_END_AND_VNI = "ip saddr . @th,96,24"
 
 _TUNNELS, _LEGS, _OUTSIDES = (
     f'"{prefix}*"' for prefix in (names.TUNNEL_PREFIX, names.LEG_PREFIX, names.OUTSIDE_PREFIX)
@@ -112,7 +115,8 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
     )
     outsides, routed = {}, []
     for domain, router in filters.routers.items():
-        tunnels = ", ".join(f'"{names.tunnel_of(leg.network)}"' for leg in router.legs)
+        ways = names.tunnel_of, names.far_tunnel_of
+        tunnels = ", ".join(f'"{way(leg.network)}"' for leg in router.legs for way in ways)
         # Or another host's bridge would learn that its own copy of the router is here.
         routed += [f"oifname {{ {tunnels} }} ether type ip ether saddr set {router.mac}"] * bool(
             tunnels
@@ -146,6 +150,8 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
         "forward priority -200",
         # A guest is served only by its own host's copy of its router.
         f"iifname {_TUNNELS} oifname {_LEGS} drop",
+        # No host carries frames between its site and another for a third.
+        f"iifname {_TUNNELS} oifname {_TUNNELS} drop",
         f"iifname {_LEGS} oifname {_TUNNELS} jump routed",
         *(f"oifname {name} {to_uplink}" for name in uplinks),
         _switch("oifname", {f'"{tap}"': f"to_{slot}" for slot, (tap, _) in slots.items()}),
@@ -186,7 +192,7 @@ def _ip_table(
         group = filters.groups[name]
         elements = _elements(f"{nic.address} . {nic.mac}" for nic in group.members)
         yield f"set members_{number} {{ type ipv4_addr . ether_addr; {elements} }}"
-        elements = _elements(f"{domain} . {prefix}" for domain, prefix in group.senders)
+        elements = _elements(_senders(group))
         yield f"set senders_{number} {{ type devgroup . ipv4_addr; flags interval; {elements} }}"
         for way in _WAYS:
             yield _chain(f"{way}_{number}", *_allowing(group.rules, way, numbers))
@@ -214,7 +220,14 @@ def _ip_table(
     peers = _elements(sorted({peer for each in filters.networks.values() for peer in each.peers}))
     yield f"set peers {{ type ipv4_addr; {peers} }}"
     strangers = f"udp dport {names.VXLAN_PORT} ip saddr != @peers drop" * bool(filters.networks)
-    yield _base_chain("tunnels", "input priority 0", strangers)
+    # And another site's host only into the networks that its own guests can reach.
+    far = sorted(f"{end} . {vni}" for vni, ends in filters.far_ends().items() for end in ends)
+    yield f"set far_peers {{ typeof {_END_AND_VNI}; {_elements(far)} }}"
+    from_afar = f"udp dport {names.FAR_VXLAN_PORT}"
+    far_strangers = f"{from_afar} {_END_AND_VNI} @far_peers accept", f"{from_afar} drop"
+    yield _base_chain(
+        "tunnels", "input priority 0", strangers, *far_strangers * bool(filters.networks)
+    )
     yield _base_chain(
         "judge",
         "forward priority 0",
@@ -226,6 +239,13 @@ def _ip_table(
         _switch(f"meta mark & {SLOT_MASK}", {str(slot): f"egress_of_{slot}" for slot in slots}),
         "drop",
     )
+
+
+def _senders(group: SecurityGroup) -> Iterator[str]:
+    prefixes: dict[int, list[str]] = {}
+    for domain, prefix in (*group.senders, *group.far_senders):
+        prefixes.setdefault(domain, []).append(prefix)
+    return (f"{domain} . {each}" for domain in prefixes for each in collapsed(prefixes[domain]))
 
 
 def _allowing(rules: Iterable[Rule], way: Direction, numbers: dict[str, int]) -> Iterator[str]:

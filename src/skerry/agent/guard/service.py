@@ -1,9 +1,11 @@
 """Takes an agent's filters, and keeps them in force whether or not that agent is there."""
 
 import logging
+import math
 import selectors
 import socket
 import struct
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -15,13 +17,14 @@ from pyroute2 import NetlinkError
 from skerry.agent.guard import links, loading
 from skerry.agent.guard.announcements import announce
 from skerry.agent.guard.dhcp import Dhcp
+from skerry.agent.guard.far_tunnels import FarTunnels
 from skerry.agent.guard.links import ToolFailure
 from skerry.agent.guard.names import BRIDGE, uplink_of
-from skerry.agent.guard.protocol import MAX_ORDER_BYTES, Order, Outcome, tap_of
+from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S, MAX_ORDER_BYTES, Order, Outcome, tap_of
 from skerry.agent.guard.routers import Routers
 from skerry.agent.guard.ruleset import MAX_PORTS, ruleset, zones_for
 from skerry.agent.guard.tunnels import Tunnels
-from skerry.models.filters import Filters, server_of
+from skerry.models.filters import Filters, SecurityGroup, server_of
 from skerry.runtime.socket_paths import short_path
 
 LOOK_EVERY_S = 0.2
@@ -40,6 +43,9 @@ class Guard:
         self._order: Order | None = None
         self._zones: dict[int, int] = {}
         self._tunnels, self._routers, self.dhcp = Tunnels(), Routers(), Dhcp()
+        self._far_tunnels = FarTunnels()
+        # None once they have lapsed.
+        self._far_members_end_at: float | None = None
         # The ports whose guests have been announced since they last started.
         self._announced: set[str] = set()
         # The firewall's generation just after it took `_loaded`. None if it has yet to.
@@ -68,7 +74,10 @@ class Guard:
                 raise ValueError(f"It has more than {MAX_PORTS} ports or networks")
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
             return Outcome(f"Its guard refuses the order: {error}")
-        if (order := replace(order, filters=filters, kept=frozenset())) != self._order:
+        if order.filters is not None:
+            left_s = FAR_MEMBERS_LAST_S - order.age_s
+            self._far_members_end_at = time.monotonic() + left_s if left_s > 0 else None
+        if (order := replace(order, filters=filters, kept=frozenset(), age_s=0.0)) != self._order:
             self._order = order
             self._save(order)
         self._apply(order)
@@ -79,7 +88,9 @@ class Guard:
 
     def look(self) -> None:
         """Anybody's change to the firewall may have touched its tables."""
-        if self._order and self._generation != _generation():
+        if has_lapsed := time.monotonic() > (self._far_members_end_at or math.inf):
+            self._far_members_end_at = None
+        if self._order and (has_lapsed or self._generation != _generation()):
             self._apply(self._order)
 
     def announce_arrivals(self) -> None:
@@ -101,6 +112,8 @@ class Guard:
             log.warning("cannot save the filters: %s", error)
 
     def _load(self, filters: Filters) -> None:
+        if self._far_members_end_at is None:
+            filters = replace(filters, groups=_without_far_members(filters.groups))
         is_untouched = (before := _generation()) == self._generation
         if not is_untouched or filters != self._loaded_filters:
             self._generation, self._zones = None, zones_for(filters, self._zones)
@@ -113,6 +126,7 @@ class Guard:
         try:
             self._load(filters)
             self._tunnels.match(filters.networks, order.tunnel_address, set(_indexes()))
+            self._far_tunnels.match(filters, order.tunnel_address, set(_indexes()))
             self._routers.make_links(filters.routers, set(_indexes()))
             mtus = links.connect(order.site_bridge, filters, order.saved_taps)
             self._routers.set_up(filters.routers, mtus)
@@ -138,11 +152,15 @@ def _after(old: Filters, order: Order) -> Filters:
     names = {name for port in ports.values() for name in port.groups if name in known}
     rules = [rule for name in names for rule in known[name].rules]
     names |= {rule.remote_group for rule in rules if rule.remote_group}
-    groups = {name: group for name, group in old.groups.items() if name in names}
+    groups = _without_far_members({n: group for n, group in old.groups.items() if n in names})
     domains = {old.networks[port.network].domain for port in kept.values() if port.network}
     networks = {vni: segment for vni, segment in old.networks.items() if segment.domain in domains}
     routers = {domain: router for domain, router in old.routers.items() if domain in domains}
     return Filters(ports, groups | new.groups, networks | new.networks, routers | new.routers)
+
+
+def _without_far_members(groups: dict[str, SecurityGroup]) -> dict[str, SecurityGroup]:
+    return {name: replace(group, far_senders=()) for name, group in groups.items()}
 
 
 def _indexes() -> dict[str, int]:

@@ -32,7 +32,8 @@ class Tunnels:
             for vni, (segment, _) in wanted.items():
                 if self._made.get(vni) != wanted[vni]:
                     _make_bridge(kernel, vni, segment)
-                    _set_peers(kernel, _make_tunnel(kernel, vni, own_end), segment.peers)
+                    index = make_tunnel(kernel, tunnel_of(vni), vni, own_end, vxlan_port=VXLAN_PORT)
+                    _set_peers(kernel, index, segment.peers)
                     self._made[vni] = wanted[vni]
 
 
@@ -43,14 +44,14 @@ def _make_bridge(kernel: Any, vni: int, segment: Segment) -> None:
     kernel.link("set", index=kernel.link_lookup(ifname=name)[0], group=segment.domain)
 
 
-def _make_tunnel(kernel: Any, vni: int, own_end: str | None) -> int:
-    for index in kernel.link_lookup(ifname=(name := tunnel_of(vni))):
+def make_tunnel(kernel: Any, name: str, vni: int, own_end: str | None, **settings: int) -> int:
+    for index in kernel.link_lookup(ifname=name):
         (link,) = kernel.get_links(index)
         if link.get_nested("IFLA_LINKINFO", "IFLA_INFO_DATA", "IFLA_VXLAN_LOCAL") == own_end:
             return int(index)
         kernel.link("del", index=index)
     source = {"vxlan_local": own_end} if own_end else {}
-    kernel.link("add", ifname=name, kind="vxlan", vxlan_id=vni, vxlan_port=VXLAN_PORT, **source)
+    kernel.link("add", ifname=name, kind="vxlan", vxlan_id=vni, **settings, **source)
     return int(kernel.link_lookup(ifname=name)[0])
 
 

@@ -43,6 +43,7 @@ class Ports:
         self._has_users = True
         # None until the site has answered this process.
         self._news: FilterNews | None = None
+        self._heard_at = 0.0
         self._outcome = Outcome()
         self._turn = asyncio.Lock()
         self._saved_taps: frozenset[str] = frozenset()
@@ -108,8 +109,9 @@ class Ports:
         while True:
             poll, gap_s = FilterPoll(hosts, self._news.digest if self._news else b""), LEAST_GAP_S
             try:
+                asked_at = self._runtime.clock.monotonic()
                 news = await rpc.call_group(rpc.site, FILTERS, poll, HOLD_S + CALL_TIMEOUT_S)
-                self._news = news or self._news
+                self._news, self._heard_at = news or self._news, asked_at
             except SkerryError as error:
                 log.debug("cannot follow the site's filters: %s", error)
                 gap_s = RETRY_S
@@ -128,6 +130,7 @@ class Ports:
             if news is not None:
                 kept = frozenset(self._held() - news.barred)
                 order = replace(order, filters=news.filters, kept=kept, saved_taps=self._saved_taps)
+                order = replace(order, age_s=self._runtime.clock.monotonic() - self._heard_at)
             self._outcome = await enforce(self._settings.guard, order)
             if self.trouble != before:
                 log.warning("filtering: %s", self.trouble or "works again")

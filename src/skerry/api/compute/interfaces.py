@@ -66,7 +66,7 @@ async def attach(call: Call) -> Response:
     of_site = model.network_id(call.services.homes.topology.group(server.site))
     nic = port_changes.nic_on(sent.net_id or of_site, sent.fixed_ips)
     nic = NicOrder(port_id=sent.port_id) if sent.port_id else nic
-    await sites.site_for(call.services, call.request, server.project_id, [nic], server.site)
+    await sites.site_for(call.services, server.project_id, [nic], server.site)
     changed = await change_ports(call, orders.Attach(server.id, nic))
     return json_response({"interfaceAttachment": _attachments(call, changed)[-1]})
 

@@ -40,7 +40,7 @@ def group_names(call: Call, given: list[str]) -> tuple[str, ...]:
 
 
 async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> LaunchOrder:
-    """With what the site needs to know of its names, and with the site that its networks are at."""
+    """With what the site needs to know of its names, and with any site that its networks choose."""
     services, request = call.services, call.request
     project_id, networks, keys = request.caller.project_id, services.networks, []
     for name in given_groups:
@@ -53,9 +53,12 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
             await port_changes.server_with_port(services, request, server_id)
             raise Conflict(f"Port {model.port_id_of(server_id)} is still in use.")
         if order.nics:
-            site = await sites.site_for(services, request, project_id, order.nics, site)
+            site = await sites.site_for(services, project_id, order.nics, site)
     except NotFound as error:
         raise Invalid(error.message) from None
+    # A repeat must name the same site through any endpoint.
+    here = None if order.idempotency_key else services.homes.site
+    site = site or sites.hinted_site(services, project_id, order.nics, here)
     names = networks.names(project_id)
     own = {key: names.groups.get(key, "") for key in keys if key not in FIXED_GROUPS}
     if not (own or order.nics):

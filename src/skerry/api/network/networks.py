@@ -12,14 +12,15 @@ from skerry.api.network.requests import Labelled, New, labels_of, sent_fields
 from skerry.api.network.selection import Row, values_of
 from skerry.api.services import Services
 from skerry.compute.site.admin_calls import known_site
-from skerry.models.plans import MAX_MTU, Item, Network, Plan
+from skerry.models.plans import MAX_HINTS, MAX_MTU, Item, Network, Plan
 from skerry.net.topology import Group
 from skerry.networks import edits
 from skerry.networks.ids import EXTERNAL_NETWORK, new_item_id
-from skerry.runtime.errors import Forbidden, Invalid
+from skerry.runtime.errors import Forbidden
 
 EXTERNAL_NAME = "public"
 _STATES = {"is_up": "admin_state_up", "has_security": "port_security_enabled"}
+Hints = Annotated[tuple[Key, ...], Meta(max_length=MAX_HINTS)]
 _Mtu = Annotated[int, Meta(ge=edits.MIN_MTU, le=MAX_MTU)]
 
 
@@ -27,7 +28,7 @@ class _NewNetwork(New):
     admin_state_up: bool | UnsetType = UNSET
     port_security_enabled: bool | UnsetType = UNSET
     mtu: _Mtu | UnsetType = UNSET
-    availability_zone_hints: Annotated[tuple[Key, ...], Meta(max_length=16)] = ()
+    availability_zone_hints: Hints = ()
     shared: bool = False
     is_external: bool = field(default=False, name="router:external")
 
@@ -66,19 +67,21 @@ async def create(services: Services, request: Request) -> Response:
     project_id, made = requests.owner_of(request, *bodies), []
     for body in bodies:
         _require_private(body)
-        if len(hints := set(body.availability_zone_hints)) > 1:
-            raise Invalid("A network is at one site, so give one availability zone hint.")
-        site = "".join(hints)
-        if site and services.homes.topology.find(site) is None:
-            await services.tokens.copy.catch_up_everywhere()  # It may have joined a moment ago.
-        if site:
-            known_site(services.homes, site)
+        hints = await known_hints(services, body.availability_zone_hints)
         fields = labels_of(body) | sent_fields(body, "mtu", **_STATES)
         item_id = new_item_id(services.homes, project_id)
-        made.append(Network(id=item_id, site=site, is_hinted=bool(site), **fields))
+        made.append(Network(id=item_id, hints=hints, **fields))
     plan = await requests.change(services, request, project_id, add=tuple(made))
     rows = [_row(project_id, plan, edits.required(plan, Network, each.id)) for each in made]
     return requests.created(request, Network.kind(), rows)
+
+
+async def known_hints(services: Services, hints: tuple[str, ...]) -> tuple[str, ...]:
+    if not all(map(services.homes.topology.find, hints)):
+        await services.tokens.copy.catch_up_everywhere()  # It may have joined a moment ago.
+    for site in hints:
+        known_site(services.homes, site)
+    return tuple(dict.fromkeys(hints))
 
 
 async def update(services: Services, request: Request) -> Response:
@@ -114,7 +117,6 @@ def _require_private(body: _NewNetwork | _Changes) -> None:
 
 
 def _row(project_id: str, plan: Plan, network: Network) -> Row:
-    zones = [network.site] if network.site else []
     return item_row(project_id, network) | {
         "status": "ACTIVE",
         "admin_state_up": network.is_up,
@@ -125,8 +127,8 @@ def _row(project_id: str, plan: Plan, network: Network) -> Row:
         "port_security_enabled": network.has_security,
         "mtu": network.mtu,
         "subnets": [subnet.id for subnet in plan.subnets_of(network.id)],
-        "availability_zones": zones,
-        "availability_zone_hints": zones if network.is_hinted else [],
+        "availability_zones": list(network.hints),
+        "availability_zone_hints": list(network.hints),
     }
 
 

@@ -7,6 +7,7 @@ from msgspec import UNSET, Meta, UnsetType, field
 from skerry.api.compute.fields import Fields, Key, Text, unsupported
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import groups, model, requests, sites
+from skerry.api.network.networks import known_hints
 from skerry.api.network.requests import New, labels_of, sent_fields
 from skerry.api.network.selection import Row
 from skerry.api.services import Services
@@ -35,6 +36,8 @@ class _Pair(Fields):
 
 class _Port(New):
     network_id: Key | None = None
+    # Neutron's ports have no such field.
+    availability_zone_hints: Annotated[tuple[Key, ...], Meta(max_length=1)] = ()
     admin_state_up: bool | UnsetType = UNSET
     fixed_ips: Annotated[tuple[FixedIp, ...], Meta(max_length=16)] | UnsetType = UNSET
     security_groups: Annotated[tuple[Key, ...], Meta(max_length=MAX_GROUPS)] | UnsetType | None = (
@@ -63,10 +66,12 @@ async def create(services: Services, request: Request) -> Response:
     owned = request.caller.is_admin and await networks.plan_with(request.caller, body.network_id)
     project_id = requests.owner_of(request, body, otherwise=owned[0] if owned else "")
     fields = _fields(services, project_id, body)
+    hinted = await known_hints(services, body.availability_zone_hints)
     try:
-        site = await sites.site_for(services, request, project_id, [nic], None)
+        site = await sites.site_for(services, project_id, [nic], next(iter(hinted), None))
     except NotFound:
         raise edits.not_found(Network.noun(), body.network_id) from None
+    site = site or await sites.site_for_new_port(services, request, project_id, nic)
     order = orders.MakePort(project_id, nic, fields, networks.names(project_id).sequence)
     made = (await sites.send(services, request, site, order)).port
     assert made is not None
@@ -84,7 +89,8 @@ def nic_on(network_id: str, fixed_ips: tuple[FixedIp, ...]) -> NicOrder:
 
 async def update(services: Services, request: Request) -> Response:
     body = requests.body_of(request, "port", _Port)
-    if fixed := [n for n in ("network_id", "project_id", "tenant_id") if getattr(body, n)]:
+    at_first = "network_id", "project_id", "tenant_id", "availability_zone_hints"
+    if fixed := [n for n in at_first if getattr(body, n)]:
         raise Invalid(f"A port's {fixed[0]} cannot be set by an update. Nothing was done.")
     _require_as_it_is(body, port := await current(services, request))
     fields = _fields(services, port["project_id"], body)

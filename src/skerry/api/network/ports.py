@@ -172,8 +172,8 @@ class _Search:
             if site := model.site_of_network(services.homes.topology, network_id):
                 found.add(site.name)
             elif owned := await networks.plan_with(request.caller, network_id):
-                found.add(networks.names(owned[0]).networks.get(network_id, ""))
-        return sorted(found - {""}) if await sites.are_any_stored(services, project_id) else []
+                found.update(await self._canvass.sites_of(owned[0], network_id))
+        return sorted(found) if await sites.are_any_stored(services, project_id) else []
 
     async def _listed(self, fleet: FleetReader) -> Run:
         if not (self._allows(model.SAME_FOR_FIRST_PORTS) and has_tags((), self._filters)):

@@ -129,7 +129,7 @@ def _row(project_id: str, plan: Plan, router_id: str) -> Row:
         if router.has_gateway
         else None,
         "routes": [],
-        "availability_zones": sorted({network.site for network in joined} - {""}),
+        "availability_zones": sorted({site for network in joined for site in network.hints}),
         "availability_zone_hints": [],
     }
 

@@ -12,19 +12,17 @@ from skerry.api.network.selection import Row, in_order, order_of, page_in, page_
 from skerry.api.services import Services
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.orders import Done, PortOrder
-from skerry.compute.site.admin_calls import known_site
 from skerry.directory.placement import UUID_ID
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.mapper import Procedure
 from skerry.mapper.ages import some_of
 from skerry.mapper.large_tables import resumable
-from skerry.models.plans import Network, NetworkNames
+from skerry.models.plans import NetworkNames
 from skerry.models.ports import NicOrder
-from skerry.networks import edits
-from skerry.networks.edits import Edit
 from skerry.networks.home import require_upgraded
 from skerry.networks.ids import EXTERNAL_NETWORK
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, SkerryError, Unavailable
+from skerry.networks.shares import share_of
+from skerry.runtime.errors import Forbidden, Invalid, NotFound, SkerryError, Unavailable
 
 Asked = TypeVar("Asked")
 Answer = TypeVar("Answer")
@@ -85,46 +83,49 @@ def is_past(row_id: str, marker: str | None, is_descending: bool) -> bool:
 
 async def site_for(
     services: Services,
-    request: Request,
     project_id: str,
     nics: Sequence[NicOrder],
     site: str | None,
-) -> str:
-    """Where all those networks and ports are.
-
-    A network that has no hint and no ports yet is brought to the given site, or to that of the
-    others. One that has never had a site otherwise gets this endpoint's.
-    """
-    networks, own = services.networks, dict[str, str]()
-
-    def elsewhere(what: str, found: str) -> Invalid:
-        return Invalid(
-            f"{what} is at {found}, not at {site}. Nothing was done. A network is at one site: "
-            "that of its availability_zone_hints, or else that of its first port."
-        )
-
+) -> str | None:
+    """That of the ports and sites' own networks among them. None if any site would do."""
     for nic in nics:
         what = f"Port {nic.port_id}" if nic.port_id else f"Network {nic.network_id}"
         if (found := await _site_of(services, project_id, nic)) is None:
             raise NotFound(f"{what} does not exist.")
-        if nic.network_id in networks.names(project_id).networks:
-            own[nic.network_id] = found
-        elif (site := site or found) != found:
-            raise elsewhere(what, found)
-    site = site or next(filter(None, own.values()), services.homes.site)
+        if found and (site := site or found) != found:
+            advice = f" Make the port with the availability_zone_hints {site}." * bool(nic.port_id)
+            raise Invalid(f"{what} is at {found}, not at {site}. Nothing was done.{advice}")
     require_upgraded(services.homes.local)
-    if moves := {key: (found, site) for key, found in own.items() if found != site}:
-        known_site(services.homes, site)
-        with suppress(Conflict):
-            plan = await networks.change(request.caller, project_id, Edit(place=moves))
-            own = {key: edits.required(plan, Network, key).site for key in own}
-    for network_id, found in own.items():
-        if found not in ("", site):
-            raise elsewhere(f"Network {network_id}", found)
     return site
 
 
+def hinted_site(
+    services: Services, project_id: str, nics: Sequence[NicOrder], preferred: str | None
+) -> str | None:
+    hints_of = services.networks.names(project_id).networks
+    hints = [site for nic in nics for site in hints_of.get(nic.network_id, ())]
+    hints = [
+        name for name in hints if (site := services.homes.topology.find(name)) and not site.retired
+    ]
+    return preferred if preferred in hints else next(iter(hints), None)
+
+
+async def site_for_new_port(
+    services: Services, request: Request, project_id: str, nic: NicOrder
+) -> str:
+    """A port cannot follow its server, so it goes where its network is hinted or in use."""
+    homes = services.homes
+    if hinted := hinted_site(services, project_id, [nic], homes.site):
+        return hinted
+    if nic.network_id in share_of(homes.local, project_id).blocks:
+        return homes.site
+    joins = await services.networks.joins(request.caller, project_id)
+    users = {join.site for join in joins if nic.network_id in join.blocks}
+    return next((s for s in homes.topology.served_around(homes.site) if s in users), homes.site)
+
+
 async def _site_of(services: Services, project_id: str, nic: NicOrder) -> str | None:
+    """Empty for a project's own network, and None for what does not exist."""
     networks = services.networks
     if nic.network_id == EXTERNAL_NETWORK:
         raise Forbidden(
@@ -136,7 +137,7 @@ async def _site_of(services: Services, project_id: str, nic: NicOrder) -> str | 
         return None
     if nic.network_id not in networks.names(project_id).networks:
         await networks.latest_names(project_id)
-    return networks.names(project_id).networks.get(nic.network_id)
+    return "" if nic.network_id in networks.names(project_id).networks else None
 
 
 async def send(services: Services, request: Request, site: str, order: PortOrder) -> Done:
@@ -175,23 +176,36 @@ async def are_any_stored(services: Services, project_id: str | None) -> bool:
     return any(await services.homes.runtime.long_work.collect("", every))
 
 
-async def holding_ports(services: Services, request: Request, project_id: str | None) -> list[str]:
-    """The sites that may store that project's ports and floating addresses."""
+async def holding_ports(
+    services: Services, request: Request, project_id: str | None, network_id: str = ""
+) -> list[str]:
+    """The sites that may store that project's ports and floating addresses, or one network's."""
     if not await are_any_stored(services, project_id):
         return []
     if project_id is None:
         return [site.name for site in services.homes.topology.served_sites()]
     joins = await services.networks.joins(request.caller, project_id)
-    return [join.site for join in joins if join.has_ports]
+    return [join.site for join in joins if join.has_ports and network_id in ("", *join.blocks)]
 
 
 class Canvass:
     """One request's reads of several sites. Only a caller who reads ages can do without one."""
 
     def __init__(self, services: Services, request: Request) -> None:
-        self._homes = services.homes
+        self._services, self._request, self._homes = services, request, services.homes
         self._may_lack_sites = wants_ages(request) and not wants_every_site(request)
         self.silent: set[str] = set()
+
+    async def sites_of(self, project_id: str, network_id: str) -> list[str]:
+        """Only the region knows them. Without it, any other site may have ports on the network."""
+        homes = self._homes
+        try:
+            return await holding_ports(self._services, self._request, project_id, network_id)
+        except Unavailable:
+            if not self._may_lack_sites:
+                raise
+        self.silent |= {site.name for site in homes.topology.served_sites()} - {homes.site}
+        return [homes.site]
 
     async def ask(
         self, sites: Iterable[str], question: Procedure[Asked, Answer], asked: Asked

@@ -23,6 +23,7 @@ from skerry.compute.site.settings import settings_of
 from skerry.directory import project_region
 from skerry.directory.standing import awaits
 from skerry.mapper import Homes, Reader, RecordChange
+from skerry.models.far_ports import FarPage, FarSite
 from skerry.models.filters import DEFAULT_GROUP, Filters
 from skerry.models.hosts import Claim
 from skerry.models.plans import NetworkNames, Plan, PlanCopy
@@ -82,6 +83,8 @@ class FilterFeed:
             homes.watch(Server, lambda _: self._catch_up())
             for kind in (Claim, Outlet, PlanCopy, NetworkNames):
                 homes.watch(kind, self._note_rows)
+            for far_kind in (FarSite, FarPage):
+                homes.watch(far_kind, self._note_far)
         deadline, hosts = now() + HOLD_S, sorted(poll.hosts) or [""]
         while True:
             self._catch_up()
@@ -187,6 +190,11 @@ class FilterFeed:
         for change in changes or ():
             if row := change.after or change.before:
                 self._wake(row.schema.primary.values(row)[0])
+
+    def _note_far(self, changes: list[RecordChange[Any]] | None) -> None:
+        for row in filter(None, (change.after or change.before for change in changes or ())):
+            self._projects.pop(row.project_id, None)
+            self._wake(row.project_id)
 
     def _wake(self, host_or_project: str | None) -> None:
         for change, interests in self._held.items():

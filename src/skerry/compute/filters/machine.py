@@ -16,6 +16,12 @@ from skerry.models.plans import Router
 from skerry.models.ports import Port
 
 
+def tunnel_end(reader: Reader, name: str | None) -> str | None:
+    host = reader.get(Host, name or "")
+    end = host and ((host.hypervisor and host.hypervisor.tunnel_address) or host.ip)
+    return end if end and ":" not in end else None
+
+
 class MachineFilters:
     def __init__(self, reader: Reader, hosts: list[str], site_network: SiteNetwork) -> None:
         """Its first host stands for it."""
@@ -53,7 +59,10 @@ class MachineFilters:
                 joined = project.plan.networks_with(network.id)
                 peers = self._peers({host for each in joined for host in project.hosts_on(each)})
                 found.networks.update(
-                    {project.vni(n): Segment(domain, n.mtu, peers) for n in joined}
+                    {
+                        project.vni(n): Segment(domain, n.mtu, peers, project.far_nics(n))
+                        for n in joined
+                    }
                 )
                 if (router := project.plan.router_of(network.id)) and router.is_up:
                     mac, legs = router_mac(router.id, self._hosts[0]), project.legs(router)
@@ -62,9 +71,8 @@ class MachineFilters:
         return found, digest.digest()
 
     def _peers(self, names: set[str]) -> tuple[str, ...]:
-        hosts = filter(None, (self._reader.get(Host, name) for name in names - set(self._hosts)))
-        ends = {(host.hypervisor and host.hypervisor.tunnel_address) or host.ip for host in hosts}
-        return tuple(sorted(end for end in ends if end and ":" not in end))
+        ends = {tunnel_end(self._reader, name) for name in names - set(self._hosts)}
+        return tuple(sorted(filter(None, ends)))
 
     def _outside(self, router: Router, homed: list[Port]) -> Outside | None:
         if not router.has_gateway:

@@ -3,7 +3,7 @@
 import hashlib
 from collections import defaultdict
 from collections.abc import Iterable
-from ipaddress import IPv4Network, collapse_addresses
+from ipaddress import IPv4Network
 from typing import NamedTuple
 
 import msgspec
@@ -11,13 +11,23 @@ import msgspec
 from skerry.compute import claims
 from skerry.mapper import Reader, replace
 from skerry.models import filters
-from skerry.models.filters import FIXED_GROUPS, Lease, Leg, Nic, Rule, SecurityGroup, mac_block
+from skerry.models.far_ports import FarPage, FarPort, FarSite, ports_in
+from skerry.models.filters import (
+    FIXED_GROUPS,
+    FarNic,
+    Lease,
+    Leg,
+    Nic,
+    Rule,
+    SecurityGroup,
+    collapsed,
+    mac_block,
+)
 from skerry.models.hosts import MacBlock
 from skerry.models.plans import Group, GroupRule, Network, Plan, Router, Subnet
 from skerry.models.ports import Port
 from skerry.models.servers import Server
 from skerry.networks import rules
-from skerry.networks.subnets import parse_network
 
 
 class Wiring(NamedTuple):
@@ -40,8 +50,19 @@ def wiring_of(server: Server) -> Wiring | None:
     return Wiring(ports, hosts) if ports else None
 
 
+def tunnel_block(reader: Reader, project_id: str, ports: Iterable[Port]) -> int | None:
+    """No other project at the site has its block of MAC addresses, so none has its VXLAN ids."""
+    steps = sorted({port.mac_step for port in ports if not port.is_on_site_network})
+    held = filter(None, (reader.get(MacBlock, mac_block(project_id, step)) for step in steps))
+    return next((each.number for each in held if each.project_id == project_id), None)
+
+
+def vni_of(block: int, network: Network) -> int:
+    return block << 8 | network.number
+
+
 class ProjectFilters:
-    """It is kept until the project's servers or plan change, as every host may ask for it."""
+    """It is kept until the project's ports or plan change, as every host may ask for it."""
 
     def __init__(
         self,
@@ -55,10 +76,8 @@ class ProjectFilters:
         self.project_id, self.servers, self.plan = project_id, servers, plan or Plan()
         self._has_plan, self._unknown = plan is not None, unknown_groups
         self._ports = [port for _, each in sorted(servers.items()) for port in each.ports.values()]
-        # No other project at the site has its block of MAC addresses, so none has its VXLAN ids.
-        steps = sorted({port.mac_step for port in self._ports if not port.is_on_site_network})
-        held = filter(None, (reader.get(MacBlock, mac_block(project_id, step)) for step in steps))
-        self._block = next((each.number for each in held if each.project_id == project_id), None)
+        self._block = tunnel_block(reader, project_id, self._ports)
+        self._far = _far_ports(reader, project_id, self.plan, self._ports)
         self._rules = self._rules_by_group()
         self._remote = {rule.remote_group for listed in self._rules.values() for rule in listed}
         self._groups: dict[str, tuple[SecurityGroup, bytes]] = {}
@@ -73,7 +92,7 @@ class ProjectFilters:
 
     def vni(self, network: Network) -> int:
         assert self._block is not None
-        return self._block << 8 | network.number
+        return vni_of(self._block, network)
 
     def domain(self, network: Network) -> int:
         if network.id not in self._domains:
@@ -94,7 +113,7 @@ class ProjectFilters:
         return replace(
             closed,
             groups=tuple(map(self._name, port.groups)),
-            pairs=_collapsed(port.pairs),
+            pairs=collapsed(port.pairs),
             is_open=network is not None and not port.has_security,
             lease=lease,
         )
@@ -108,6 +127,9 @@ class ProjectFilters:
             for key in known
             if self._has_plan or key in FIXED_GROUPS
         }
+
+    def far_nics(self, network: Network) -> tuple[FarNic, ...]:
+        return tuple(port.way for port in self._far[network.id])
 
     def hosts_on(self, network: Network) -> set[str]:
         return {
@@ -124,6 +146,8 @@ class ProjectFilters:
         neighbours, subnet_ids = defaultdict(list), {subnet.id for subnet in behind}
         for port in (port for port in self._ports if port.subnet_id in subnet_ids):
             neighbours[port.network_id].append(Nic(port.address, port.mac))
+        for network_id in addresses:
+            neighbours[network_id] += (port.way.nic for port in self._far[network_id])
         return tuple(
             Leg(self.vni(network), tuple(addresses[network.id]), tuple(neighbours[network.id]))
             for network in self.plan.all(Network)
@@ -138,14 +162,26 @@ class ProjectFilters:
                     members.append(Nic(port.address, port.mac))
                 elif network := self.network_of(port):
                     prefixes[self.domain(network)] += port.address, *port.pairs
-            senders = [(at, each) for at in sorted(prefixes) for each in _collapsed(prefixes[at])]
+            senders = [(at, each) for at in sorted(prefixes) for each in collapsed(prefixes[at])]
             named = [
                 replace(rule, remote_group=rule.remote_group and self._name(rule.remote_group))
                 for rule in self._rules.get(key, ())
             ]
-            group = SecurityGroup(tuple(named), tuple(members), tuple(senders))
+            group = SecurityGroup(
+                tuple(named), tuple(members), tuple(senders), self._far_senders(key)
+            )
             self._groups[key] = group, hashlib.sha256(msgspec.msgpack.encode(group)).digest()
         return self._groups[key]
+
+    def _far_senders(self, key: str) -> tuple[tuple[int, str], ...]:
+        return tuple(
+            (self.domain(network), prefix)
+            for network in self.plan.all(Network)
+            if key in self._remote and self._block is not None
+            for port in self._far[network.id]
+            if key in port.groups
+            for prefix in port.prefixes
+        )
 
     def _rules_by_group(self) -> dict[str, list[Rule]]:
         found = {name: list(fixed.rules) for name, fixed in FIXED_GROUPS.items()}
@@ -158,6 +194,18 @@ class ProjectFilters:
         return f"{self.project_id}/{key}"
 
 
-def _collapsed(prefixes: Iterable[str]) -> tuple[str, ...]:
-    """The firewall takes no set whose members overlap."""
-    return tuple(map(str, collapse_addresses(map(parse_network, prefixes))))
+def _far_ports(
+    reader: Reader, project_id: str, plan: Plan, own: list[Port]
+) -> defaultdict[str, list[FarPort]]:
+    """By network. An address may have moved, so this site counts first, and a silent one last."""
+    found, seen = defaultdict(list), {port.mac for port in own}
+    sites = reader.query(FarSite).where(project_id=project_id)
+    for far in sorted(sites, key=lambda far: not far.is_heard):
+        for page in reader.query(FarPage).where(project_id=project_id, site=far.site):
+            if page.revision > reader.restored_at and page.network_id in plan.items:
+                for port in (port for port in ports_in(page.ports) if port.way.nic.mac not in seen):
+                    seen.add(port.way.nic.mac)
+                    found[page.network_id].append(
+                        port if far.is_heard else replace(port, groups=())
+                    )
+    return found

@@ -25,7 +25,7 @@ MOST_RESERVES_TRIED = 4
 def not_taken(site: str, refusal: Refused) -> Refused:
     """The client did not choose the site, and would take its "this site" for the one it called."""
     kind = Overloaded if isinstance(refusal, Overloaded) else Unavailable
-    return kind(f"{site} has room, but could not take the launch: {refusal}")
+    return kind(f"{site} has room, but could not take the launch: {refusal}", **refusal.details)
 
 
 class Search:

@@ -40,6 +40,8 @@ class Siting:
             try:
                 return await self.launch_at(site, launch)
             except (NoCapacity, OverQuota, Unavailable, Overloaded) as refusal:
+                if "readiness" in refusal.details:
+                    raise  # Its endpoint prepares that site, and tries again.
                 search.rule_out(site, refusal)
         raise search.refusal()
 

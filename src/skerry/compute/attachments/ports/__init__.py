@@ -18,7 +18,11 @@ from skerry.models.plans import Network, Plan, Subnet
 from skerry.models.ports import KnownNames, NicSetup, Port, PortRow
 from skerry.models.servers import Server, ServerFlavor
 from skerry.networks import shares
-from skerry.networks.protocol import Readiness
+from skerry.networks.blocks import spans
+from skerry.networks.blocks.holding import covers, fitting
+from skerry.networks.blocks.seeking import was_just_sought
+from skerry.networks.protocol import Lack, Readiness
+from skerry.networks.subnets import parse_address
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, Unavailable
 
 
@@ -36,7 +40,7 @@ def offer(
     if (known := order.known) is None:
         return None
     with shares.naming(site.settings.site):
-        plan = shares.confirmed_copy(tx, known.project_id, for_ports=True) if order.nics else None
+        plan = making.plan_for(tx, known.project_id, order.nics) if order.nics else None
         own, is_sure = memberships.for_launch(tx, known)
         groups = {name: name for name in order.security_groups if name in FIXED_GROUPS} | own
         groups = groups or {DEFAULT_GROUP: DEFAULT_GROUP}
@@ -70,15 +74,25 @@ def _ports_for(
             message = f"Network {nic.network_id} requires a subnet in order to boot instances on."
             raise shares.unready(Readiness(project_id), message, Invalid, tries=1)
         drafts = [d for d in drafts if nic.address or (d.network_id, d.address) not in taken]
-        if len(drafts := drafts[:count]) < order.min_count:
-            message = making.no_free_address(nic.network_id).message
-            tries = int(plan.version < known.version)
-            raise shares.unready(Readiness(project_id), message, Conflict, tries)
+        if len(drafts := drafts[:count]) < count:
+            is_all = nic.network_id not in plan.items or was_just_sought(
+                tx, project_id, nic.network_id
+            )
+            if len(drafts) < order.min_count or not is_all:
+                raise making.too_few(site, project_id, _lack(order, plan, nic.network_id, count))
         if not drafts[0].has_security and list(groups) != [DEFAULT_GROUP]:
             raise Invalid(f"Network {nic.network_id} has no port security, so it takes no group.")
         taken |= {(draft.network_id, draft.address) for draft in drafts}
         columns.append([memberships.port_in(d, groups if d.has_security else {}) for d in drafts])
     return columns
+
+
+def _lack(order: LaunchOrder, plan: Plan, network_id: str, count: int) -> Lack:
+    """All that a launch takes from that network's pools."""
+    wanted = [nic.address for nic in order.nics if nic.network_id == network_id]
+    pools, each = fitting(plan, Lack(network_id)), wanted.count("")
+    named = sum(spans.has(pools, int(parse_address(address))) for address in wanted if address)
+    return Lack(network_id, least=order.min_count * each + named, most=count * each + named)
 
 
 def free_port(reader: Reader, project_id: str, port_id: str) -> PortRow:
@@ -90,6 +104,12 @@ def free_port(reader: Reader, project_id: str, port_id: str) -> PortRow:
         raise Conflict(f"Port {port_id} is still in use. Nothing was done.")
     if not row.port.address:
         raise Invalid(f"Port {port_id} requires a FixedIP in order to be used.")
+    share = shares.share_of(reader, project_id)
+    if not (
+        row.port.is_on_site_network
+        or (shares.is_confirmed(reader, share) and covers(share, row.port))
+    ):
+        raise shares.unready(Readiness(project_id, for_ports=True))
     return row
 
 

@@ -23,7 +23,7 @@ from skerry.models.ports import NicOrder, Port, PortRow
 from skerry.models.servers import Server
 from skerry.net.rpc import any_node
 from skerry.networks import ids, shares, subnets
-from skerry.networks.protocol import Readiness
+from skerry.networks.protocol import Lack, Readiness
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
 
 _TAKE_NICS = ("ACTIVE", "SHUTOFF", "PAUSED")
@@ -86,10 +86,9 @@ def _make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakePo
 
 
 def _draft(tx: Transaction, site: SiteFacts, project_id: str, nic: NicOrder) -> Port:
-    plan = shares.confirmed_copy(tx, project_id, for_ports=True)
+    plan = making.plan_for(tx, project_id, [nic])
     if not (drafts := making.draft_ports(tx, site, project_id, plan, nic)):
-        message = making.no_free_address(nic.network_id).message
-        raise shares.unready(Readiness(project_id), message, Conflict, tries=1)
+        raise making.too_few(site, project_id, Lack(nic.network_id, nic.subnet_id))
     return drafts[0]
 
 

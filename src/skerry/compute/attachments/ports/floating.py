@@ -15,7 +15,8 @@ from skerry.models.plans import Router, Subnet
 from skerry.models.ports import Floating, FloatingRow, PortRow
 from skerry.models.servers import new_id
 from skerry.networks import edits, ids, shares
-from skerry.networks.protocol import Readiness
+from skerry.networks.blocks.seeking import none_free
+from skerry.networks.protocol import Lack, Readiness
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 
@@ -23,7 +24,7 @@ def make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakeFlo
     caller.require("member", order.project_id)
     shares.require_room(tx, order.project_id, "floatingip")
     if not (free := making.site_addresses(tx, site, order.address)):
-        raise making.no_free_address(ids.EXTERNAL_NETWORK)
+        raise none_free(Lack(ids.EXTERNAL_NETWORK))
     floating = Floating(id=new_id(site.number, tx.now_ms, tx.random), address=free[0])
     row = FloatingRow(id=floating.id, project_id=order.project_id, floating=floating)
     return _with_fields(tx, site, caller, row, order.fields)

@@ -1,21 +1,23 @@
 """Working out a new port: whether its network can have it here, and its addresses."""
 
 import socket
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from ipaddress import IPv4Address
-from itertools import chain, islice
+from itertools import chain, islice, starmap
 
 from skerry.compute.attachments.addresses import claim_mac_block
 from skerry.compute.attachments.addresses.network import check_free, find_free, network_of
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.mapper import Transaction, replace
 from skerry.models.filters import mac_of, tenant_mac
-from skerry.models.plans import Network, Plan, Subnet
+from skerry.models.plans import Network, Plan, Spans
 from skerry.models.ports import NicOrder, Port, PortRow
 from skerry.models.servers import new_id
 from skerry.networks import edits, ids, shares, subnets
-from skerry.networks.protocol import Readiness
-from skerry.runtime.errors import Conflict, Invalid
+from skerry.networks.blocks import holding
+from skerry.networks.blocks.seeking import none_free
+from skerry.networks.protocol import Lack, Readiness
+from skerry.runtime.errors import Invalid, Refused
 
 RANDOM_DRAWS = 16
 
@@ -31,7 +33,7 @@ def draft_ports(
         found = site_addresses(tx, site, nic.address, count)
         drafts = [replace(port, subnet_id=subnet_id, address=address) for address in found]
     else:
-        drafts = list(islice(_on_own_network(tx, site, project_id, plan, nic, count), count))
+        drafts = list(islice(_on_own_network(tx, project_id, plan, nic, count), count))
     return [replace(draft, id=new_id(site.number, tx.now_ms, tx.random)) for draft in drafts]
 
 
@@ -46,8 +48,20 @@ def finished(tx: Transaction, project_id: str, draft: Port) -> Port:
     return replace(draft, mac=draft.mac or mac_of(draft.address, project_id, step), mac_step=step)
 
 
-def no_free_address(network_id: str) -> Conflict:
-    return Conflict(f"No more IP addresses available on network {network_id}. Nothing was done.")
+def plan_for(tx: Transaction, project_id: str, nics: Iterable[NicOrder]) -> Plan:
+    """A site that has yet to join asks for its first addresses in the same step."""
+    if not shares.is_confirmed(tx, shares.share_of(tx, project_id), for_ports=True):
+        own = shares.names_in(tx, project_id).networks
+        for nic in (
+            nic for nic in nics if nic.network_id in own and not (nic.subnet_id or nic.address)
+        ):
+            raise _lacking(project_id, Lack(nic.network_id))
+    return shares.confirmed_copy(tx, project_id, for_ports=True)
+
+
+def too_few(site: SiteFacts, project_id: str, lack: Lack) -> Refused:
+    is_the_sites = lack.network_id == ids.site_network_id(site.number)
+    return none_free(lack) if is_the_sites else _lacking(project_id, lack)
 
 
 def require_open(project_id: str, plan: Plan, *item_ids: str) -> None:
@@ -58,15 +72,19 @@ def require_open(project_id: str, plan: Plan, *item_ids: str) -> None:
             raise shares.unready(Readiness(project_id), message)
 
 
+def _lacking(project_id: str, lack: Lack) -> Refused:
+    message = "Other requests took the addresses that this site was granted. Nothing was done."
+    return shares.unready(Readiness(project_id, for_ports=True, needs_room_for=lack), message)
+
+
 def _on_own_network(
-    tx: Transaction, site: SiteFacts, project_id: str, plan: Plan, nic: NicOrder, count: int
+    tx: Transaction, project_id: str, plan: Plan, nic: NicOrder, count: int
 ) -> Iterator[Port]:
     def unless_stale(refusal: Invalid) -> Exception:
         return shares.unready(Readiness(project_id), refusal.message, Invalid, tries=1)
 
-    network, here = plan.find(Network, nic.network_id), site.settings.site
-    if network is None or network.site != here:
-        raise unless_stale(Invalid(f"There is no network {nic.network_id} at {here}."))
+    if (network := plan.find(Network, nic.network_id)) is None:
+        raise unless_stale(Invalid(f"There is no network {nic.network_id}."))
     require_open(project_id, plan, network.id)
     port = Port(id="", network_id=network.id, mac="", names={network.id: network.name})
     port = replace(port, has_security=network.has_security)
@@ -76,13 +94,19 @@ def _on_own_network(
         choices = [each for each in choices if wanted in subnets.hosts_of(each.cidr)]
     if not choices and (nic.subnet_id or nic.address):
         raise unless_stale(_not_on_network(nic))
+    share, lack = shares.share_of(tx, project_id), Lack(network.id, nic.subnet_id, nic.address)
+    if not choices and network.id not in share.blocks:
+        raise _lacking(project_id, lack)
     if not choices:
         yield replace(port, mac=tenant_mac(0, tx.random.getrandbits(32)))
     for subnet in choices:
         require_open(project_id, plan, need := edits.gateway_use(subnet))
         if nic.address and (nic.address == subnet.gateway or _is_taken(tx, network.id, wanted)):
-            raise Conflict(f"The address {nic.address} is in use. Nothing was created.")
-        for number in [wanted] if nic.address else _free_numbers(tx, subnet, count):
+            raise none_free(lack)
+        held = holding.held_for(share, plan, replace(lack, subnet_id=subnet.id))
+        if nic.address and not held:
+            raise _lacking(project_id, lack)
+        for number in _free_numbers(tx, network.id, held, count):
             address, mac = socket.inet_ntoa(number.to_bytes(4)), tenant_mac(network.number, number)
             yield replace(port, subnet_id=subnet.id, address=address, mac=mac, needs=(need,))
 
@@ -92,28 +116,16 @@ def _not_on_network(nic: NicOrder) -> Invalid:
     return Invalid(f"Network {nic.network_id} cannot give a port {wanted}. Nothing was done.")
 
 
-def _free_numbers(tx: Transaction, subnet: Subnet, count: int) -> Iterator[int]:
+def _free_numbers(tx: Transaction, network_id: str, held: Spans, count: int) -> Iterator[int]:
     """At random, so that a freed address is rarely reused soon, until that finds too few."""
-    pools, given = subnets.ranges_of(subnet), set[int]()
-    chosen = (
-        tx.random.choices(pools, list(map(len, pools)), k=RANDOM_DRAWS + count) if pools else []
-    )
-    drawn = (n for n in map(tx.random.choice, chosen) if not _is_taken(tx, subnet.network_id, n))
-    for number in chain(drawn, *(_gaps(tx, subnet.network_id, pool) for pool in pools)):
+    runs, given = list(starmap(range, held)), set[int]()
+    chosen = tx.random.choices(runs, list(map(len, runs)), k=RANDOM_DRAWS + count) if runs else []
+    drawn = (n for n in map(tx.random.choice, chosen) if not _is_taken(tx, network_id, n))
+    gaps = chain.from_iterable(starmap(range, holding.idle_runs(tx, network_id, held)))
+    for number in chain(drawn, gaps):
         if number not in given:
             given.add(number)
             yield number
-
-
-def _gaps(tx: Transaction, network_id: str, numbers: range) -> Iterator[int]:
-    """By halving, which counts keys and reads no port."""
-    within = tx.query(PortRow).where(network_id=network_id, number__gte=numbers.start)
-    taken = within.where(number__lt=numbers.stop).count()
-    if taken == 0:
-        yield from numbers
-    elif taken < len(numbers):
-        yield from _gaps(tx, network_id, numbers[: len(numbers) // 2])
-        yield from _gaps(tx, network_id, numbers[len(numbers) // 2 :])
 
 
 def _is_taken(tx: Transaction, network_id: str, number: int) -> bool:

@@ -14,6 +14,7 @@ from skerry.models.hosts import Address, Guest
 from skerry.models.ports import FloatingRow, Outlet, Port, PortRow
 from skerry.models.servers import Server
 from skerry.networks import shares
+from skerry.networks.blocks.holding import covers
 
 
 def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
@@ -58,6 +59,8 @@ def _take_back_port(tx: Transaction, server: Server, port: Port) -> None:
     elif port.is_on_site_network:
         if not _makes_way(tx, port.address, port.id):
             return
+    elif _has_left_the_site(tx, server.project_id, port):
+        return
     elif rival := port_at(tx, port.network_id, port.address):
         if rival.id > port.id:
             return
@@ -66,6 +69,12 @@ def _take_back_port(tx: Transaction, server: Server, port: Port) -> None:
     if port.floating and not _takes_floating(tx, server.project_id, port):
         port = replace(port, floating=None)
     rows.put_port(tx, server.project_id, port, server.id)
+
+
+def _has_left_the_site(tx: Transaction, project_id: str, port: Port) -> bool:
+    """Its address, while its host was fenced."""
+    share = shares.share_of(tx, project_id)
+    return shares.is_confirmed(tx, share) and not covers(share, port)
 
 
 def _takes_floating(tx: Transaction, project_id: str, port: Port) -> bool:

@@ -1,7 +1,7 @@
 """Making servers and ports follow their plan, once something that they use is renamed or gone.
 
 Only what nobody uses can go. But a launch may have named a group just as that went, and a restore
-brings back ports that had been deleted.
+brings back ports that had been deleted, whose addresses may since have gone to another site.
 """
 
 from skerry.compute.attachments.ports import rows
@@ -15,21 +15,24 @@ from skerry.mapper import Transaction, replace
 from skerry.models.plans import ChangedItem, Plan, Use
 from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import Fault, Server
-from skerry.networks import edits
+from skerry.networks import edits, shares
+from skerry.networks.blocks.holding import covers
 
 HOLDERS_AT_ONCE = 50
 
 
-def relabel(site: str, tx: Transaction, changed: ChangedItem, plan: Plan) -> bool:
+def relabel(tx: Transaction, changed: ChangedItem, plan: Plan) -> bool:
     """One batch of its holders. False if it has to wait for a server that is being built."""
     key = changed.item_id
     uses = tx.query(Use).where(project_id=changed.project_id, item_id=key)
     batch = uses.where(holder_id__gt=changed.after).limit(HOLDERS_AT_ONCE).all()
-    is_gone = edits.usable(plan).get(key, "") not in (None, site)
+    is_gone, share = key not in edits.usable(plan), shares.share_of(tx, changed.project_id)
     for use in batch:
         row = tx.get(PortRow, use.holder_id)
         server = tx.get(Server, row.server_id if row else use.holder_id)
-        if not is_gone:
+        if row and not covers(share, row.port):
+            rows.change_port(tx, row, None)
+        elif not is_gone:
             _rename(tx, row or server, key, plan)
         elif row and key not in row.port.groups:
             _lose_place(tx, row, key)

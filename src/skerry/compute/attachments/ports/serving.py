@@ -5,6 +5,7 @@ from functools import partial
 from skerry.compute.attachments.ports.changes import serve_changes
 from skerry.compute.attachments.ports.reads import serve_reads
 from skerry.compute.attachments.ports.relabelling import relabel
+from skerry.compute.far_ports import serve_far_ports
 from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
 from skerry.mapper import Homes
@@ -15,9 +16,7 @@ from skerry.networks.recovery import serve_shares
 def serve_ports(homes: Homes, tokens: Tokens) -> None:
     serve_changes(homes, tokens)
     serve_reads(homes, tokens)
-    serve_shares(homes)
-    Copier(
-        homes,
-        tokens,
-        Holders(partial(require_all_known, site=homes.site), partial(relabel, homes.site)),
-    )
+    holders = Holders(partial(require_all_known, site=homes.site), relabel)
+    serve_shares(homes, holders.require_all_known)
+    Copier(homes, tokens, holders)
+    serve_far_ports(homes)

@@ -1,0 +1,56 @@
+# A tenant's network at many sites
+
+**Decision.** A project's region grants sites disjoint blocks of each subnet, in the row that already records a site's join. Sites that share a network or a router read each other's ports
+directly. Each host gets a second VXLAN link for such a network, with a fixed entry for every far port. This replaces the rule that [a network has one site](tenant-networks.md#one-site-for-a-network).
+
+**Result.** Real guests of two tenants with the same subnet each reach their own at another site, by a remote-group rule, and `openstack` launches on one network at two sites. A launch within a site's blocks
+makes no WAN round trip, and a plain launch runs none of this. A site's first launch on a network with no hint still waits for the region.
+
+## The problem
+
+Tools name a site for a server, but none for a network. So a cluster over two zones got 400 at its second. And since the first request chose the network's site, even a refused one changed what the API showed.
+
+## Blocks
+
+Only the last of these was built. The others were weighed on paper.
+
+| Option | Why not, or why |
+|---|---|
+| The region gives out each address | Every launch would cross the WAN, and a cut site could launch nothing. |
+| A fixed slice for each site | A /24 has fewer addresses than the fleet has sites, and a `fixed_ip` would choose the site. |
+| Blocks as items of the plan | Each grant would write to the directory at every site of the fleet, and send the whole plan to each joined one. |
+| Blocks in the site's join | Deposits and recovery already cover that row, and a grant concerns one site. The directory is written only when a site joins or leaves a network while another holds blocks. |
+
+Allowances are totals that only rise, which makes repeats harmless. Sets of addresses have no such order, as one address can leave a site and return. A list of returns would be replayed from a backup, and free
+an address that the site had got back and used. So the region numbers each state of a site's blocks, and takes a return only against the state that it was made from. A restored site's first message has a later turn than any
+that it has forgotten, which fences those that are still on their way.
+
+A restore can bring back a deleted port whose address has since gone to another site. The site drops such a port when it first hears from the region, and gives it to no server before that. If a region loses its deposits, each site's word replaces its records.
+A site that was restored too is believed only about the addresses that its ports have, and only where no sound site claims them.
+
+## Between hosts
+
+| Option | Why not, or why |
+|---|---|
+| Gateway hosts that route whole blocks, with proxy ARP | Hosts would hold a route for each block, and not for each port. But a gateway's death cuts a site's tenants off until something fails over, a network with no router would need a hidden one, and remote groups need every far port anyway. |
+| Far hosts as more peers of the site's VXLAN link | Every broadcast would cross the WAN once for each host. VXLAN ids would also have to be the same at all sites, which takes a central allocator. |
+| A second link with fixed entries | An entry names the far host and the id that the network has there, and the kernel answers ARP from it. It works while the guard is down. The cost is state on each host for every far port of its networks. Chosen. |
+
+The link has its own UDP port, as two links on one port cannot share an id. The firewall takes a packet there only for a listed pair of source address and id. Encryption was left to the operator's WAN, as the test
+machine's kernel has no WireGuard, and keys for every pair of hosts would be a mechanism of their own.
+
+The first test across sites failed for routed packets only. The rule that rewrites a router's MAC address named just the site's own link.
+
+## Far ports and members
+
+The listing index already carries each server's ports. But its rows lack hosts' tunnel addresses, and two sites that reach each other would stop learning when their index nodes were lost. So sites read each other, in pages of one /24 with a digest each.
+A lossy hint makes that prompt, and a reading every 5 to 10 s renews it. One reading covers all that two sites share, so an idle site makes at most one for each other site in that time.
+
+A stale way is harmless, as a VXLAN id never passes to another project at its site. A stale membership admits too much. So ways last through any silence, and memberships lapse after 30 s.
+
+Members on sites' own networks still count at their own site only. Across a routed WAN nothing but the IP address identifies them, and that can pass to another project's server at once. Resting each freed address
+for longer than the lapse would mend that, but would add a row to every plain delete.
+
+## What it cost
+
+A cut site used to list a network's ports, as it had them all. It now cannot tell whether another site has made one, so that list gets 503 unless the caller sends `freshness=true`.

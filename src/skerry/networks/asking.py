@@ -1,0 +1,52 @@
+"""Calls to other sites' leaders."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from skerry.mapper import Homes
+from skerry.net.channel import PATIENCE_S
+from skerry.net.rpc import Method, any_node
+from skerry.net.topology import Identity
+from skerry.runtime.errands import TIMEOUT_S
+from skerry.runtime.errors import SkerryError
+
+Asked = TypeVar("Asked")
+Answer = TypeVar("Answer")
+
+STEP_S = 3.0
+PAUSE_S = 0.1
+# A site keeps what it has gained from other sites while the requests that waited for it come back.
+KEEP_S = 0.4
+
+
+async def ask_each(
+    homes: Homes, method: Method[Asked, Answer], asked: dict[str, Asked]
+) -> tuple[dict[str, Answer], list[str]]:
+    """The answers by their sites, and the sites that are silent."""
+    answers: dict[str, Answer] = {}
+
+    async def ask(site: str) -> None:
+        with suppress(SkerryError):
+            answers[site] = await homes.rpc.call_group(
+                site, method, asked[site], STEP_S, PATIENCE_S
+            )
+
+    await asyncio.gather(*map(ask, asked))
+    return answers, [site for site in asked if site not in answers]
+
+
+def serve_at_leader(
+    homes: Homes,
+    method: Method[Asked, Answer],
+    handler: Callable[[Identity, Asked], Awaitable[Answer]],
+) -> None:
+    """A far site reaches this node by a door, but the leader only through a region's node."""
+
+    async def serve(peer: Identity, asked: Asked) -> Answer:
+        if homes.leader and not (homes.is_leader or homes.rpc.own_group(peer)):
+            return await homes.rpc.call(homes.leader, method, asked, TIMEOUT_S)
+        return await handler(peer, asked)
+
+    homes.rpc.serve(method, serve, any_node)

@@ -1,0 +1,107 @@
+"""A region's decisions about one project's blocks. Nothing here does any I/O."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from skerry.models.plans import Blocks, Join, Network, Plan, Spans, Subnet
+from skerry.networks import edits
+from skerry.networks.blocks import spans
+from skerry.networks.blocks.holding import fitting
+from skerry.networks.protocol import BlockWant, Lack
+
+# A site's first block is this many addresses, or this share of the subnet if that is more.
+FIRST_BLOCK, FIRST_SHARE = 16, 1 / 1024
+# Beyond its need, a site is granted at most this share of what no site has.
+SPARE_SHARE = 1 / 4
+# A network's hinted sites begin with this share between them. Others must not have to ask those.
+HINTED_SHARE = 1 / 2
+
+
+class Grants:
+    def __init__(self, plan: Plan, joins: dict[str, Join]) -> None:
+        """It changes `joins`, which are by their sites."""
+        self._plan, self._joins, self._before = plan, joins, dict(joins)
+
+    def hear(self, said: Join, may_have_forgotten: bool) -> None:
+        """Take what a site has given back. If the region went back, the site may know better."""
+        join = self._joins[said.site]
+        if said.turn < join.turn:
+            return
+        if said.blocks_version > join.blocks_version:
+            others = (each for each in self._joins.values() if each is not join)
+            blocks = apart_from(said.blocks, others) if may_have_forgotten else join.blocks
+            self._joins[said.site] = with_blocks(join, blocks, after=said)
+        elif said.blocks_version == join.blocks_version:
+            kept = (key for key in join.blocks if key in said.blocks and key in self._plan.items)
+            self._set(join, {k: spans.common(join.blocks[k], said.blocks[k]) for k in kept})
+
+    def meet(self, want: BlockWant) -> dict[str, int] | None:
+        """If too few are free: the sites that have any, each with the version of its blocks."""
+        known, key = self._before.get(want.site), want.lack.network_id
+        if not (known and known.blocks_version == want.version and self._plan.find(Network, key)):
+            return None
+        if self._grant(want.site, want.lack, want.count, SPARE_SHARE) >= want.count:
+            return None
+        fit = fitting(self._plan, want.lack)
+        holders = (j for j in self._joins.values() if spans.common(j.blocks.get(key, ()), fit))
+        return {join.site: join.blocks_version for join in holders}
+
+    def top_up(self, said: Join, subnet_ids: Iterable[str]) -> tuple[str, ...]:
+        """Returns those with nothing to spare. With no token, a site joins only by a hint."""
+        if said.blocks_version != self._before[said.site].blocks_version:
+            return ()
+        return tuple(key for key in subnet_ids if not self._top_up(self._joins[said.site], key))
+
+    def peers_of(self, site: str) -> tuple[str, ...]:
+        """The other sites that may have ports which its own can reach."""
+        reached = self._plan.reached_from(self._joins[site].blocks)
+        found = (name for name, join in self._joins.items() if not reached.isdisjoint(join.blocks))
+        return tuple(name for name in found if name != site)
+
+    def may_change_peers(self) -> bool:
+        was, now = (
+            {j.site: {*j.blocks} for j in js.values()} for js in (self._before, self._joins)
+        )
+        return was != now and sum(bool(was[site] or now[site]) for site in now) > 1
+
+    def _top_up(self, join: Join, subnet_id: str) -> int:
+        if (subnet := self._plan.find(Subnet, subnet_id)) is None:
+            return 0
+        lack = Lack(subnet.network_id, subnet.id)
+        hints = edits.required(self._plan, Network, subnet.network_id).hints
+        held = join.blocks.get(subnet.network_id)
+        if join.site in hints and not spans.common(held or (), fitting(self._plan, lack)):
+            free = spans.size(self._free(lack))
+            return self._grant(join.site, lack, int(free * HINTED_SHARE / len(hints)), 0)
+        return 0 if held is None else self._grant(join.site, lack, 0, SPARE_SHARE)
+
+    def _grant(self, site: str, lack: Lack, count: int, spare_share: float) -> int:
+        """What it adds to spare doubles what the site has."""
+        join, fit, free = self._joins[site], fitting(self._plan, lack), self._free(lack)
+        held = join.blocks.get(lack.network_id, ())
+        usual = max(FIRST_BLOCK, spans.size(fit) * FIRST_SHARE, spans.size(spans.common(held, fit)))
+        more = spans.some(free, count + int(min(usual, spans.size(free) * spare_share)))
+        self._set(join, join.blocks | {lack.network_id: spans.joined(held + more)})
+        return spans.size(more)
+
+    def _free(self, lack: Lack) -> Spans:
+        fit = {lack.network_id: fitting(self._plan, lack)}
+        return apart_from(fit, self._joins.values())[lack.network_id]
+
+    def _set(self, join: Join, blocks: Blocks) -> None:
+        if blocks != join.blocks:
+            self._joins[join.site] = with_blocks(join, blocks, after=join)
+
+
+def with_blocks(join: Join, blocks: Blocks, after: Join) -> Join:
+    version = max(join.blocks_version, after.blocks_version) + 1
+    return replace(join, blocks=blocks, blocks_version=version)
+
+
+def apart_from(blocks: Blocks, others: Iterable[Join]) -> Blocks:
+    theirs = [join.blocks for join in others]
+    return {
+        key: spans.without(held, spans.joined(run for each in theirs for run in each.get(key, ())))
+        for key, held in blocks.items()
+    }

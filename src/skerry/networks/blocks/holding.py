@@ -1,0 +1,73 @@
+"""Which addresses of its blocks a site has free."""
+
+from collections.abc import Iterator
+
+from skerry.mapper import Reader, Transaction
+from skerry.models.plans import Blocks, Network, Plan, Share, Spans
+from skerry.models.ports import Port, PortRow
+from skerry.networks import shares, subnets
+from skerry.networks.blocks import spans
+from skerry.networks.protocol import Lack
+
+
+def fitting(plan: Plan, lack: Lack) -> Spans:
+    """The addresses that would do."""
+    choices = [s for s in plan.subnets_of(lack.network_id) if lack.subnet_id in ("", s.id)]
+    if lack.address:
+        number = int(subnets.parse_address(lack.address))
+        return spans.of(number for each in choices if number in subnets.hosts_of(each.cidr))
+    return spans.joined((p.start, p.stop) for each in choices for p in subnets.ranges_of(each))
+
+
+def held_for(share: Share, plan: Plan, lack: Lack) -> Spans:
+    return spans.common(share.blocks.get(lack.network_id, ()), fitting(plan, lack))
+
+
+def covers(share: Share, port: Port) -> bool:
+    """False for one that a restore has brought back, after its address had left the site."""
+    if (held := share.blocks.get(port.network_id)) is None:
+        return port.is_on_site_network
+    return not port.address or spans.has(held, int(subnets.parse_address(port.address)))
+
+
+def count_idle(reader: Reader, network_id: str, held: Spans) -> int:
+    return spans.size(held) - sum(_count_taken(reader, network_id, *run) for run in held)
+
+
+def idle_runs(reader: Reader, network_id: str, held: Spans) -> Iterator[tuple[int, int]]:
+    """By halving, which counts keys and reads no port."""
+    for start, stop in held:
+        if (taken := _count_taken(reader, network_id, start, stop)) == 0:
+            yield start, stop
+        elif taken < stop - start:
+            middle = (start + stop) // 2
+            yield from idle_runs(reader, network_id, ((start, middle), (middle, stop)))
+
+
+def running_low(reader: Reader, share: Share, plan: Plan, site: str) -> Iterator[str]:
+    """The subnets of which it has used over half its blocks, or has none in spite of a hint."""
+    for network in plan.all(Network):
+        if network.id in share.blocks or site in network.hints:
+            for subnet in plan.subnets_of(network.id):
+                held = held_for(share, plan, Lack(network.id, subnet.id))
+                is_low = 2 * count_idle(reader, network.id, held) < spans.size(held)
+                if is_low or (site in network.hints and not held):
+                    yield subnet.id
+
+
+def in_use(reader: Reader, project_id: str) -> Blocks:
+    numbers: dict[str, list[int | None]] = {}
+    for row in reader.query(PortRow).where(project_id=project_id):
+        if not row.port.is_on_site_network:
+            numbers.setdefault(row.network_id, []).append(row.number)
+    return {key: spans.of(filter(None, listed)) for key, listed in numbers.items()}
+
+
+def keep_only(tx: Transaction, project_id: str, blocks: Blocks) -> None:
+    """The site's leader then tells the region."""
+    tx.put(shares.share_of(tx, project_id), blocks=blocks, turn=tx.revision)
+
+
+def _count_taken(reader: Reader, network_id: str, start: int, stop: int) -> int:
+    ports = reader.query(PortRow).where(network_id=network_id)
+    return ports.where(number__gte=start, number__lt=stop).count()

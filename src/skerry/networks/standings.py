@@ -1,0 +1,54 @@
+"""The transaction in which a site stores what a project's region has answered."""
+
+from skerry.mapper import Transaction, replace
+from skerry.models.far_ports import FarPage, FarSite
+from skerry.models.plans import Group, Network, Plan, PlanCopy, Use
+from skerry.networks import edits, shares
+from skerry.networks.allowances import highest
+from skerry.networks.blocks import spans
+from skerry.networks.protocol import Standing
+
+
+def take(turn: int, standing: Standing, tx: Transaction) -> None:
+    project_id = standing.join.project_id
+    before, old = shares.share_of(tx, project_id), tx.get(PlanCopy, project_id)
+    has_left = before.turn == turn and not before.joined_at
+    _set_peers(tx, project_id, set() if has_left else set(standing.peers))
+    if has_left:
+        tx.delete(before)
+        tx.delete(PlanCopy(project_id=project_id, plan=Plan()))
+        return
+    share = replace(before, confirmed=max(before.confirmed, turn), overdrawn=standing.overdrawn)
+    share = replace(share, spent=standing.spent)
+    if (join := standing.join).blocks_version > share.blocks_version:
+        share = replace(share, blocks=join.blocks, blocks_version=join.blocks_version)
+        # Only a site that has gone back can have ports in what the region has taken.
+        for key, held in before.blocks.items():
+            if key not in join.blocks or spans.without(held, join.blocks[key]):
+                shares.look_again(tx, project_id, key)
+    returned = highest(share.returned, standing.join.returned)
+    if (share := replace(share, granted=standing.join.granted, returned=returned)) != before:
+        tx.put(share)
+    if plan := standing.plan:
+        tx.put(PlanCopy(project_id=project_id, plan=plan))
+        uses = tx.query(Use).where(project_id=project_id)
+        for item_id in _changed(old.plan, plan) if old else ():
+            if uses.where(item_id=item_id).first():
+                shares.look_again(tx, project_id, item_id)
+
+
+def _set_peers(tx: Transaction, project_id: str, peers: set[str]) -> None:
+    known = {far.site: far for far in tx.query(FarSite).where(project_id=project_id)}
+    for site in sorted(peers - known.keys()):
+        tx.add(FarSite(project_id=project_id, site=site))
+    for site in sorted(known.keys() - peers):
+        tx.delete(known[site])
+        for page in tx.query(FarPage).where(project_id=project_id, site=site).all():
+            tx.delete(page)
+
+
+def _changed(old: Plan, new: Plan) -> list[str]:
+    """What has been withdrawn or renamed."""
+    named = (*old.all(Group), *old.all(Network))
+    renamed = (item.id for item in named if new.items.get(item.id, item).name != item.name)
+    return [*edits.withdrawn(old, new), *renamed]

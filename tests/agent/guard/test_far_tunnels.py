@@ -1,0 +1,215 @@
+"""Real packets between two sites, whose hosts are joined only by a routed WAN.
+
+East has two hosts and west one. Both projects use the same addresses, and each site has its own
+VXLAN ids, so that red's at one site are blue's at the other. Red has two networks behind a router.
+"""
+
+import struct
+from contextlib import ExitStack, closing
+from typing import NamedTuple
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.agent.guard.names import FAR_VXLAN_PORT, VXLAN_PORT
+from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S
+from skerry.models.filters import (
+    FarNic,
+    Filters,
+    Leg,
+    Nic,
+    Port,
+    Router,
+    Rule,
+    SecurityGroup,
+    Segment,
+    mac_of,
+    router_mac,
+)
+from tests.agent.guard.test_tenant_networks import OUT, routed
+from tests.agent.guard.wire import EVERYONE, HOST, Wire, arp, in_udp, packet
+from tests.agent.machines import need_networks
+from tests.lab.waiting import eventually
+
+pytestmark = pytest.mark.slow
+
+SITES = ("east", "east", "west")
+ENDS = ("198.18.0.1", "198.18.0.2", "198.18.1.1")
+WAN_MAC = "02:00:00:00:00:fe"
+VNIS = {
+    "east": {"front": 0x101, "back": 0x102, "blue": 0x201},
+    "west": {"front": 0x201, "back": 0x202, "blue": 0x101},
+}
+# On the first host, and on its site's own network.
+STRANGER = Nic("10.0.0.9", mac_of("10.0.0.9", "green"))
+
+
+class Guest(NamedTuple):
+    host: int
+    network: str
+    nic: Nic
+
+
+GUESTS = {
+    "red1": Guest(0, "front", Nic("192.168.1.11", "f6:01:00:00:00:11")),
+    "red2": Guest(2, "front", Nic("192.168.1.32", "f6:01:00:00:00:32")),
+    "red3": Guest(1, "front", Nic("192.168.1.13", "f6:01:00:00:00:13")),
+    "back": Guest(2, "back", Nic("192.168.2.11", "f6:02:00:00:00:11")),
+    "blue1": Guest(0, "blue", Nic("192.168.1.11", "f6:01:00:00:00:11")),
+    "blue2": Guest(2, "blue", Nic("192.168.1.32", "f6:01:00:00:00:32")),
+}
+RED_1, RED_2, RED_3, BACK = (GUESTS[name].nic for name in ("red1", "red2", "red3", "back"))
+
+
+def filters_of(host, guests, members):
+    """Every port admits only the group's members. Each is one unless `members` are named."""
+    vnis = VNIS[site := SITES[host]]
+    domains = vnis | {"back": vnis["front"]}
+    near = tuple(end for at, end in enumerate(ENDS) if SITES[at] == site and at != host)
+    far = [guest for guest in guests.values() if SITES[guest.host] != site]
+
+    def segment(name):
+        ways = (
+            FarNic(g.nic, ENDS[g.host], VNIS[SITES[g.host]][name]) for g in far if g.network == name
+        )
+        return Segment(domains[name], 1450, near, tuple(ways))
+
+    def senders(are_far):
+        chosen = (guests[name] for name in members or guests if (guests[name] in far) == are_far)
+        return tuple((domains[g.network], f"{g.nic.address}/32") for g in chosen)
+
+    legs = tuple(
+        Leg(vnis[name], (gateway,), tuple(g.nic for g in guests.values() if g.network == name))
+        for name, gateway in (("front", "192.168.1.1/24"), ("back", "192.168.2.1/24"))
+    )
+    own = SecurityGroup(
+        (OUT, Rule("ingress", remote_group="own")), (), senders(False), senders(True)
+    )
+    ports = {n: Port(g.nic, ("own",), vnis[g.network]) for n, g in guests.items() if g.host == host}
+    return Filters(
+        ports | ({} if host else {"stranger": Port(STRANGER, ("own",), pairs=("198.18.0.0/16",))}),
+        {"own": own},
+        {vni: segment(name) for name, vni in vnis.items()},
+        {vnis["front"]: Router(router_mac("red", str(host)), legs)},
+    )
+
+
+class Sites:
+    def __init__(self, wan, *hosts):
+        self.hosts, self.guests = hosts, GUESTS
+        wan.shell("echo 1 > /proc/sys/net/ipv4/ip_forward")
+        for number, site in enumerate(VNIS):
+            wan.shell(f"""
+                ip link add {site} address {WAN_MAC} up type bridge
+                ip address add 198.18.{number}.254/24 dev {site}""")
+        for number, (host, site, end) in enumerate(zip(hosts, SITES, ENDS, strict=True)):
+            wan.shell(
+                f"ip link add to{number} up master {site} type veth peer cable netns {host.pid}"
+            )
+            host.shell(f"""
+                ip link set site0 address {HOST.mac[:-1]}{number}
+                ip address add {end}/24 dev site0; ip link set cable up master site0
+                ip route add default via {end.rpartition(".")[0]}.254""")
+        for host in hosts[:2]:
+            host.shell(f"timeout 20 sh -c 'until busybox ping -c 1 -W 1 {ENDS[2]}; do :; done'")
+
+    def order(self, guests=GUESTS, members=(), age_s=0):
+        self.guests = guests
+        for number, host in enumerate(self.hosts):
+            assert host.order(filters_of(number, guests, members), age_s=age_s).error is None
+
+    def reached(self, name, sent, looked_for=None, host=0):
+        self.hosts[self.guests[name].host if name in self.guests else host].write(name, sent)
+        return {
+            tap
+            for _ in range(2)
+            for tap, guest in self.guests.items()
+            for arrived in self.hosts[guest.host].frames_at(tap, 0.005)
+            if (looked_for or sent[-16:]) in arrived
+        }
+
+
+@pytest.fixture(scope="module")
+def wired(tmp_path_factory):
+    need_networks()
+    with ExitStack() as stack:
+        yield Sites(
+            *(stack.enter_context(closing(Wire(tmp_path_factory.mktemp("g")))) for _ in range(4))
+        )
+
+
+@pytest.fixture
+def sites(wired):
+    wired.order()
+    return wired
+
+
+def test_one_subnet_spans_two_sites_and_no_broadcast_leaves_either(sites):
+    answer = b"\0\2" + bytes.fromhex(RED_2.mac.replace(":", ""))
+    assert sites.reached("red1", arp(RED_1, RED_2), answer) == {"red1"}
+    assert sites.reached("red1", arp(RED_1, RED_2)) == {"red3"}
+    assert sites.reached("red1", packet(RED_1, Nic("192.168.1.255", EVERYONE))) == {"red3"}
+    assert sites.reached("red1", packet(RED_1, RED_2)) == {"red2"}
+    assert sites.reached("red2", packet(RED_2, RED_3)) == {"red3"}
+    assert sites.reached("blue1", packet(RED_1, RED_2)) == {"blue2"}
+    assert sites.reached("red2", in_udp(RED_2, RED_1, 80, b"the largest".rjust(1422))) == {"red1"}
+
+
+def test_a_router_joins_networks_at_two_sites(sites):
+    assert sites.reached("red1", packet(RED_1, routed(BACK.address))) == {"back"}
+    assert sites.reached("back", packet(BACK, routed(RED_3.address))) == {"red3"}
+    assert not sites.reached("blue1", packet(RED_1, routed(BACK.address)))
+
+
+def test_frames_follow_a_guest_to_another_host(sites):
+    assert sites.reached("red2", packet(RED_2, RED_1)) == {"red1"}
+    others = {name: guest for name, guest in GUESTS.items() if name != "red1"}
+    sites.order(others | {"moved": Guest(1, "front", RED_1)})
+    assert sites.reached("red2", packet(RED_2, RED_1)) == {"moved"}
+
+
+def test_a_rule_admits_far_members_only_while_the_host_hears_from_its_site(sites):
+    sites.order(members=("red1", "back"))
+    assert sites.reached("red1", packet(RED_1, RED_2)) == {"red2"}
+    assert not sites.reached("red3", packet(RED_3, RED_2))
+    assert not sites.reached("red3", packet(replace(RED_3, address=RED_1.address), RED_2))
+    sites.order(members=("red1", "back"), age_s=FAR_MEMBERS_LAST_S - 0.5)
+    eventually(lambda: not sites.reached("red1", packet(RED_1, RED_2)))
+    assert sites.reached("back", packet(BACK, routed(RED_2.address))) == {"red2"}
+
+
+def tunnelled(sender, mac, network, port=FAR_VXLAN_PORT):
+    inner = struct.pack("!II", 8 << 24, VNIS["west"][network] << 8) + packet(RED_1, RED_2)
+    return in_udp(sender, Nic(ENDS[2], mac), port, inner)
+
+
+def test_a_far_host_sends_only_into_the_networks_of_its_own_guests(sites):
+    def arriving(source, *where):
+        sent = tunnelled(Nic(source, "02:00:00:00:00:fc"), f"{HOST.mac[:-1]}2", *where)
+        return sites.reached("wire", sent, host=2)
+
+    assert arriving(ENDS[1], "front") == {"red2"}
+    assert not arriving(ENDS[1], "blue")
+    assert not arriving(ENDS[1], "front", VXLAN_PORT)
+    assert not arriving(STRANGER.address, "front")
+
+
+@pytest.mark.parametrize("source", [STRANGER.address, *ENDS[:2]])
+def test_another_tenants_guest_cannot_send_into_a_far_tunnel(sites, source):
+    sender = replace(STRANGER, address=source)
+    assert not sites.reached("stranger", tunnelled(sender, WAN_MAC, "front"))
+    from_the_operators_wire = tunnelled(Nic(ENDS[1], "02:00:00:00:00:fc"), WAN_MAC, "front")
+    assert sites.reached("wire", from_the_operators_wire) == {"red2"}
+
+
+def test_a_flush_closes_far_tunnels_and_a_new_guard_opens_them(sites):
+    (west := sites.hosts[2]).kill_guard()
+    assert sites.reached("red1", packet(RED_1, RED_2)) == {"red2"}
+    west.shell("nft flush ruleset")
+    assert not sites.reached("red1", packet(RED_1, RED_2))
+    assert not sites.reached("red2", packet(RED_2, RED_1))
+    west.start_guard()
+    sites.order()
+    assert sites.reached("red1", packet(RED_1, RED_2)) == {"red2"}
+    sites.order({name: guest for name, guest in GUESTS.items() if guest.host == 2})
+    assert "skvw" not in west.shell("ip link")

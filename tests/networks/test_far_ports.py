@@ -1,0 +1,142 @@
+"""What real hosts are told of their networks' ports at other sites."""
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.compute.far_ports.follower import MEMBERS_LAST_S
+from skerry.models.far_ports import FarPage, FarSite
+from skerry.models.filters import FarNic
+from skerry.models.plans import PlanCopy
+from skerry.models.servers import Server
+from tests.compute.sites import Site
+from tests.compute.test_adoption import go_back
+from tests.compute.test_filters import told
+from tests.compute.test_real_hosts import SOUND, real_image, set_drivers
+from tests.compute.test_restore import back_up
+from tests.networks.neutron import in_groups, on
+
+EAST, WEST = "site-002", "site-004"
+
+
+def end_of(host):
+    return f"198.18.{int(host[5:8])}.{int(host[-2:])}"
+
+
+class Guest:
+    def __init__(self, site, server_id):
+        self.site, self.id = site, server_id
+
+    @property
+    def filters(self):
+        return told(self.site, self.host).filters
+
+    @property
+    def host(self):
+        return self.site.store.get(Server, self.id).host
+
+    @property
+    def port(self):
+        return next(port for key, port in self.filters.ports.items() if key.startswith(self.id))
+
+    @property
+    def way(self):
+        return FarNic(self.port.nic, end_of(self.host), self.port.network)
+
+    def reaches(self):
+        networks = self.filters.networks
+        domain = networks[self.port.network].domain
+        return {way for each in networks.values() if each.domain == domain for way in each.far}
+
+    def admits(self, other):
+        domain = self.filters.networks[self.port.network].domain
+        group = self.filters.groups[self.port.groups[0]]
+        return (domain, f"{other.port.nic.address}/32") in group.far_senders
+
+
+@pytest.fixture
+def boot(fleet):
+    sites = {name: Site(fleet, name) for name in (EAST, WEST)}
+    for name, site in sites.items():
+        ends = (end_of(f"{name}-host-0{number}") for number in (1, 2))
+        set_drivers(site, *(replace(SOUND, tunnel_address=end) for end in ends))
+    image = real_image(sites[EAST])
+
+    def boot(site, network, tenant=fleet.tenant, **fields):
+        server_id = tenant.boot(1, site, imageRef=image, **fields | on(network))
+        fleet.world.run_for(3)
+        return Guest(sites[site], server_id)
+
+    return boot
+
+
+def test_hosts_learn_the_far_ports_that_theirs_can_reach_and_no_others(
+    fleet, boot, neutron, stranger
+):
+    front, back = neutron.network(), neutron.network("back", "192.168.2.0/24")
+    east, west, behind = boot(EAST, front), boot(WEST, front), boot(WEST, back)
+    strange = boot(WEST, stranger.network(), stranger.client)
+    assert (east.reaches(), west.reaches()) == ({west.way}, {east.way})
+    assert behind.reaches() == strange.reaches() == set()
+    assert [page.network_id for page in east.site.store.query(FarPage)] == [front["id"]]
+    idle = Site(fleet, "site-003").store
+    assert not any(idle.query(kind).all() for kind in (FarPage, FarSite, PlanCopy))
+
+    neutron.router(front, back)
+    fleet.world.run_for(5)
+    assert (east.reaches(), behind.reaches()) == ({west.way, behind.way}, {east.way})
+    (router,) = east.filters.routers.values()
+    assert behind.port.nic in router.legs[1].neighbours and east.admits(behind)
+
+    before = west.way
+    fleet.admin.act(west.id, "migrate").expect(202)
+    fleet.tenant.wait_for(west.id, "VERIFY_RESIZE")
+    neutron.destroy(behind.id)
+    fleet.world.run_for(2)
+    assert east.reaches() == {west.way} != {before}
+
+
+def test_far_members_follow_their_groups_and_lapse_in_a_cut(fleet, boot, neutron):
+    network, web = neutron.network(), neutron.make("security_group", name="web")
+    neutron.allow(web, remote_group_id=web["id"]).expect(201)
+    east, west = (boot(site, network, **in_groups("web")) for site in (EAST, WEST))
+    other = boot(WEST, network)
+    assert east.admits(west) and west.admits(east) and not east.admits(other)
+    for guest, groups in ((west, []), (other, [web["id"]])):
+        neutron.put("port", *neutron.ports_of(guest.id), security_groups=groups).expect(200)
+    fleet.world.run_for(2)
+    assert east.admits(other) and not east.admits(west)
+
+    fleet.cut(WEST)
+    fleet.world.run_for(MEMBERS_LAST_S - 10)
+    fleet.leader(EAST).kill()
+    fleet.world.run_for(20)
+    assert not (east.admits(other) or other.admits(east))
+    assert east.reaches() == {west.way, other.way}
+    fleet.heal()
+    fleet.world.run_for(10)
+    assert east.admits(other) and other.admits(east)
+
+
+def test_a_leaders_death_drops_no_far_member(fleet, boot, neutron):
+    network = neutron.network()
+    east, west = boot(EAST, network), boot(WEST, network)
+    for site in (EAST, WEST):
+        fleet.leader(site).kill()
+    for _ in range(20):
+        fleet.world.run_for(2)
+        assert east.admits(west)
+    assert boot(WEST, network).way in east.reaches()
+
+
+def test_a_restored_site_believes_nothing_that_it_had_heard(fleet, boot, neutron):
+    network = neutron.network()
+    west, gone = boot(WEST, network), boot(EAST, network)
+    backup = back_up(west.site)
+    neutron.destroy(gone.id)
+    later = boot(EAST, network)
+    fleet.cut(EAST)
+    go_back(west.site, backup)
+    assert west.reaches() == set()
+    fleet.heal()
+    fleet.world.run_for(15)
+    assert (west.reaches(), later.reaches()) == ({later.way}, {west.way})
