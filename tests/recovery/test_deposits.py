@@ -136,7 +136,7 @@ def test_a_second_reboot_finds_the_copies_whole(fleet, monkeypatch, gap_s):
     assert {key: fleet.tenant.at(OTHER).launch(key=key).expect(202).id for key in first} == first
 
 
-def test_nothing_counts_that_one_trustee_alone_has_stored(fleet):
+def test_nothing_counts_that_fewer_than_three_trustees_have_stored(fleet):
     tenant, group = fleet.new_tenant("web", cores=4).at(CUT), new_group(fleet.tenant, "affinity")
     fleet.tenant.boot(1, CUT)
     fleet.world.run_for(2)
@@ -148,6 +148,9 @@ def test_nothing_counts_that_one_trustee_alone_has_stored(fleet):
     assert b"cannot store its decisions" in fleet.tenant.at(CUT).launch(key="k").expect(503).body
     each_node(fleet, others[:1], "resume")
     fleet.world.run_for(8)
+    fleet.tenant.at(CUT).launch(key="k").expect(503)
+    each_node(fleet, others[1:2], "resume")
+    fleet.world.run_for(8)
     fleet.tenant.at(CUT).launch(key="k").expect(202)
     tenant.launch(1, CUT).expect(202)
 
@@ -155,27 +158,31 @@ def test_nothing_counts_that_one_trustee_alone_has_stored(fleet):
 @pytest.mark.parametrize("seed", [1, 2, 3, 4])
 @pytest.mark.parametrize("how", ["all disks", "two disks", "restored"])
 def test_a_trustee_that_went_back_too_is_not_believed(make_fleet, how, seed):
-    """Only it and the cut site stored the payment. With two disks, its third replica is behind."""
+    """Only two such and the cut site stored the payment. With two disks, a replica is behind."""
     fleet = make_fleet(seed, sites=5)
-    tenant, unaware = fleet.new_tenant("web", cores=4), fleet.sites[:3]
+    tenant, unaware = fleet.new_tenant("web", cores=4), fleet.sites[:2]
+    forgetful = ["site-003", OTHER]
     fleet.world.run_for(3)
-    images, go_back = images_of(fleet, OTHER), by_old_disks(fleet, REGION)
-    restore = by_restore(fleet, OTHER)
+    images, go_back = images_of(fleet, *forgetful), by_old_disks(fleet, REGION)
+    restores = [by_restore(fleet, site) for site in forgetful]
     if how == "two disks":
         images.pop()[0].kill()
+        images.pop(2)[0].kill()
     each_node(fleet, unaware, "kill")
     fleet.world.run_for(3)
     tenant.at(CUT).launch(4, CUT).expect(202)
     fleet.cut(CUT)
     each_node(fleet, [REGION], "kill")
-    fleet.agent(OTHER).kill()
+    for site in forgetful:
+        fleet.agent(site).kill()
     if how == "restored":
-        restore()
+        for restore in restores:
+            restore()
     else:
         for node, image in images:
             node.power_off()
             node.drive.restore(image)
-        each_node(fleet, [OTHER], "start")
+        each_node(fleet, forgetful, "start")
     each_node(fleet, unaware, "start")
     go_back()
     fleet.world.run_for(20)

@@ -9,9 +9,11 @@ from skerry.models.plans import StoredPlan
 from skerry.models.recovery import Deposit, DepositedRow
 from skerry.recovery.deposits import trustee
 from skerry.recovery.deposits.seals import Digest, seal
-from skerry.runtime.errors import Conflict
+from skerry.recovery.deposits.sender import Sender
+from skerry.runtime.errors import Conflict, Unavailable
 from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import SSH, Neutron
+from tests.recovery.test_deposits import each_node
 
 # Of equally full copies, the first site's is read.
 FIRST, RULE = "site-001", "security_group_rule"
@@ -95,3 +97,28 @@ def test_one_trustee_cannot_hold_up_the_reading(request, monkeypatch, is_endless
     region, mark, asked = request.getfixturevalue("region"), Deposit(region="stolen"), []
     check_a_rule_outlives(region, lambda: write_at(region.fleet, FIRST, lambda tx, _: tx.put(mark)))
     assert asked
+
+
+@pytest.mark.parametrize("unaware", [["site-002"], ["site-002", "site-003"]])
+def test_an_older_copy_hides_no_confirmed_rule_during_a_cut(region, monkeypatch, unaware):
+    async def write(sender, batch):
+        if sender._site in unaware:
+            raise Unavailable("It was lost.")
+        await deliver(sender, batch)
+
+    fleet, neutron, older = region.fleet, Neutron(region.fleet.tenant), []
+    group = neutron.make("security_group", name="web")
+    fleet.world.run_for(3)
+    backup = back_up(region)
+    write_at(fleet, FIRST, lambda tx, _: older.extend([*tx.query(Deposit), *plans_in(tx)]))
+    deliver = Sender._write
+    monkeypatch.setattr(Sender, "_write", write)
+    answer = neutron.allow(group, **SSH).expect(*([201] if len(unaware) == 1 else [201, 503, 504]))
+    each_node(fleet, [region.name], "kill")
+    fleet.cut("site-004")
+    write_at(fleet, FIRST, lambda tx, _: [tx.put(row) for row in older])
+    monkeypatch.setattr(Sender, "_write", deliver)
+    restore(region, backup)
+    fleet.world.run_for(60)
+    rules = neutron.show("security_group", group)["security_group_rules"]
+    assert (22 in [rule["port_range_max"] for rule in rules]) == (answer.status == 201)

@@ -140,13 +140,13 @@ class Stage:
             "the regions": [fleet.regions],
             "holders": [holders],
             "keepers": [[name, *fleet.groups[name].housing[:2]] for name in fleet.regions],
-            "trustees": [[name, *self._two_trustees(name)] for name in fleet.regions],
+            "trustees": [[name, *self._three_trustees(name)] for name in fleet.regions],
             "every site": [fleet.sites],
         }[who]
 
-    def _two_trustees(self, region: str) -> list[str]:
+    def _three_trustees(self, region: str) -> list[str]:
         trustees = self.fleet.leader(region).program.homes.local.get(Trustees, region)
-        return [site for site in trustees.sites if site not in self.missing][:2]
+        return [site for site in trustees.sites if site not in self.missing][:3]
 
     def _run(self, trial: Trial, choice: tuple[list[str], ...], most: int) -> int | str:
         world, awake = self.world, {trial.entry, *(name for names in choice for name in names)}

@@ -12,13 +12,13 @@ Sites = tuple[str, ...]
 
 
 def to_store(trustees: Sites) -> int:
-    """Few, as every mint waits for them. One would leave a restore no site to spare."""
-    return 2 if len(trustees) > 2 else 1
+    """Two of them are among those that show, so one may lie. But no mint needs every site."""
+    return max(1, min(3, len(trustees) - 1))
 
 
 def to_show(trustees: Sites) -> int:
-    """So many include one that stored each deposit."""
-    return len(trustees) - to_store(trustees) + 1
+    """All but one, unless that one alone may have stored a deposit."""
+    return len(trustees) - (to_store(trustees) > 1)
 
 
 def fullest_copy(shown: Mapping[str, Deposit]) -> str | None:

@@ -115,7 +115,8 @@ class Deposits:
         self._stored = max(self._stored, min(furthest, default=0))
         self._release()
         # One stolen site must not be able to do this again and again.
-        if lost := min(heapq.nlargest(enough, (each.lost_revision for each in senders)), default=0):
+        seen = heapq.nlargest(min(2, enough), (each.lost_revision for each in senders))
+        if lost := min(seen, default=0):
             self._senders = {}
             self._homes.replica.admit_loss(f"its trustees have seen revision {lost}", lost)
         elif any(each.has_left for each in senders):
