@@ -1,6 +1,6 @@
 """The system calls that a busy site's real processes make for a launch and its reads.
 
-    python -m benchmarks.system_calls [--rate 500] [--skerry ../old/.venv/bin/skerry]
+    python benchmarks/system_calls.py [--rate 500] [--skerry ../old/.venv/bin/skerry]
 
 The site and its load are those of hot_site.py. Linux counts a process's reads and writes, and the
 times that it went to sleep, at no cost to it. A tracer would change how calls are batched.
@@ -11,9 +11,8 @@ import json
 from collections import Counter
 from unittest.mock import patch
 
+import hot_site
 import psutil
-
-from benchmarks import hot_site
 
 # Of a site in 350 lines of Python, with the same records, TLS and syncs: calls of every kind.
 FLOORS = "The floor makes 1.6 calls at the leader, and 30 in all."
@@ -57,6 +56,8 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=15)
     given = parser.parse_args()
     fixed = {"cores": 8, "senders": 4, "agents": 2, "accept": "gzip", "seed": 1, "json": None}
-    vars(given).update(fixed, rates=[given.rate], kills=False, overload=False, go_on=False)
+    vars(given).update(
+        fixed, rates=[given.rate], kills=False, overload=False, go_on=False, warmup=8
+    )
     with patch.object(hot_site, "Trial", Counted):
         raise SystemExit(hot_site.main(given))

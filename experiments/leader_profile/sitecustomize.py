@@ -1,4 +1,4 @@
-"""Makes every node of a lab write where its CPU went, each five seconds. See `show.py`."""
+"""Makes every node and worker of a lab write where its CPU went, each second. See `show.py`."""
 
 import asyncio
 import json
@@ -8,16 +8,11 @@ import time
 from collections import Counter
 
 from skerry.runtime import charges
-from skerry.store.transactions import Transactions
 
-SPAN_S = 5.0
-start_charging, submit = charges.start_sampling, Transactions.submit
-stacks, writes = Counter(), Counter()
-
-
-def count_and_submit(*arguments):
-    writes["led"] += 1
-    return submit(*arguments)
+start_charging = charges.start_sampling
+stacks = Counter()
+# Since the event loop last turned, and for the longest such time of this second.
+turn, longest_turn = Counter(), Counter()
 
 
 def stack_of(frame):
@@ -29,23 +24,32 @@ def stack_of(frame):
         frame = frame.f_back
 
 
+def end_turn():
+    if turn.total() > longest_turn.total():
+        longest_turn.clear()
+        longest_turn.update(turn)
+    turn.clear()
+
+
 def write_span():
-    if writes["led"]:
-        with open(os.environ["LEADER_PROFILE"] + f"/{os.getpid()}", "a") as file:
-            print(json.dumps([writes["led"], stacks]), file=file)
+    with open(os.environ["LEADER_PROFILE"] + f"/{os.getpid()}-{os.getppid()}", "a") as file:
+        print(json.dumps([round(time.monotonic()), stacks, longest_turn]), file=file)
     stacks.clear()
-    writes.clear()
-    asyncio.get_running_loop().call_later(SPAN_S, write_span)
+    longest_turn.clear()
+    asyncio.get_running_loop().call_later(1.5 - (time.monotonic() + 0.5) % 1, write_span)
 
 
 def start_sampling(charged):
     start_charging(charged)
+    loop = asyncio.get_running_loop()
     charge, used_s = signal.getsignal(signal.SIGPROF), time.thread_time()
 
     def sample(_, frame):
         nonlocal used_s
         before_s, used_s = used_s, time.thread_time()
-        stacks[" ".join(stack_of(frame))] += used_s - before_s
+        stacks[stack := " ".join(stack_of(frame))] += used_s - before_s
+        turn[stack] += used_s - before_s
+        loop.call_soon_threadsafe(end_turn)
         charge()
 
     signal.signal(signal.SIGPROF, sample)
@@ -53,4 +57,4 @@ def start_sampling(charged):
     write_span()
 
 
-charges.start_sampling, Transactions.submit = start_sampling, count_and_submit
+charges.start_sampling = start_sampling
