@@ -19,11 +19,11 @@ def record_publications(trial: Trial) -> dict[int, list[tuple[float, str]]]:
     """For each site, when it was published, and from which site."""
     published, publish = defaultdict(list), Publisher.publish
 
-    def recording(publisher, copies):
+    def recording(publisher, copies, part=None):
         if publisher._rpc.identity.role == "region":
             for copy in copies:
                 published[copy.number].append((trial.world.now, publisher._rpc.site))
-        publish(publisher, copies)
+        publish(publisher, copies, part)
 
     Publisher.publish = recording
     return published

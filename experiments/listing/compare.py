@@ -263,8 +263,8 @@ def main() -> None:
     # One collector would walk the heaps of all 330 processes at once.
     gc.disable()
     if options.one_collector:
-        collection.index_line = lambda topology, site: [
-            (region, sorted(members)) for region, members in index_line(topology, site)
+        collection.index_line = lambda topology, site, part: [
+            (region, sorted(members)) for region, members in index_line(topology, site, part)
         ]
     trial = Trial(options.design, options.sites, options.loss, options.seed)
     trial.fill(options.base)

@@ -36,7 +36,7 @@ def main() -> None:
     options = parser.parse_args()
     gc.disable()
     # Only the streams and the pages are compared.
-    Keeper._lead = _nothing
+    Keeper.lead = _nothing
     if options.design == "every-region":
         index_places.INDEX_REGIONS = options.sites
     elif options.design != "product":

@@ -49,7 +49,7 @@ def main() -> None:
     options = parser.parse_args()
     gc.disable()
     if options.off:
-        Keeper._lead = _keep_nothing
+        Keeper.lead = _keep_nothing
     trial = Trial("full", options.sites, 0.01, options.seed, replicas=3)
     trial.fill(1)
     trial.world.run_for(FILLING_S)

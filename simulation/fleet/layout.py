@@ -4,12 +4,13 @@ import hashlib
 from dataclasses import dataclass
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from simulation.world.network import certified_key
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres, site_position
-from skerry.net.topology import Group, Member
-from skerry.node.install.index_places import choose_index_regions
+from skerry.net.topology import INDEX_PARTS, Group, Member
+from skerry.node.install.index_places import choose_index_regions, with_parts
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,8 @@ class Layout:
     geography: int = 1
     # How many API workers each node of a site starts with.
     workers: int = 0
+    # As in a large fleet. It takes three regions or more.
+    splits_index: bool = False
 
     def groups(self) -> list[Group]:
         groups = []
@@ -47,7 +50,10 @@ class Layout:
                 for n in range(self.region_replicas)
             )
             groups += [*sites, Group(region, "region", number, region, members, True, centre)]
-        return groups
+        regions = with_parts([], [group for group in groups if group.kind == "region"], self.sites)
+        if self.splits_index:
+            regions = [replace(r, index_parts=((r.name, r.number % INDEX_PARTS),)) for r in regions]
+        return list({group.name: group for group in groups + regions}.values())
 
     def host_specs(self, site: str) -> list[HostSpec]:
         return [

@@ -137,7 +137,7 @@ def test_a_site_that_is_back_lists_its_own_servers_again_before_the_index_has_he
     poller = Poller(fleet, fleet.tenant.at("site-004"))
     expected = happenings_in_a_cut(fleet, poller, "site-003")
     for node in fleet.nodes("site-003"):
-        node.program.listing._publisher.publish = lambda copies: None
+        node.program.listing._publisher.publish = lambda *_: None
     fleet.heal()
     poller.client = fleet.tenant.at("site-003")
     assert poller.poll(after_s=5).expect(200).headers["skerry-unavailable-sites"] == "0"

@@ -129,7 +129,7 @@ def test_server_launched_just_before_its_site_lost_quorum_is_listed_there(make_f
     fleet.tenant.at(leader).boot(name="old")
     fleet.world.run_for(2)
     for node in fleet.nodes("site-003"):
-        node.program.listing._publisher.publish = lambda copies: None
+        node.program.listing._publisher.publish = lambda *_: None
     fleet.tenant.at(leader).launch(name="new").expect(202)
     for node in followers:
         node.pause()

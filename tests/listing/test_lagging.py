@@ -137,7 +137,7 @@ def test_collector_that_moves_to_another_replica_fetches_only_what_changed(make_
     fleet.world.run_for(2)
     indexes = fleet.nodes("region-01")[:2]
     before = whole_pulls(indexes)
-    feeder.program.listing._publisher.publish = lambda copies: None
+    feeder.program.listing._publisher.publish = lambda *_: None
     tenant.destroy(doomed).expect(204)
     fleet.world.run_for(4)
     assert names(fleet, "site-001") == {"kept"}

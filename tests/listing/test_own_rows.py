@@ -27,7 +27,7 @@ def names(tenant, query=""):
 def stop_feeding(fleet):
     fleet.world.run_for(2)
     for node in fleet.nodes("site-001"):
-        node.program.listing._publisher.publish = lambda copies: None
+        node.program.listing._publisher.publish = lambda *_: None
 
 
 def asked_twice(fleet):
@@ -88,7 +88,7 @@ def test_site_on_an_old_disk_does_not_list_its_lost_history(make_fleet, monkeypa
     node.start()
     while node.program is None:
         fleet.world.run_for(0.01)
-    node.program.listing._publisher.publish = lambda copies: None
+    node.program.listing._publisher.publish = lambda *_: None
     fleet.world.run_for(own_changes.REST_S + 1)
     assert names(tenant) == ["kept"]
 
@@ -154,7 +154,7 @@ def test_a_pull_between_two_pushes_hides_no_change_from_the_patch(settled, monke
     feeder = next(
         node.program.listing
         for node in settled.nodes("site-001")
-        if node.program.listing._publisher.has_subscribers.is_set()
+        if node.program.listing._publisher.has_subscribers(None)
     )
     stranger.at(feeder._rpc.name).list("availability_zone=site-001").expect(200)
     for node in settled.nodes("region-01"):

@@ -47,7 +47,7 @@ def test_client_lists_at_once_what_it_did_at_another_site(fleet):
     tenant = fleet.tenant.at("site-001/node-1")
     fleet.world.run_for(2)
     for node in fleet.nodes("site-002"):
-        node.program.listing._publisher.publish = lambda copies: None
+        node.program.listing._publisher.publish = lambda *_: None
     server_id = tenant.launch(site="site-002", name="new").expect(202).id
     assert ids(tenant.list("name=new")) == [server_id]
     assert ids(fleet.tenant.at("site-003").list()) == []

@@ -37,7 +37,7 @@ def served(fleet):
 
 def stop_feeding(fleet, site):
     for node in fleet.nodes(site):
-        node.program.listing._publisher.publish = lambda copies: None
+        node.program.listing._publisher.publish = lambda *_: None
 
 
 def test_a_stream_of_pages_asks_an_index_a_few_times_a_second(fleet, tenant):

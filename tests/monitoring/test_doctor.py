@@ -92,7 +92,7 @@ def test_a_cut_site_that_only_the_operator_reaches_is_not_taken_for_its_region(f
 
 def test_it_names_a_listing_feed_that_lags_while_the_site_is_well(fleet):
     for node in fleet.nodes("site-004"):
-        node.program.listing._publisher.publish = lambda _copies: None
+        node.program.listing._publisher.publish = lambda *_: None
     fleet.world.run_for(10)
     assert troubles(fleet) == {("listing_feed", "site-004")}
 

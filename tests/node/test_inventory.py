@@ -2,6 +2,7 @@ import math
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres
@@ -205,7 +206,24 @@ def test_a_large_fleets_new_region_gets_an_index_only_if_it_is_far_unplaced_or_n
     assert index_positions(added) == [(500.0, 0.0), (), (2.0, 2.0)]
 
 
-def test_a_fleet_past_a_thousand_sites_gets_more_copies_so_that_no_link_is_overfilled():
-    centres = dict(enumerate(region_centres(1, 60)))
-    counts = [len(choose_index_regions([], centres, sites)) for sites in (1000, 1200, 3000)]
-    assert counts == [15, 18, 43]
+def test_a_large_fleet_gets_more_index_regions_so_that_no_link_is_overfilled():
+    centres = dict(enumerate(region_centres(1, 80)))
+    counts = [len(choose_index_regions([], centres, sites)) for sites in (500, 1000, 3000, 5000)]
+    assert counts == [15, 45, 45, 72]
+
+
+def test_a_growing_fleet_splits_its_index_once_and_keeps_each_part_near(monkeypatch):
+    monkeypatch.setattr("skerry.node.install.index_places.MOST_SITES_UNSPLIT", 25)
+    centres, groups, machines, history = region_centres(1, 50), [], [], []
+    for first, last in ((0, 25), (25, 30), (30, 36), (36, 50)):
+        added, more = plan_additions(groups, machines, regions_at(centres[first:last], first))
+        topology = Topology(groups := groups + [replace(g, has_enrolled=True) for g in added])
+        machines += more
+        regions = topology.index_regions()
+        history.append({each.position: topology.index_part_at(each.name) for each in regions})
+    assert [set(each.values()) for each in history] == [{None}, {None}, {0, 1, 2}, {0, 1, 2}]
+    assert history[2].items() < history[3].items()
+    for part in range(3):
+        places = [place for place, held in history[3].items() if held == part]
+        ways = [min(math.dist(centre, place) for place in places) for centre in centres]
+        assert len(places) >= 13 and sum(ways) / 50 < 30

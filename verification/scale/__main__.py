@@ -24,13 +24,11 @@ SIZES = (
 # It depends on what else the machine is doing.
 UNCHECKED = "CPU ms a second"
 # The costs that miss their target, each with the multiples that it must not pass meanwhile.
-# The index's need it to be split by project. See journal/design/flat-costs.md.
+# See journal/design/flat-costs.md.
 KNOWN_MISSES: dict[tuple[str, str], tuple[float, float]] = {
-    (INDEX, "rows held"): (2.6, 2.6),
-    (INDEX, "lines run a second"): (2.1, 4.7),
-    (INDEX, "WAN messages a second"): (1.5, 3.8),
-    (INDEX, "links"): (2, 2.8),
-    (RELAY, "links"): (3.6, 3.3),
+    (INDEX, "lines run a second"): (1.25, 3.3),
+    (INDEX, "links"): (2.4, 5.6),
+    (RELAY, "links"): (4.8, 3.3),
 }
 
 

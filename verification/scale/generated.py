@@ -8,16 +8,28 @@ import asyncio
 import random
 from contextlib import suppress
 from functools import partial
-from typing import NoReturn
 
 from simulation.world import Process, World
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy
+from skerry.listing.indexing.provisions import HOLD_S
+from skerry.listing.parts import is_in
 from skerry.listing.polling.consensus import Span
 from skerry.listing.polling.notices import NOTICE, NOTICE_S, RENEW_S, Notice
 from skerry.listing.polling.untold import Keepers
-from skerry.listing.protocol import CONFIRM, PROVIDE, PUSH, SUBSCRIBE, Codec, Subscribe, Subscribed
+from skerry.listing.protocol import (
+    CONFIRM,
+    NO_AGES,
+    PROVIDE,
+    PUSH,
+    SUBSCRIBE,
+    Codec,
+    Provide,
+    Provided,
+    Subscribe,
+    Subscribed,
+)
 from skerry.listing.rounds import BOUND_S, ROUND_S, until_next
 from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import replace
@@ -40,16 +52,16 @@ class Surroundings:
         self._servers_per_site = servers / len(topology.sites())
         self._changes_per_round = CHANGED_ROWS_PER_S * ROUND_S / len(topology.sites())
 
-    def add(self, name: str, publishes: list[Group], real_indexes: list[str]) -> Process:
+    def add(self, name: str, publishes: list[Group], follows: list[str]) -> Process:
         member, group = self._topology.member(name), self._topology.group(group_of(name))
         assert member is not None
-        main = partial(self._main, publishes, real_indexes * member.keeps_index)
+        main = partial(self._main, publishes, follows * member.keeps_index)
         return self._world.add(Identity(group.kind, member.site, name), main).start()
 
     async def _main(self, sites: list[Group], follows: list[str], process: Process) -> Rpc:
         rpc = Rpc(process.runtime, process.network, self._topology)
         rpc._dialer.kept = list
-        if sites or follows:
+        if sites or process.name in self._keepers.indexes:
             process.runtime.spawn(self._publish(rpc, sites, follows), "publish generated rows")
         await rpc.listen(process.name.replace("/", ".") + ":1")
         return rpc
@@ -57,7 +69,11 @@ class Surroundings:
     async def _publish(self, rpc: Rpc, sites: list[Group], follows: list[str]) -> None:
         clock = rpc.runtime.clock
         index, beat_at = Index(clock), clock.monotonic() + self._chance.uniform(0, ROUND_S)
-        publisher, copies = Publisher(rpc, index, Codec()), [SiteCopy(s.number) for s in sites]
+        index.part = part = self._topology.index_part_at(rpc.name) if follows else None
+        publisher, copies = (
+            Publisher(rpc, index, Codec()),
+            [SiteCopy(s.number, part) for s in sites],
+        )
 
         async def subscribe(peer: Identity, request: Subscribe) -> Subscribed:
             nonlocal beat_at
@@ -71,40 +87,49 @@ class Surroundings:
         rpc.serve(SUBSCRIBE, subscribe, any_node)
         for method in (CONFIRM, NOTICE):
             rpc.serve(method, lambda *_: asyncio.sleep(0), any_node)
-        rpc.serve(PROVIDE, _refuse, any_node)
+        rpc.serve(PROVIDE, _provide_nothing, any_node)
         rpc.receive(PUSH, lambda *_: None, any_node)
         for name in follows:
-            rpc.runtime.spawn(self._follow(rpc, name, publisher.run), "follow a real index")
-            rpc.runtime.spawn(self._give_notice(rpc, name), "name the cut site")
+            is_index = name in self._keepers.indexes
+            is_peer = is_index and self._topology.index_part_at(name) == part
+            if is_peer or not is_index:
+                rpc.runtime.spawn(self._follow(rpc, name, publisher.run), "follow a real node")
+            if is_index:
+                rpc.runtime.spawn(self._give_notice(rpc, name, is_peer), "name the cut site")
         for site, copy in zip(sites, copies, strict=True):
             made = [self._server(site) for _ in range(self._about(self._servers_per_site))]
-            _put(index, copy, made)
+            _put(index, copy, [server for server in made if is_in(part, server.project_id)])
+        held = sum(len(copy.rows) for copy in copies) / max(len(copies) * self._servers_per_site, 1)
+        changes = self._changes_per_round * (1 if part is None else held)
         while True:
             is_cut = self._cut.name in self._world.internet.isolated_sites
             heard = [copy for copy in copies if not (is_cut and copy.number == self._cut.number)]
             for copy in heard:
-                count = min(self._about(self._changes_per_round), len(copy.rows))
+                count = min(self._about(changes), len(copy.rows))
                 if changed := self._chance.sample(list(copy.rows.values()), count):
                     _put(index, copy, list(map(rows.unpack, changed)))
                 index.hold(copy, clock.monotonic() - self._chance.uniform(0, 0.05) * bool(follows))
                 publisher.marks.heard_at[copy.number] = copy.as_of
-            publisher.publish(heard)
+            for each in [part] if follows else self._topology.index_parts():
+                publisher.publish(heard, each)
             await asyncio.sleep(until_next(beat_at, clock.monotonic()))
 
     async def _follow(self, rpc: Rpc, name: str, run: int) -> None:
-        request = Subscribe(run, [self._cut.number])
+        request = Subscribe(run, [self._cut.number], part=self._topology.index_part_at(rpc.name))
         while True:
             with suppress(SkerryError):
                 request.follows = (await rpc.call(name, SUBSCRIBE, request, BOUND_S)).run
             await asyncio.sleep(BOUND_S * self._chance.uniform(0.8, 1))
 
-    async def _give_notice(self, rpc: Rpc, name: str) -> None:
+    async def _give_notice(self, rpc: Rpc, name: str, is_peer: bool) -> None:
         while True:
             await asyncio.sleep(RENEW_S * self._chance.uniform(0.9, 1.1))
             until = int(rpc.runtime.clock.wall()) + NOTICE_S
             with suppress(SkerryError):
                 notice = Notice(self._keepers.digest, until, {self._cut.number: 1})
                 await rpc.call(name, NOTICE, notice, BOUND_S)
+                if not is_peer:
+                    return
 
     def _about(self, mean: float) -> int:
         return int(mean + self._chance.random())
@@ -126,8 +151,12 @@ class Surroundings:
         )
 
 
-async def _refuse(_peer: Identity, _request: object) -> NoReturn:
-    raise Unavailable("A generated index has only its own sites.")
+async def _provide_nothing(_peer: Identity, request: Provide) -> Provided:
+    """The real sites have no project of another part."""
+    if request.part is None or request.held:
+        raise Unavailable("A generated index has only its own sites.")
+    await asyncio.sleep(0 if request.is_renewal else HOLD_S)
+    return Provided(NO_AGES, [], [], [])
 
 
 def _put(index: Index, copy: SiteCopy, servers: list[Server]) -> None:

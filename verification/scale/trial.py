@@ -4,12 +4,14 @@ import asyncio
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from itertools import product
 
 from simulation.fleet import Fleet, Layout
-from simulation.world import World
+from simulation.world import Process, World
 from skerry.directory import log
 from skerry.listing import ListQuery
 from skerry.listing.copies.search import NO_SITE
+from skerry.listing.parts import is_in
 from skerry.listing.protocol import PAGE, PageRequest
 from skerry.listing.routes import index_line, index_members
 from skerry.mapper import Transaction, replace
@@ -45,8 +47,8 @@ class Trial:
     def __init__(self, world: World, sites: int, servers: int, projects: int) -> None:
         groups = Layout(sites, sites // SITES_PER_REGION, region_replicas=REGION_NODES).groups()
         planned, self._collected = Topology(groups), defaultdict[str, list[Group]](list)
-        for site in planned.sites():
-            self._collected[index_line(planned, site)[0][1][0]].append(site)
+        for site, part in product(planned.sites(), planned.index_parts()):
+            self._collected[index_line(planned, site, part)[0][1][0]].append(site)
         # The real region has the median number of sites to collect, and has founded the fleet.
         by_load = sorted(self._collected, key=lambda name: len(self._collected[name]))
         name = group_of(by_load[len(by_load) // 2])
@@ -57,7 +59,10 @@ class Trial:
         self._kinds = {member.name: SITE for member in self._site.members}
         self._kinds |= {m.name: INDEX if m.keeps_index else RELAY for m in self._region.members}
         self._world, self._fleet = world, Fleet(world, _Part(real=[*own, self._region])).start()
-        self._tenant = self._fleet.tenant.at(self._site.name)
+        # The largest project is in the real region's part of the index.
+        self._part = self._map.index_part_at(name)
+        tenants = (self._fleet.new_tenant(f"tenant-{number}") for number in range(99))
+        self._tenant = next(t for t in tenants if is_in(self._part, t.project_id)).at(own[-1].name)
         self._tenant.boot(site=self._site.name)
         self._grow(int(servers * SERVER_SHARE), projects)
 
@@ -91,17 +96,21 @@ class Trial:
         for name in sorted(real):
             fleet[name].call(fleet[name].program.homes.topology.put, *topology.groups())
         cut = topology.nearest(self._site.name, topology.sites())[-1]
-        ids = [fleet.tenant.project_id, *(f"{number:032x}" for number in range(projects))]
+        ids = [self._tenant.project_id, *(f"{number:032x}" for number in range(projects))]
         around = Surroundings(self._world, topology, servers, ids, cut)
         publishes = {n: self._collected[n] for r in topology.regions() for n in index_members(r)}
         for site in (site for name in self._indexes for site in self._collected[name]):
             publishes[site.members[0].name] = [site]
         dialled = (peer for name in sorted(real) for peer in Mesh(name, topology).peers)
-        started = [
-            around.add(name, publishes.get(name, []), self._indexes)
-            for name in dict.fromkeys([*publishes, *dialled])
-            if name not in real
-        ]
+
+        def start(name: str) -> Process:
+            sites = publishes.get(name, [])
+            if name not in self._collected or topology.index_part_at(name) == self._part:
+                return around.add(name, sites, self._indexes)
+            feeds = [site.members[0].name for site in sites if site.name in fleet.groups]
+            return around.add(name, [], feeds + self._indexes)
+
+        started = [start(n) for n in dict.fromkeys([*publishes, *dialled]) if n not in real]
         self._world.run_for(20)
         fleet.cut(cut.name)
         reader = next(process for process in started if process.identity.role == "site")

@@ -19,6 +19,7 @@ from skerry.listing.query import TO_HASH, ListQuery, Rendered, SiteSummary
 from skerry.models.servers import Server
 from skerry.net.channel import MALFORMED, encode
 from skerry.net.rpc import Method
+from skerry.net.topology import IndexPart
 from skerry.runtime.errors import Invalid
 
 MAX_EXPANDED_BYTES = 8 << 20
@@ -42,6 +43,7 @@ class Subscribe(msgspec.Struct, array_like=True):
     has_witnesses: bool = True
     # The publisher's run, if the subscriber has followed that with no gap in its lease.
     follows: int = 0
+    part: IndexPart = None
 
 
 class Omissions(msgspec.Struct, array_like=True, kw_only=True):
@@ -91,6 +93,7 @@ class Pull(msgspec.Struct, array_like=True):
     # For one project, or else for all but those that are late at the asker.
     project: bytes = EVERY_PROJECT
     apart: tuple[bytes, ...] = ()
+    part: IndexPart = None
 
 
 class Part(msgspec.Struct, array_like=True):
@@ -120,6 +123,8 @@ class PageRequest(msgspec.Struct, array_like=True):
     since_s: float | None = None
     # Of a poll: the endpoint's wall clock.
     stamp: float | None = None
+    # Of a split index. A listing of every project asks each part for its share.
+    part: IndexPart = None
 
 
 class LookUp(msgspec.Struct, array_like=True):
@@ -187,6 +192,7 @@ class Provide(msgspec.Struct, array_like=True):
     reserved: tuple[str, ...] = ()
     # Its last request failed, so it needs to hear that nothing has changed, too.
     is_renewal: bool = False
+    part: IndexPart = None
 
 
 class Provision(msgspec.Struct, array_like=True):

@@ -21,6 +21,7 @@ class Dating(msgspec.Struct, frozen=True, array_like=True):
 
 @model("index_contact", home="site", key=("site",))
 class IndexContact(Record, kw_only=True, frozen=True):
+    # Its name, followed by the part's number once the index is split.
     site: str
     # Of the latest answer, with which every current project agreed.
     dating: Dating

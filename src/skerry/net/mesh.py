@@ -10,7 +10,7 @@ has about as many links in a fleet of any size (see journal/design/one-way-acros
 from collections import Counter
 from functools import cached_property
 
-from skerry.net.topology import Group, Topology, group_of
+from skerry.net.topology import Group, IndexPart, Topology, group_of
 
 # For a site, both to other sites and to regions. It joins every pair in a fleet of 330 sites.
 MAX_PEERS = 400
@@ -89,9 +89,13 @@ class Mesh:
     @cached_property
     def _nearest_index(self) -> list[str]:
         topology, own = self._topology, self._home.region
-        regions = map(topology.group, topology.regions_around(own))
-        keepers = ([m.name for m in region.members if m.keeps_index] for region in regions)
-        return next(filter(None, keepers), [])
+        by_part: dict[IndexPart, list[str]] = {}
+        for region in map(topology.group, topology.regions_around(own)):
+            if keepers := [member.name for member in region.members if member.keeps_index]:
+                by_part.setdefault(topology.index_part_at(region.name), keepers)
+            if len(by_part) == len(topology.index_parts()):
+                break
+        return [name for keepers in by_part.values() for name in keepers]
 
     @cached_property
     def _linked_regions(self) -> set[str]:

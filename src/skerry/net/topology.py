@@ -2,7 +2,9 @@
 
 import math
 import zlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import chain
+from operator import attrgetter
 from typing import Any, Literal
 
 import msgspec
@@ -11,6 +13,9 @@ from msgspec.structs import replace
 from skerry.runtime.errors import Unavailable
 
 Role = Literal["site", "region", "agent", "operator"]
+# A large fleet's listing index is split by project. None stands for the whole of a smaller one's.
+INDEX_PARTS = 3
+IndexPart = int | None
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True):
@@ -65,6 +70,9 @@ class Group(msgspec.Struct, frozen=True):
     has_enrolled: bool | None = None
     # Each `housing` that a region has had before. Those sites may hold changes that it confirmed.
     former_housings: tuple[tuple[str, ...], ...] = ()
+    # Of a region in a large fleet: its part of the index, and that of each older region that had
+    # none. It never changes. One new entry thus splits the index, and no map is half split.
+    index_parts: tuple[tuple[str, int], ...] = ()
 
     @property
     def housing(self) -> tuple[str, ...]:
@@ -188,6 +196,15 @@ class Topology:
     def index_regions(self) -> list[Group]:
         return self._index_regions
 
+    def index_parts(self) -> Sequence[IndexPart]:
+        return range(INDEX_PARTS) if self._index_parts else (None,)
+
+    def index_part_at(self, name: str) -> IndexPart:
+        """What the index nodes of this region, or of this node's region, keep."""
+        if not (self._index_parts and (region := self.find(group_of(name)))):
+            return None
+        return self._index_parts.get(region.name, region.number % INDEX_PARTS)
+
     def site_by_number(self, number: int) -> Group | None:
         return self._by_number.get(("site", number))
 
@@ -247,5 +264,9 @@ class Topology:
         self._served_sites = list(filter(self.may_have_served, self._sites))
         self._regions = [g for g in groups if g.kind == "region" and not g.retired]
         self._index_regions = [r for r in self._regions if any(m.keeps_index for m in r.members)]
+        parts: dict[str, int] = dict(chain.from_iterable(map(attrgetter("index_parts"), groups)))
+        # Until each part has a region that can run, the older regions keep the whole index.
+        kept = {parts[r.name] for r in filter(None, map(self.find, parts)) if r.is_enrolled}
+        self._index_parts = parts if len(kept) == INDEX_PARTS else {}
         self._around: dict[str, list[str]] = {}
         self._founders = [g for g in groups if g.kind == "region" and g.founding] or self._regions

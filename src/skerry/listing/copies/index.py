@@ -11,7 +11,7 @@ says which graves it leaves out, and fits only a copy that has those.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from enum import Enum, auto
 from itertools import compress
 
@@ -19,14 +19,17 @@ from skerry.listing import deletions
 from skerry.listing.copies.shelf import EVERY_PROJECT, Shelves
 from skerry.listing.copies.site_copy import Mark, SiteCopy, Update, Version
 from skerry.listing.deletions import Grave
+from skerry.listing.parts import part_of, part_of_row
 from skerry.listing.polling.arrivals import FROM_THE_START, Arrivals
 from skerry.listing.rows import ID_BYTES, REVISION, Row, project_of, site_of
+from skerry.net.topology import IndexPart
 from skerry.runtime import Clock
 
 # Of all sites together. At the peak that is the deletions of about 150 s.
 MAX_GRAVE_BYTES = 96 << 20
 # Past the number that a site itself keeps, which at the busiest is the deletions of 5 s.
 KEEP_GRAVES_S = 120.0
+SHED_ROWS_PER_STEP = 100
 
 # A site's number, and EVERY_PROJECT or one that is late there.
 Key = tuple[int, bytes]
@@ -41,6 +44,7 @@ class Fit(Enum):
 class Index:
     def __init__(self, clock: Clock, keeps_recent_graves: bool = True) -> None:
         self.copies: dict[int, SiteCopy] = {}
+        self.part: IndexPart = None
         # Bit n is set if there is a copy of site n.
         self.held = 0
         # Each copy's `as_of` again, so that a page need not visit every copy.
@@ -100,11 +104,11 @@ class Index:
 
     def apply(self, update: Update) -> Fit:
         held = self.version(update.site, update.project)
-        if held is None and update.project:
+        copy = self.copies.get(update.site) or SiteCopy(update.site, self.part)
+        if (held is None and update.project) or update.part != self.part:
             return Fit.OUTDATED
         if held is None and (update.apart or update.forgotten) and not update.is_whole:
             return Fit.GAP
-        copy = self.copies.get(update.site) or SiteCopy(update.site)
         version = held or copy
         if update.digest == copy.digest_for(update):
             if update.as_of <= version.as_of:
@@ -174,6 +178,21 @@ class Index:
             self.partial.pop(site, None)
             self.change(copy, (), list(copy.rows), copy.revision, 0)
             self.drop_graves(copy, math.inf)
+
+    def shed_other_parts(self, copy: SiteCopy) -> Iterator[None]:
+        """What is left is a copy of this index's part, with the same revision, age and arrivals."""
+        part, ids = self.part, list(dict.fromkeys([*copy.rows, *copy.graves]))
+        for at in range(0, len(ids), SHED_ROWS_PER_STEP):
+            held = filter(None, (self.get(i, True) for i in ids[at : at + SHED_ROWS_PER_STEP]))
+            gone = [row[:ID_BYTES] for row in held if part_of_row(row) != part]
+            self.change(copy, (), gone, copy.revision, copy.digest_after((), gone))
+            for server_id in filter(copy.graves.__contains__, gone):
+                self._unbury(copy, server_id)
+            yield None
+        copy.part = part
+        copy.late = {each: late for each, late in copy.late.items() if part_of(each) == part}
+        if not copy.late:
+            self.partial.pop(copy.number, None)
 
     def change(
         self,

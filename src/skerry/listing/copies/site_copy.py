@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.deletions import Grave
+from skerry.listing.parts import part_of, part_of_row
 from skerry.listing.polling.arrivals import FROM_THE_START, Arrivals, SentArrivals
 from skerry.listing.rows import (
     ID_BYTES,
@@ -23,6 +24,7 @@ from skerry.listing.rows import (
     key_of,
     project_of,
 )
+from skerry.net.topology import INDEX_PARTS, IndexPart
 
 # Two routes from one site can give watermarks this far out of step with their revisions.
 ROUTE_SKEW_S = 2.0
@@ -64,6 +66,8 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     is_bare: bool = False
     # As in a SiteSummary.
     hosts: dict[str, str] | None = None
+    # It is of this part of the site's projects, as if the site had no others.
+    part: IndexPart = None
 
     def gone_ids(self) -> list[bytes]:
         return list(dict.fromkeys(grave.id for grave in self.graves))
@@ -100,9 +104,9 @@ class Version:
 
 
 class SiteCopy(Version):
-    def __init__(self, number: int) -> None:
+    def __init__(self, number: int, part: IndexPart = None) -> None:
         super().__init__()
-        self.number = number
+        self.number, self.part = number, part
         # By id, in order of revision.
         self.rows: dict[bytes, Row] = {}
         # In the order in which they came, each with the highest revision that had come by then.
@@ -117,6 +121,8 @@ class SiteCopy(Version):
         self.late: dict[bytes, Version] = {}
         # Of the projects that have lately been set apart.
         self._digests: dict[bytes, int] = {}
+        # Of a whole copy's parts, once one has been asked for.
+        self._part_digests: list[int] = []
 
     def oldest(self, but: Container[bytes] = ()) -> Mark:
         """What holds for every project."""
@@ -136,7 +142,7 @@ class SiteCopy(Version):
         version = self.late.get(project, self)
         update = Update(self.number, version.revision, 0, version.as_of, project=project)
         update.forgotten, update.omitted = self.forgotten, self.last_buried
-        update.hosts = self.hosts
+        update.hosts, update.part = self.hosts, self.part
         if not project:
             for each in list(dict.fromkeys([*self.late, *apart]))[:MAX_LATE_PROJECTS]:
                 version = self.late.get(each, self)
@@ -162,6 +168,27 @@ class SiteCopy(Version):
         update.rows, update.is_whole = update.covered(self.rows.values()), True
         self._add_graves(update, FROM_THE_START)
         return update
+
+    def narrowed(self, update: Update, part: IndexPart) -> Update:
+        """One that this copy has just made, for a holder of that part."""
+        if part is None or self.part is not None:
+            return update
+        update.part, buried = part, self.graves
+        update.rows = tuple(row for row in update.rows if part_of_row(row) == part)
+        update.graves = tuple(g for g in update.graves if part_of_row(buried[g.id][1].row) == part)
+        update.apart = {each: mark for each, mark in update.apart.items() if part_of(each) == part}
+        update.digest = self.digest_for(update)
+        return update
+
+    def _digest_of_part(self, part: int) -> int:
+        if not self._part_digests:
+            self._part_digests = [0] * INDEX_PARTS
+            self._tally_parts(self.rows.values())
+        return self._part_digests[part]
+
+    def _tally_parts(self, rows: Iterable[Row]) -> None:
+        for row in rows:
+            self._part_digests[part_of_row(row)] ^= int.from_bytes(row[TAG])
 
     def _rows_after(self, floor: bytes) -> Iterable[Row]:
         return takewhile(lambda row: row[REVISION] > floor, reversed(self.rows.values()))
@@ -204,7 +231,8 @@ class SiteCopy(Version):
         """Of the rows that it covers, and of which projects it sets apart."""
         if update.project:
             return self._digest_of(update.project)
-        digest = self.digest
+        part = update.part
+        digest = self.digest if part is None or part == self.part else self._digest_of_part(part)
         for project in update.apart:
             digest ^= self._digest_of(project) ^ key_of(project)
         return digest
@@ -220,9 +248,11 @@ class SiteCopy(Version):
 
     def tally(self, rows: tuple[Row, ...], gone: list[bytes]) -> None:
         """Bring the projects' digests in step with a change that is about to be made."""
-        if digests := self._digests:
+        if (digests := self._digests) or self._part_digests:
             olds = map(self.rows.get, [*(row[:ID_BYTES] for row in rows), *gone])
-            for row in (*rows, *filter(None, olds)):
+            changed = *rows, *filter(None, olds)
+            self._tally_parts(changed if self._part_digests else ())
+            for row in changed if digests else ():
                 if (project := project_of(row)) in digests:
                     digests[project] ^= int.from_bytes(row[TAG])
 

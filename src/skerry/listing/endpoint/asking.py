@@ -36,7 +36,7 @@ from skerry.listing.routes import NEAR_REGIONS, index_line
 from skerry.models.servers import Server
 from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
 from skerry.net.slow_members import may_ask_elsewhere
-from skerry.net.topology import Group, Identity
+from skerry.net.topology import Group, Identity, IndexPart
 from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import (
     Forbidden,
@@ -60,7 +60,7 @@ SMALL_PAGE_BYTES = SMALLER_SHARE * MAX_SENT_PAGE_BYTES
 
 
 # To the asker's own node, which has the links of its API workers too.
-IS_CROWDED: Method[None, bool] = Method("listing.is_crowded", None, bool)
+IS_CROWDED = Method[IndexPart, bool]("listing.is_crowded", IndexPart, bool)
 
 
 class Patience(NamedTuple):
@@ -89,6 +89,7 @@ class _Inquiry:
 
     method: Method[Any, Answer]
     request: Any
+    part: IndexPart
     patience: Patience
     last_at: float
     best: _Asked | None = None
@@ -127,7 +128,7 @@ class Indexes:
     def __init__(self, rpc: Rpc, codec: Codec) -> None:
         self._rpc, self._clock, self._codec = rpc, rpc.runtime.clock, codec
         self.turns = Turns()
-        self._lines: list[tuple[str, list[str]]] | None = None
+        self._lines: dict[IndexPart, list[tuple[str, list[str]]]] = {}
         self._waiting_on: Counter[str] = Counter()
         rpc.topology.watch(self._forget_lines)
         rpc.serve(IS_CROWDED, self._serve_is_crowded, lambda peer: peer.name == rpc.name)
@@ -136,12 +137,13 @@ class Indexes:
         self,
         method: Method[Request, Answer],
         request: Request,
+        part: IndexPart,
         patience: Patience,
         held: Answered | None = None,
     ) -> Answered | None:
         """`held` has the rows whose digest the request names."""
         last_at, answered = self._clock.monotonic() + time_left(self._clock) - LAST_S, None
-        inquiry = _Inquiry(method, request, patience, last_at)
+        inquiry = _Inquiry(method, request, part, patience, last_at)
         while best := await self._best(inquiry):
             await self.turns.take(expanded_bytes(best.answer.servers))
             answered, asked = self._unpack(best, request, held), inquiry.request
@@ -154,20 +156,20 @@ class Indexes:
             if isinstance(asked, PageRequest) and len(best.answer.servers) > SMALL_PAGE_BYTES:
                 count = math.ceil(len(answered.copy.servers) * SMALLER_SHARE)
                 asked = replace(asked, count=max(count, 1))
-            inquiry = _Inquiry(method, asked, patience, last_at)
-        if patience.insists and inquiry.was_kept_waiting and await self._is_crowded():
+            inquiry = _Inquiry(method, asked, part, patience, last_at)
+        if patience.insists and inquiry.was_kept_waiting and await self._is_crowded(part):
             raise Unavailable(
                 "The links to the listing index are full of other pages. Try again shortly."
             )
         return answered
 
-    async def _is_crowded(self) -> bool:
+    async def _is_crowded(self, part: IndexPart) -> bool:
         with suppress(*NO_ANSWER):
-            return await self._rpc.call(self._rpc.name, IS_CROWDED, None, LAST_S)
+            return await self._rpc.call(self._rpc.name, IS_CROWDED, part, LAST_S)
         return True
 
-    async def _serve_is_crowded(self, _node: Identity, _request: None) -> bool:
-        since, near = self._clock.monotonic() - BOUND_S, self._read_lines()[:NEAR_REGIONS]
+    async def _serve_is_crowded(self, _node: Identity, part: IndexPart) -> bool:
+        since, near = self._clock.monotonic() - BOUND_S, self._read_lines(part)[:NEAR_REGIONS]
         return any(self._rpc.is_crowded(name, since) for _, members in near for name in members)
 
     def _has_aged(self, copy: Copy) -> bool:
@@ -201,7 +203,7 @@ class Indexes:
         last_at = max(inquiry.last_at, began_at + min(time_left(self._clock), LAST_S) / 2)
         ends_at = min(began_at + 3 * patience.timeout_s, last_at)
         try:
-            for place, (region, members) in enumerate(self._regions()):
+            for place, (region, members) in enumerate(self._regions(inquiry.part)):
                 tasks.append(asyncio.create_task(self._ask_region(inquiry, region, members)))
                 until = min(began_at + (place + 1) * patience.timeout_s, ends_at)
                 await self._wait(inquiry, tasks[-1:], until)
@@ -268,28 +270,32 @@ class Indexes:
             members = [n for n in members if n != answer.index and answer.index in members]
 
     async def ask_any(
-        self, method: Method[Request, Reply], request: Request, patience: Patience = FOR_A_PAGE
+        self,
+        method: Method[Request, Reply],
+        request: Request,
+        part: IndexPart,
+        patience: Patience = FOR_A_PAGE,
     ) -> Reply | None:
-        for region, members in self._read_lines()[:NEAR_REGIONS]:
+        for region, members in self._read_lines(part)[:NEAR_REGIONS]:
             with suppress(*NO_ANSWER):
                 timing = patience.timeout_s, patience.hedge_after_s
                 return await self._rpc.call_group(region, method, request, *timing, members)
         return None
 
-    async def reaches_one_elsewhere(self) -> bool:
-        near = (name for _, members in self._read_lines()[:NEAR_REGIONS] for name in members)
+    async def reaches_one_elsewhere(self, part: IndexPart) -> bool:
+        near = (name for _, members in self._read_lines(part)[:NEAR_REGIONS] for name in members)
         far = [name for name in near if not self._stands_here(name)]
         return bool(await ask_each(self._rpc, far, CONFIRM, None, SILENT_S))
 
-    def sites_heard_within(self, seconds: float) -> set[str]:
+    def sites_heard_within(self, seconds: float, part: IndexPart) -> set[str]:
         """At a node: where the index nodes stand whose links have spoken."""
-        rpc, names = self._rpc, (name for _, members in self._read_lines() for name in members)
+        rpc, names = self._rpc, (name for _, members in self._read_lines(part) for name in members)
         heard = (rpc.topology.member(name) for name in names if rpc.has_heard_within(name, seconds))
         return {member.site for member in heard if member}
 
-    def _regions(self) -> Iterator[tuple[str, list[str]]]:
+    def _regions(self, part: IndexPart) -> Iterator[tuple[str, list[str]]]:
         """The near ones, and then the next that this node has a link to and may find alive."""
-        rpc, lines = self._rpc, self._read_lines()
+        rpc, lines = self._rpc, self._read_lines(part)
         yield from lines[:NEAR_REGIONS]
         far = (
             (region, members)
@@ -315,16 +321,16 @@ class Indexes:
         )
 
     def _forget_lines(self, _changed: list[Group]) -> None:
-        self._lines = None
+        self._lines = {}
 
-    def _read_lines(self) -> list[tuple[str, list[str]]]:
-        if self._lines is None:
+    def _read_lines(self, part: IndexPart) -> list[tuple[str, list[str]]]:
+        if part not in self._lines:
             topology = self._rpc.topology
-            line = index_line(topology, topology.group(self._rpc.site))
-            self._lines = [
+            line = index_line(topology, topology.group(self._rpc.site), part)
+            self._lines[part] = [
                 (region, sorted(members, key=self._distance)) for region, members in line
             ]
-        return self._lines
+        return self._lines[part]
 
 
 def _merit(method: Method[Request, Answer], answer: Answer) -> tuple[float, ...]:

@@ -13,16 +13,18 @@ import msgspec
 
 from skerry.listing.copies.search import Sought
 from skerry.listing.endpoint.asking import LAST_S, Indexes
-from skerry.listing.endpoint.keeper import OUTDATE, Keeper, is_current
+from skerry.listing.endpoint.keeper import OUTDATE, contact_key, is_current, keep_rows
 from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, Copy
 from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.moments import Moments
+from skerry.listing.parts import part_holding
 from skerry.listing.protocol import Ages, Codec
 from skerry.listing.query import Rendered
 from skerry.listing.rounds import ROUND_S, SILENT_S
 from skerry.mapper import Homes
 from skerry.models.kept import IndexContact, KeptProject, KeptRows
 from skerry.models.servers import Server
+from skerry.net.topology import IndexPart
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import SkerryError
 
@@ -34,7 +36,7 @@ class Kept:
         self._homes, self._mirror, self._codec = homes, mirror, codec
         self._moments, self._outdating = Moments(homes), set[str]()
         if not homes.is_worker:
-            self.keeper = Keeper(homes, indexes, self._moments, codec)
+            keep_rows(homes, indexes, self._moments, codec)
             homes.watch(IndexContact, lambda _: self._learn_leaders_clock())
 
     async def copies(self, sought: Sought) -> list[Copy]:
@@ -42,10 +44,11 @@ class Kept:
         (query, filters, after, *_), local = sought, self._homes.local
         if (project_id := query.project_id) is None:
             return []
-        await self._await_renewal()
+        await self._await_renewal(part_holding(topology := self._homes.topology, project_id))
         has_quorum = await self._mirror.sync(math.inf) is not None
         project, rows = local.get(KeptProject, project_id), local.get(KeptRows, project_id)
-        if not (project and rows and (contact := self._contact())):
+        contact = self._contact(part_holding(topology, project_id))
+        if not (project and rows and contact):
             return []
         is_outdated = not has_quorum or contact.is_doubted or not is_current(local, project)
         dating, found = project.outdated or contact.dating, []
@@ -60,20 +63,20 @@ class Kept:
         sites = int.from_bytes(ages.held) & ~(1 << self._mirror.copy.number)
         return [Copy(found, True, sites, ages, asked_at, is_outdated=is_outdated, slack_s=0)]
 
-    async def _await_renewal(self) -> None:
+    async def _await_renewal(self, part: IndexPart) -> None:
         """At a heal the site is in touch for a moment before its leader follows an index again.
 
         A request that has already waited for an index keeps half of what was left for it.
         """
         spare_s = time_left(self._homes.runtime.clock) - LAST_S / 2
         for _ in range(min(RENEWAL_ROUNDS, int(spare_s / ROUND_S))):
-            if not ((contact := self._contact()) and contact.is_doubted):
+            if not ((contact := self._contact(part)) and contact.is_doubted):
                 return
             await asyncio.sleep(ROUND_S)
 
-    async def was_in_touch_after(self, at: float) -> bool:
+    async def was_in_touch_after(self, at: float, part: IndexPart) -> bool:
         """Whether the site heard from an index elsewhere after that, or may have."""
-        contact = self._contact() if await self._mirror.sync(math.inf) is not None else None
+        contact = self._contact(part) if await self._mirror.sync(math.inf) is not None else None
         if not (contact and contact.lost_at) or contact.revision <= self._homes.local.restored_at:
             return True
         lost_at = await self._moments.place(contact.lost_at)
@@ -103,11 +106,11 @@ class Kept:
                 return self._outdating.remove(project_id)
             await asyncio.sleep(SILENT_S)
 
-    def _contact(self) -> IndexContact | None:
-        return self._homes.local.get(IndexContact, self._homes.site)
+    def _contact(self, part: IndexPart) -> IndexContact | None:
+        return self._homes.local.get(IndexContact, contact_key(self._homes.site, part))
 
     def _learn_leaders_clock(self) -> None:
-        if contact := self._contact():
+        for contact in filter(None, map(self._contact, self._homes.topology.index_parts())):
             moment = contact.lost_at or contact.dating.asked_at
             self._homes.runtime.spawn(self._moments.place(moment), "learn the leader's clock")
 

@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from skerry.listing.copies.search import Sought
 from skerry.listing.endpoint.forwarded import Note
+from skerry.listing.parts import is_in
 from skerry.listing.protocol import NO_AGES, Ages
-from skerry.listing.query import BOUND_MS, Freshness, Rendered
+from skerry.listing.query import BOUND_MS, Freshness, ListQuery, Rendered
 from skerry.mapper.ages import AgedPage, at_most_ms
 from skerry.models.servers import Server
 from skerry.net.topology import Topology
@@ -27,6 +28,8 @@ NEVER_MS = 2**62
 UNKNOWN_AGE_S = 10 * 365 * 86_400.0
 # Given to rows that are the last that were known, if no clock can say how old they are.
 LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
+# How long a page may wait for the index's other parts, and keep its rows' age of 0.
+EXACT_FOR_S = 0.06
 
 MixedPage = AgedPage[Server | Rendered]
 
@@ -155,6 +158,32 @@ def after_empty(empty: MixedPage, page: MixedPage, elapsed_s: float) -> MixedPag
     is_blind = empty.is_blind or page.is_blind
     freshness = Freshness(age_ms, BOUND_MS, named)
     return replace(page, freshness=freshness, is_blind=is_blind, wall=empty.wall)
+
+
+def of_parts(query: ListQuery, pages: Sequence[MixedPage], ages_s: Sequence[float]) -> MixedPage:
+    """From each part's page, which was made so long ago, the rows of that part's projects."""
+    sources = {
+        row.id: (row, part)
+        for part, page in enumerate(pages)
+        for row in page.rows
+        if isinstance(row, Server) and is_in(part, row.project_id)
+    }
+
+    def aged(age_ms: int, part: int) -> int:
+        is_exact = not age_ms and ages_s[part] < EXACT_FOR_S
+        return 0 if is_exact else age_ms + at_most_ms(ages_s[part])
+
+    def age_of(server_id: str) -> tuple[int, bool]:
+        age_ms, is_unavailable = pages[part := sources[server_id][1]].age_of(server_id)
+        return aged(age_ms, part), is_unavailable
+
+    ends = [query.position_at(page.cursor) for page in pages if page.cursor]
+    servers, cursor = query.cut([row for row, _ in sources.values()], ends)
+    age_ms = max(aged(page.freshness.age_ms, part) for part, page in enumerate(pages))
+    named = dict.fromkeys(name for page in pages for name in page.freshness.unavailable_sites)
+    wall = min((page.wall for page in pages if page.wall is not None), default=None)
+    freshness, is_blind = Freshness(age_ms, BOUND_MS, tuple(named)), any(p.is_blind for p in pages)
+    return AgedPage(servers, freshness, cursor, age_of, is_blind, query.cursor_after, wall)
 
 
 def site_in(server_id: str) -> int:

@@ -32,7 +32,7 @@ MAX_ANSWER_BYTES = 32 << 20
 SPARE_ROWS = 16
 
 # It has the token, as an index may refuse one that this site accepts.
-_key_of = attrgetter("token", "query", "without_site", "style", "wants_row_ages")
+_key_of = attrgetter("token", "query", "part", "without_site", "style", "wants_row_ages")
 
 
 @dataclass(slots=True)
@@ -78,7 +78,7 @@ class Reuse:
 
     async def ask(self, request: PageRequest, patience: Patience) -> Answered | None:
         if not self.is_busy or request.query.marker is not None:
-            return await self._indexes.ask(PAGE, request, patience)
+            return await self._indexes.ask(PAGE, request, request.part, patience)
         key = _key_of(request)
         shared, now = self._answers.get(key), self._clock.monotonic()
         if shared and now < shared.good_until and shared.covers(request):
@@ -98,14 +98,15 @@ class Reuse:
             left_s = time_left(self._clock)
             await asyncio.wait([shared.outcome], timeout=left_s - min(left_s, LAST_S) / 2)
         if not shared.outcome.done():
-            return await self._indexes.ask(PAGE, request, patience)
+            return await self._indexes.ask(PAGE, request, request.part, patience)
         if isinstance(answered := shared.outcome.result(), Exception):
             raise answered
         return answered
 
     async def _fetch(self, key: object, shared: _Shared, patience: Patience) -> None:
         try:
-            answered = await self._indexes.ask(PAGE, shared.request, patience, shared.held)
+            request = shared.request
+            answered = await self._indexes.ask(PAGE, request, request.part, patience, shared.held)
         except Exception as error:  # Each page that waits raises it.
             self._forget(key)
             return shared.outcome.set_result(error)

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Container, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from operator import attrgetter
 from typing import cast
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from skerry.listing.copies.search import Sought
 from skerry.listing.endpoint.asking import Indexes
 from skerry.listing.endpoint.forwarded import ANY_PROJECT, LAST_REVISION, Forwarded
 from skerry.listing.endpoint.markers import Markers, Start, after_moved_marker, with_end
-from skerry.listing.endpoint.merge import UNKNOWN_AGE_S, MixedPage, after_empty, site_in
+from skerry.listing.endpoint.merge import UNKNOWN_AGE_S, MixedPage, after_empty, of_parts, site_in
 from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.plans import Route, plan_of, route_of
 from skerry.listing.endpoint.sources import FellSilent, Sources, Wanted
@@ -54,6 +55,16 @@ async def _in_time(clock: Clock) -> AsyncIterator[None]:
             yield
     except TimeoutError:
         raise Unavailable("No listing index answered in time. Try again.") from None
+
+
+def _summed(parts: Sequence[list[SiteSummary] | None]) -> dict[str, SiteSummary]:
+    """Of the sites that every part has, each as old as it is at any."""
+    found = [{s.site: s for s in part or () if s.age_ms is not None} for part in parts]
+    summed = {}
+    for site in set(found[0]).intersection(*found):
+        oldest = max((part[site] for part in found), key=attrgetter("age_ms"))
+        summed[site] = replace(oldest, servers=sum(part[site].servers for part in found))
+    return summed
 
 
 class SiteListing:
@@ -149,7 +160,8 @@ class SiteListing:
         """Each site's age and size at the nearest index. A cut site knows only its own."""
         caller.require("admin")
         asked_at = self._clock.monotonic()
-        known = {s.site: s for s in await self._indexes.ask_any(SUMMARIES, caller.token) or ()}
+        ask = partial(self._indexes.ask_any, SUMMARIES, caller.token)
+        known = _summed(await asyncio.gather(*map(ask, self._topology.index_parts())))
         is_fresh = await self._mirror.refresh()
         elapsed_ms = at_most_ms(self._clock.monotonic() - asked_at)
         summaries = []
@@ -240,11 +252,31 @@ class SiteListing:
         has_moved = start.latest is not None
         asked = replace(query, limit=min(query.limit + 1, MAX_PAGE_ROWS)) if has_moved else query
         sought = Sought(asked, filters, start.after, asked.limit)
-        wanted, page = Wanted(caller, sought, showing, sites, since), None
-        if home and home.number == self._number:
-            page = await sources.with_own_rows(wanted)
-        elif home:
-            page = await sources.from_site(wanted, home)
+        parts, page = sources.parts_for(query), None
+        wanted = [Wanted(caller, sought, showing, sites, since, part) for part in parts]
+        is_own = home is not None and home.number == self._number
+        if home and not is_own:
+            page = await sources.from_site(wanted[0], home)
+        elif sites == 1 << self._number and since is None and is_own:
+            page, is_own = await sources.with_own_rows(wanted[0]), False
+        page = page or await self._from_parts(wanted, is_own)
+        return after_moved_marker(page, query, start) if has_moved else page
+
+    async def _from_parts(self, wanted: list[Wanted], with_own_rows: bool) -> MixedPage:
+        """Each part of the index keeps every promise for its own projects."""
+        if len(wanted) == 1:
+            return await self._from_part(wanted[0], with_own_rows)
+
+        async def timed(each: Wanted) -> tuple[MixedPage, float]:
+            return await self._from_part(each, with_own_rows), self._clock.monotonic()
+
+        pages, times = zip(*await asyncio.gather(*map(timed, wanted)), strict=True)
+        now = self._clock.monotonic()
+        return of_parts(wanted[0].sought.query, pages, [now - at for at in times])
+
+    async def _from_part(self, wanted: Wanted, with_own_rows: bool) -> MixedPage:
+        sources, query = self._sources, wanted.sought.query
+        page = await sources.with_own_rows(wanted) if with_own_rows else None
         # Where the site that should have answered for itself cannot, the index stands in for it.
         page = page or await sources.from_index_alone(wanted)
         if page is None:
@@ -252,7 +284,7 @@ class SiteListing:
                 f"Cannot list servers: neither {query.site or self._rpc.site} nor a listing index "
                 "answers. Try again later, or at another site."
             )
-        return after_moved_marker(page, query, start) if has_moved else page
+        return page
 
     def _of_restored_site(self, page: MixedPage, query: ListQuery, showing: Showing) -> MixedPage:
         if query.updated_at__gte is not None:

@@ -3,10 +3,11 @@
 This site's own rows are read last, after every wait for an index, so that their age of 0 is true.
 """
 
+import asyncio
 import math
 import sys
 from bisect import bisect_left
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
@@ -34,6 +35,7 @@ from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.own_changes import OwnChanges
 from skerry.listing.endpoint.reuse import Reuse
 from skerry.listing.endpoint.turns import TOO_MANY
+from skerry.listing.parts import is_in, part_holding
 from skerry.listing.polling.arrivals import Floors
 from skerry.listing.polling.consensus import MAX_BEHIND_S
 from skerry.listing.polling.dates import Dates
@@ -54,7 +56,7 @@ from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
 from skerry.mapper import Homes
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import HEDGE_AFTER_S
-from skerry.net.topology import Group
+from skerry.net.topology import Group, IndexPart
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, Overloaded, Unavailable
 
@@ -78,6 +80,7 @@ class Wanted(NamedTuple):
     sites: int
     # A poll's time, on this node's monotonic clock.
     since: float | None = None
+    part: IndexPart = None
 
     def wall_at(self, now: float) -> float:
         """Of a poll: the time of day by its one reading of the clock, which may jump."""
@@ -156,24 +159,39 @@ class Sources:
 
     async def look_up(self, caller: Caller, server_id: str, with_deleted: bool) -> Listed | None:
         query = ListQuery(project_id=None if caller.is_admin else caller.project_id)
-        notes = self._forwarded.of_project(query.project_id)
-        notes = [n for n in notes if n.server_id == server_id and (n.server or not with_deleted)]
-        request, sought = (
-            LookUp(caller.token, server_id, with_deleted),
-            Sought(query, Filters(query), None, 1),
+        request, parts = LookUp(caller.token, server_id, with_deleted), self.parts_for(query)
+        found = await asyncio.gather(*(self._look_up(caller, query, request, n) for n in parts))
+        return next(filter(None, found), None)
+
+    def parts_for(self, query: ListQuery) -> Sequence[IndexPart]:
+        topology, project_id = self._homes.topology, query.project_id
+        return (
+            topology.index_parts() if project_id is None else [part_holding(topology, project_id)]
         )
-        answered = await self._indexes.ask(LOOK_UP, request, FOR_A_PAGE._replace(insists=False))
-        copies = await self._with_kept(answered, sought, 1 << site_in(server_id))
+
+    async def _look_up(
+        self, caller: Caller, query: ListQuery, request: LookUp, part: IndexPart
+    ) -> Listed | None:
+        server_id, sought = request.server_id, Sought(query, Filters(query), None, 1)
+        notes = self._forwarded.of_project(query.project_id)
+        notes = [
+            n for n in notes if n.server_id == server_id and (n.server or not request.with_deleted)
+        ]
+        patience = FOR_A_PAGE._replace(insists=False)
+        answered = await self._indexes.ask(LOOK_UP, request, part, patience)
+        copies = await self._with_kept(answered, sought, 1 << site_in(server_id), part)
         page = self.merge(Wanted(caller, sought, AS_STORED, self.every_site), copies, notes)
         found = (s for s in page.rows if s.id == server_id and isinstance(s, Server))
-        return next((Listed(server, *page.age_of(server_id)) for server in found), None)
+        held = (server for server in found if is_in(part, server.project_id))
+        return next((Listed(server, *page.age_of(server_id)) for server in held), None)
 
     async def use(self, caller: Caller, project_id: str, sites: int) -> MixedPage:
         """An index's total for each site, or else the rows that were kept."""
         query = ListQuery(project_id=project_id, limit=sys.maxsize)
         sought = Sought(query, Filters(query), None, query.limit)
-        answered = await self._indexes.ask(USE, (caller.token, project_id), FOR_A_SEARCH)
-        copies = await self._with_kept(answered, sought, sites)
+        (part,) = self.parts_for(query)
+        answered = await self._indexes.ask(USE, (caller.token, project_id), part, FOR_A_SEARCH)
+        copies = await self._with_kept(answered, sought, sites, part)
         return self.merge(Wanted(caller, sought, AS_STORED, sites), copies, [])
 
     async def from_site(self, wanted: Wanted, site: Group) -> MixedPage | None:
@@ -265,7 +283,7 @@ class Sources:
         return standing
 
     async def _ask(self, wanted: Wanted, without_site: int) -> _Indexed:
-        caller, (query, filters, after, *_), showing, sites, since = wanted
+        caller, (query, filters, after, *_), showing, sites, since, part = wanted
         if sites == 1 << without_site and since is None:
             return _Indexed([], [], None)
         notes = [n for n in self._forwarded.of_project(query.project_id) if sites >> n.site & 1]
@@ -279,6 +297,7 @@ class Sources:
         count = query.limit + len(notes) + SPARE_ROWS * (without_site == NO_SITE)
         shown = showing.style, showing.wants_row_ages
         request = PageRequest(caller.token, query, after, count, without_site, about, *shown)
+        request.part = part
         is_quick = filters.is_quick and query.project_id and query.is_by_id
         patience = FOR_A_PAGE if is_quick else FOR_A_SEARCH
         if query.is_by_change:
@@ -299,11 +318,12 @@ class Sources:
                     "at another site."
                 )
         wanted_of_kept = 0 if query.is_by_change else sites
-        return _Indexed(
-            await self._with_kept(answered, wanted.sought, wanted_of_kept), notes, answered
-        )
+        copies = await self._with_kept(answered, wanted.sought, wanted_of_kept, part)
+        return _Indexed(copies, notes, answered)
 
-    async def _with_kept(self, answered: Answered | None, sought: Sought, sites: int) -> list[Copy]:
+    async def _with_kept(
+        self, answered: Answered | None, sought: Sought, sites: int, part: IndexPart
+    ) -> list[Copy]:
         """The index's copy, and this site's own if the index may lack rows of those sites."""
         sites &= self._served_elsewhere
         if answered is None:
@@ -311,7 +331,7 @@ class Sources:
         copy, unsure_for_s = answered.copy, answered.answer.unsure_for_s
         if unsure_for_s and copy.date(copy.sites & sites, self._now())[1]:
             is_outdated = unsure_for_s == math.inf or await self.kept.was_in_touch_after(
-                copy.asked_at - unsure_for_s
+                copy.asked_at - unsure_for_s, part
             )
             copy = replace(copy, is_outdated=is_outdated)
         copies = [copy, *(replace(other, is_outdated=True) for other in answered.others)]
@@ -330,7 +350,7 @@ class Sources:
                 request.since_s = began_at - since + allowed_s
             try:
                 asked = await self._indexes.ask(
-                    POLL, request, patience._replace(insists=not is_own)
+                    POLL, request, request.part, patience._replace(insists=not is_own)
                 )
             except Unavailable as error:
                 if is_own and not error.details.get("by_clock"):

@@ -16,11 +16,13 @@ from contextlib import suppress
 from skerry.listing import files
 from skerry.listing.copies.site_copy import SiteCopy, Update
 from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, UNKNOWN_AGE_S
+from skerry.listing.parts import part_of_row
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.routes import index_nodes
+from skerry.listing.rows import digest_of
 from skerry.listing.streams.upstream import Intake
 from skerry.net.rpc import Method
-from skerry.net.topology import Identity
+from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.disk import Disk
 
 # In one pass. Sites past the bound are saved in haste, and the others in the background.
@@ -59,7 +61,7 @@ class Archive:
                 if (held := intake.index.copies.get(site)) and held.revision < update.revision:
                     update.as_of = max(update.as_of, held.as_of)
                 if site in intake.lateness.live_sites:
-                    intake.index.apply(update)
+                    intake.index.apply(_narrowed(update, intake.index.part))
 
     async def _read(self, site: int) -> Update | None:
         return await files.load(self._runtime, self._disk, _name(site), Update)
@@ -99,7 +101,7 @@ class Archive:
             if now - saved_at > gap_s and self._state(copies[site]) != saved:
                 due.append((saved_at, site))
         for _, site in sorted(due)[:most]:
-            if copy := copies.get(site):
+            if (copy := copies.get(site)) and copy.part == self._intake.index.part:
                 update, state = copy.whole(), self._state(copy)
                 update.as_of = -math.inf if state[1] else 0.0
                 if not await files.save(self._disk, _name(site), update):
@@ -112,6 +114,15 @@ class Archive:
         lateness, age_s = self._intake.lateness, self._runtime.clock.monotonic() - copy.as_of
         is_last = BOUND_S < age_s < UNKNOWN_AGE_S and not lateness.is_in_minority()
         return copy.revision if is_last else copy.digest, is_last
+
+
+def _narrowed(saved: Update, part: IndexPart) -> Update:
+    """It may have been saved before the index was split."""
+    if part is not None and saved.part is None and digest_of(saved.rows) == saved.digest:
+        saved.rows = tuple(row for row in saved.rows if part_of_row(row) == part)
+        saved.graves = tuple(grave for grave in saved.graves if part_of_row(grave.row) == part)
+        saved.digest, saved.part = digest_of(saved.rows), part
+    return saved
 
 
 def _name(site: int) -> str:

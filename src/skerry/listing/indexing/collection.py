@@ -99,9 +99,12 @@ class Collection:
             if group.kind == "site" and group.retired:
                 self.polls.note_retired(group.number)
                 self._index.drop(group.number)
+        if self._index.part is None and (part := topology.index_part_at(name)) is not None:
+            self._narrow_to(part)
         self._peers = {
             peer: self._peers.get(peer) or Upstream(self._intake, peer)
-            for region in topology.regions()
+            for region in topology.index_regions()
+            if topology.index_part_at(region.name) == self._index.part
             for peer in index_members(region)
             if peer != name
         }
@@ -113,9 +116,21 @@ class Collection:
             if site.name in before or ((place := self._place_for(site)) and not place.earlier):
                 self._follow(site, before.get(site.name))
 
+    def _narrow_to(self, part: int) -> None:
+        """It goes on answering for that part, while it sheds the others in slices."""
+        index, runtime = self._index, self._rpc.runtime
+        index.part = part
+        feeds = (
+            u for followed in self._followed_sites.values() for u in followed.upstreams.values()
+        )
+        for upstream in (*self._peers.values(), *feeds):
+            upstream.renew_now()
+        steps = chain.from_iterable(map(index.shed_other_parts, list(index.copies.values())))
+        runtime.spawn(runtime.long_work.collect("index", steps), "shed other parts of the index")
+
     def _place_for(self, site: Group) -> _Place | None:
         if (key := (site.region, site.number % self._turns)) not in self._places:
-            regions = [members for _, members in index_line(self._rpc.topology, site)]
+            regions = [names for _, names in index_line(self._rpc.topology, site, self._index.part)]
             name, line = self._rpc.name, list(chain.from_iterable(regions))
             self._places[key] = None
             if name in line:
@@ -215,7 +230,7 @@ class Collection:
 
     def _publish(self) -> None:
         copies, collected = self._index.copies, self._intake.collected
-        self._publisher.publish([copies[number] for number in collected if number in copies])
+        self._publisher.publish([copies[n] for n in collected if n in copies], self._index.part)
         collected.clear()
 
     def _tend_peers(self, now: float) -> None:

@@ -18,6 +18,7 @@ from skerry.listing import rounds, rows
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import Shelf
 from skerry.listing.indexing.tenancies import Tenancies
+from skerry.listing.parts import is_in, share_of
 from skerry.listing.protocol import NO_AGES, Codec, Provide, Provided, Provision
 from skerry.listing.rows import key_of
 from skerry.runtime import Clock
@@ -137,13 +138,18 @@ class Provisions:
         """The digest of the rows elsewhere of each of these that is to be kept, smallest first."""
         sized = []
         for key in keys:
-            tally = _tally(self._index.shelves.get(users.get(key, b""), _NO_ROWS), site)
+            project = users.get(key, b"")
+            if not is_in(self._index.part, project.decode()):
+                users.pop(key, None)
+                continue
+            tally = _tally(self._index.shelves.get(project, _NO_ROWS), site)
             if tally and (tally.has_rows_at_site or key in reserved):
                 sized.append((key not in reserved, tally.size_bytes, key, tally.digest))
             elif tally:
                 users.pop(key, None)
-        due, room = {}, MAX_SITE_BYTES
-        for _, size, key, digest in sorted(sized)[:MAX_PROJECTS]:
+        share = share_of(self._index.part)
+        due, room = {}, MAX_SITE_BYTES * share
+        for _, size, key, digest in sorted(sized)[: int(MAX_PROJECTS * share)]:
             if (room := room - size) >= 0:
                 due[key] = digest
         return due

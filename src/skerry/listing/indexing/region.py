@@ -18,6 +18,7 @@ from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, site_in
 from skerry.listing.indexing.collection import Collection
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S, State
 from skerry.listing.indexing.provisions import Provisions
+from skerry.listing.parts import is_in, part_of_row
 from skerry.listing.polling.arrivals import Revisions
 from skerry.listing.polling.consensus import Span
 from skerry.listing.polling.dates import REACHED_BY
@@ -47,7 +48,7 @@ from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT, at_most_ms
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import any_node, nodes_and_operators
-from skerry.net.topology import Identity
+from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
@@ -193,6 +194,12 @@ class RegionListing:
     async def _admit(self, request: PageRequest) -> None:
         self._require_ready()
         require_reader(await self._tokens.authenticate(request.token), request.query.project_id)
+        self._require_part(request.part, request.query.project_id)
+
+    def _require_part(self, part: IndexPart, project_id: str | None = None) -> None:
+        """One project's rows are the same whether or not the asker knows of the split."""
+        if not (is_in(self.index.part, project_id) if project_id else part == self.index.part):
+            raise Unavailable(f"{self._rpc.name} keeps another part of the listing index.")
 
     def _behind(self) -> Unavailable:
         return Unavailable(f"{self._rpc.name} is behind the other listing indexes.")
@@ -209,6 +216,7 @@ class RegionListing:
             ),
         )
         (standing,) = standings
+        self._require_part(request.part, query.project_id)
         if standing.state is State.OUTDATED:
             self._runtime.counts["listing_pages_withheld"] += 1
             nothing = self._codec.pack_servers([])
@@ -276,6 +284,7 @@ class RegionListing:
         if site is None:
             raise Invalid(f"{request.server_id[:100]!r} is not a server's id.")
         row = self.index.get(rows.id_bytes(request.server_id), request.with_deleted)
+        row = row if row and self.index.part in (None, part_of_row(row)) else None
         found = [row] if row and caller.has("reader", rows.project_of(row).decode()) else []
         standing = self._standing(peer, rows.project_of(found[0]) if found else None, [site])
         is_behind, ages = standing.is_behind, _date(set(), arrived_at, standing)
@@ -287,11 +296,13 @@ class RegionListing:
         arrived_at, (token, project_id) = self._clock.monotonic(), request
         self._require_ready()
         require_reader(await self._tokens.authenticate(token), project_id)
+        self._require_part(None, project_id)
         standing = self._standing(peer, project := project_id.encode(), [])
         if standing.state is State.OUTDATED:
             raise self._behind()
         shelf = self.index.shelves.get(project)
         totals = await self._searcher.in_slices(project_id, use.by_site(shelf)) if shelf else []
+        self._require_part(None, project_id)
         ages = _date({site_in(total.id) for total in totals}, arrived_at, standing)
         packed = self._codec.pack_rendered(totals)
         answer = Answer(self._rpc.name, standing.is_behind, ages, packed, True, is_rendered=True)
@@ -303,6 +314,7 @@ class RegionListing:
 
         def check() -> None:
             self._require_ready()
+            self._require_part(request.part)
             if self._lateness.state(EVERY_PROJECT, peer.site) > State.LEVEL:
                 raise self._behind()
 

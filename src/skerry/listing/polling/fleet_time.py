@@ -50,7 +50,10 @@ class FleetTime:
             if homes.is_worker:
                 return await _ask_site(homes.rpc)
             await fleet_time.recall()
-            return await indexes.ask_any(FLEET_TIME, None)
+            for part in homes.topology.index_parts():
+                if span := await indexes.ask_any(FLEET_TIME, None, part):
+                    return span
+            return None
 
         fleet_time = cls(homes.rpc, ask, None if homes.is_worker else disk)
         return fleet_time

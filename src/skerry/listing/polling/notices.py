@@ -8,6 +8,9 @@ So a node that hears most sites, and no mark against itself, has every notice. O
 or has restarted, asks the others. It has them all once one has answered that does, or once every
 index node has. Otherwise its polls list everything. `verification/polls` checks these rules.
 
+Each part of a split index does this by itself. A node of another part is given notices only until
+it has taken one, which shows that it knows of the split, and answers for this part no more.
+
 Times are the fleet's (`fleet_time.py`). A poll is known by its *stamp*, which is its endpoint's
 wall clock, as its client takes the next time from that.
 """
@@ -228,12 +231,18 @@ class Notices(NoticeBoard):
 
     def _since_at(self, name: str, reply: Recalled, asked_at: float) -> float:
         """A node with no index hears no sites, so this one judges for it."""
+        if not _shares_part(self._rpc, name):
+            return math.inf
         if reply.since is not None:
             return reply.since
         if self._known_since(asked_at) == math.inf:
             return math.inf
         began = self._latest - reply.listened_s * (1 - MAX_DRIFT) + MAX_AHEAD_S + NOTICE_S + 1
         return max(began, self._marks.against(name))
+
+
+def _shares_part(rpc: Rpc, name: str) -> bool:
+    return rpc.topology.index_part_at(name) == rpc.topology.index_part_at(rpc.name)
 
 
 @dataclass(slots=True)
@@ -254,6 +263,7 @@ class Notifier:
         self._excused: dict[str, float] = {}
         self._being_marked: set[str] = set()
         self._renew_at = -math.inf
+        self._of_other_parts: set[str] = set()
 
     def permits(self, left_out: Revisions, stamp: float) -> bool:
         return not left_out or any(
@@ -273,7 +283,7 @@ class Notifier:
             self._silent_since.clear()
             return
         keepers = self._electorate.keepers
-        names = keepers.indexes + keepers.others
+        names = [n for n in keepers.indexes + keepers.others if n not in self._of_other_parts]
         # An excuse that has ended must not count again if the clocks are set back.
         self._excused = {name: at for name, at in self._excused.items() if at > span.latest}
         doubted = (n for n in names if n in self._silent_since or stands_at_one(n))
@@ -304,6 +314,9 @@ class Notifier:
             try:
                 await self._rpc.call(name, NOTICE, notice, SILENT_S)
                 cover(name)
+                is_current = notice.keepers == self._electorate.keepers.digest
+                if is_current and not _shares_part(self._rpc, name):
+                    self._of_other_parts.add(name)
             except Elsewhere:
                 old.append(name)
                 if len(old) == 1 and await tell_witnesses(

@@ -47,7 +47,8 @@ class Keepers(NamedTuple):
         indexes = [m.name for m in members if m.keeps_index]
         others = [m.name for m in members if not (m.keeps_index or m.awaits_promotion)]
         others = others[:FEW_INDEX_NODES] if len(indexes) <= FEW_INDEX_NODES else []
-        return cls(indexes, others, zlib.crc32(" ".join(indexes + others).encode()))
+        digest = zlib.crc32(" ".join(indexes + others).encode(), len(topology.index_parts()) - 1)
+        return cls(indexes, others, digest)
 
     def require(self, digest: int) -> None:
         if digest != self.digest:

@@ -17,7 +17,7 @@ from skerry.listing.protocol import SUBSCRIBE, UNSUBSCRIBE, Subscribe, Subscribe
 from skerry.listing.routes import index_nodes
 from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import Homes
-from skerry.net.topology import Identity
+from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.errors import Overloaded
 
 # Every launch rewrites a host, so they are not followed.
@@ -33,34 +33,36 @@ class Feed:
         self._lacks_servers = lacks_servers
         self._homes, self._changes, rpc = homes, 0, homes.rpc
         self._clock, self._mirror, self._publisher = rpc.runtime.clock, mirror, publisher
-        self._beat_at = self._clock.monotonic()
+        # Each part of the index that is being fed has its own collector, and so its own beat.
+        self._beat_at: dict[IndexPart, float] = {}
+        self._hosts_read_at, self._hosts_revision = -math.inf, -1
         self._marks = SiteMarks(homes, publisher.marks)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
         rpc.receive(UNSUBSCRIBE, publisher.unsubscribe, index_nodes(rpc.topology))
-        rpc.runtime.spawn(self._run(), "feed the listing index")
 
     async def _serve_subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
+        reply, now = self._publisher.subscribe(peer, request), self._clock.monotonic()
+        if request.part not in self._beat_at:
+            self._beat_at[request.part] = now
+            self._homes.runtime.spawn(self._run(request.part), "feed the listing index")
         if request.push_in_s is not None and math.isfinite(request.push_in_s):
-            self._beat_at = self._clock.monotonic() + request.push_in_s
-        reply = self._publisher.subscribe(peer, request)
+            self._beat_at[request.part] = now + request.push_in_s
         reply.is_busy = self._homes.is_leader and self._changes > BUSY_CHANGES
         reply.walls = {self._mirror.copy.number: Span(wall := self._clock.wall(), wall)}
         return reply
 
-    async def _run(self) -> None:
-        copy, hosts_read_at, hosts_revision = self._mirror.copy, -math.inf, -1
-        while True:
-            await self._publisher.has_subscribers.wait()
+    async def _run(self, part: IndexPart) -> None:
+        copy = self._mirror.copy
+        while self._publisher.has_subscribers(part):
             is_fresh, revision = False, copy.revision
             with suppress(Overloaded):
                 is_fresh = await self._mirror.refresh(since=-math.inf)
             now, self._changes = self._clock.monotonic(), copy.revision - revision
-            if copy.revision != hosts_revision and now > hosts_read_at + READ_HOSTS_EVERY_S:
-                copy.hosts, hosts_read_at, hosts_revision = (
-                    self._mirror.read_hosts(),
-                    now,
-                    copy.revision,
-                )
+            is_due = now > self._hosts_read_at + READ_HOSTS_EVERY_S
+            if is_due and copy.revision != self._hosts_revision:
+                copy.hosts = self._mirror.read_hosts()
+                self._hosts_read_at, self._hosts_revision = now, copy.revision
             self._marks.read(copy)
-            self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [])
-            await asyncio.sleep(rounds.until_next(self._beat_at, self._clock.monotonic()))
+            self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [], part)
+            await asyncio.sleep(rounds.until_next(self._beat_at[part], self._clock.monotonic()))
+        del self._beat_at[part]

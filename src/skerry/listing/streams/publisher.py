@@ -8,8 +8,8 @@ Every subscriber that keeps up is pushed the same bytes, and nothing is resent. 
 processor is too slow is skipped until it has caught up, and then gets what it missed in one push.
 """
 
-import asyncio
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -30,8 +30,8 @@ from skerry.listing.rounds import LEASE_S, SILENT_S
 from skerry.listing.routes import index_nodes
 from skerry.listing.streams.transfers import MAX_PLAIN_BYTES, Transfers, without_bulk
 from skerry.net.rpc import Rpc
-from skerry.net.topology import Identity
-from skerry.runtime.errors import SkerryError
+from skerry.net.topology import Identity, IndexPart
+from skerry.runtime.errors import SkerryError, Unavailable
 
 # After compression, this takes half a second on the worst link.
 MAX_PUSH_BYTES = 32 << 10
@@ -40,6 +40,7 @@ CONFIRM_EVERY_BYTES = 64 << 10
 
 @dataclass(slots=True)
 class _Lease:
+    part: IndexPart
     ends_at: float = 0.0
     # Pushed since the subscriber was last asked to confirm.
     pushed_bytes: int = 0
@@ -55,58 +56,66 @@ class _Lease:
 
 class Publisher:
     def __init__(self, rpc: Rpc, index: Index, codec: Codec) -> None:
-        self.has_subscribers = asyncio.Event()
         self._rpc, self._clock, self._index, self._codec = rpc, rpc.runtime.clock, index, codec
         self._counts = rpc.runtime.counts
         self.run = int.from_bytes(rpc.runtime.secret_bytes(6))
         self.marks = Marks(self._clock)
         self._leases: dict[str, _Lease] = {}
-        self._published: dict[int, int] = {}
+        self._published: defaultdict[IndexPart, dict[int, int]] = defaultdict(dict)
         self._transfers = Transfers(rpc, index, codec, self.run)
         rpc.serve(PULL, self._transfers.serve, index_nodes(rpc.topology))
 
     def subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
+        """A node that has missed the split hears no site, as it is no longer given all notices."""
+        if {self._index.part, self._rpc.topology.index_part_at(peer.name)} - {None, request.part}:
+            raise Unavailable(f"{peer.name} has another version of the fleet map.")
         now = self._clock.monotonic()
-        lease = self._leases.setdefault(peer.name, _Lease())
-        lease.ends_at = now + LEASE_S
-        self.has_subscribers.set()
+        lease = self._leases.setdefault(peer.name, _Lease(request.part))
+        lease.part, lease.ends_at = request.part, now + LEASE_S
         copies = (self._index.copies.get(site) for site in request.lacking)
         marks = self.marks.recent() if request.follows == self.run else dict(self.marks.until)
-        return Subscribed(self.run, now, [c.watermark() for c in copies if c], marks=marks)
+        offers = [copy.narrowed(copy.watermark(), request.part) for copy in copies if copy]
+        return Subscribed(self.run, now, offers, marks=marks)
+
+    def has_subscribers(self, part: IndexPart) -> bool:
+        return any(lease.part == part for lease in self._leases.values())
 
     def unsubscribe(self, peer: Identity, _message: None) -> None:
         self._leases.pop(peer.name, None)
 
-    def publish(self, copies: Iterable[SiteCopy]) -> None:
+    def publish(self, copies: Iterable[SiteCopy], part: IndexPart = None) -> None:
         """Push what has changed in these copies since they were last published."""
-        now = self._clock.monotonic()
+        now, published = self._clock.monotonic(), self._published[part]
         self._expire(now)
-        news = {copy: self._published.get(copy.number, copy.revision) for copy in copies}
-        self._published.update((copy.number, copy.revision) for copy in news)
-        shared = self._pack(news) if news and self._leases else None
+        news = {copy: published.get(copy.number, copy.revision) for copy in copies}
+        published.update((copy.number, copy.revision) for copy in news)
+        shared = self._pack(news, part) if news and self._leases else None
         for subscriber, lease in self._leases.items():
+            if lease.part != part:
+                continue
             if lease.is_backed_up(now):
                 lease.missed = news | lease.missed
                 self._counts["listing_pushes_deferred"] += 1
             elif lease.missed:
                 missed, lease.missed = lease.missed, {}
-                self._push(subscriber, lease, self._pack(news | missed), now)
+                self._push(subscriber, lease, self._pack(news | missed, part), now)
             elif shared:
                 self._push(subscriber, lease, shared, now)
 
     def restart(self, site: int) -> None:
         """Subscribers hold what this node does, so the next push can spare each of them a pull."""
         if copy := self._index.copies.get(site):
-            self._published[site] = copy.revision
+            self._published[self._index.part][site] = copy.revision
 
-    def _pack(self, revisions: dict[SiteCopy, int]) -> Push:
+    def _pack(self, revisions: dict[SiteCopy, int], part: IndexPart) -> Push:
         """All the changes if they fit, else all but the bulky ones, else fewer sites' too."""
-        updates = [copy.since(revision) for copy, revision in revisions.items()]
+        updates = [copy.narrowed(copy.since(at), part) for copy, at in revisions.items()]
         if not (packed := self._pack_within(updates, MAX_PUSH_BYTES)):
             self._counts["listing_pushes_thinned"] += 1
-            updates = sorted(
-                (without_bulk(*each) for each in revisions.items()), key=Update.size_bytes
-            )
+            updates = [
+                copy.narrowed(without_bulk(copy, at), part) for copy, at in revisions.items()
+            ]
+            updates.sort(key=Update.size_bytes)
             kept = len(updates)
             while not (packed := self._pack_within(updates, MAX_PUSH_BYTES if kept else math.inf)):
                 kept //= 2
@@ -134,6 +143,4 @@ class Publisher:
 
     def _expire(self, now: float) -> None:
         self._leases = {name: lease for name, lease in self._leases.items() if lease.ends_at > now}
-        if not self._leases:
-            self.has_subscribers.clear()
         self._transfers.expire()

@@ -55,7 +55,7 @@ class Transfers:
         key = peer.name, pull.site, pull.project
         if not pull.transfer:
             copy = self._index.copies.get(pull.site)
-            if copy is None:
+            if copy is None or self._index.part not in (None, pull.part):
                 raise Unavailable(f"{self._rpc.name} has no rows of site number {pull.site}.")
             same = encode(pull), copy.late.get(pull.project, copy).as_of
             if same in self._short:
@@ -92,6 +92,7 @@ class Transfers:
             update = copy.since(pull.since, pull.project)
         else:
             update = without_bulk(copy, pull.since, pull.apart)
+        update = copy.narrowed(update, pull.part)
         self._last_number += 1
         transfer = _Transfer(self._last_number, update, [*update.rows, *update.graves], self._now())
         # How many rows fill a part is known only once some have been compressed.

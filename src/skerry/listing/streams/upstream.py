@@ -18,6 +18,7 @@ from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import MAX_LATE_PROJECTS, Mark, Update
 from skerry.listing.deletions import Grave
 from skerry.listing.indexing.lateness import LAGGING_S, Lateness, Reached
+from skerry.listing.parts import part_of_row
 from skerry.listing.polling.consensus import Consensus
 from skerry.listing.polling.polls import Polls
 from skerry.listing.polling.untold import EVERYBODY, Until
@@ -166,7 +167,7 @@ class Upstream:
         else:
             due_at = intake.beat_at - MARGIN_S - min(self._shortest_trip_s, ROUND_S / 2)
             request = Subscribe(intake.run, [], (due_at - asked_at) % ROUND_S)
-        request.follows = self._follows
+        request.follows, request.part = self._follows, intake.index.part
         try:
             reply = await intake.rpc.call(self.publisher, SUBSCRIBE, request, BOUND_S)
             self._shortest_trip_s = min(self._shortest_trip_s, self._now() - asked_at)
@@ -214,6 +215,8 @@ class Upstream:
             self.notice_run(run)
             raise Unavailable(f"{self.publisher} has restarted.")
         now = self._now()
+        if updates and updates[0].part != self._intake.index.part:
+            raise Unavailable(f"{self.publisher} sent another part of the index.")
         for update in updates:
             if self._only_site is not None and not _is_own(update, self._only_site):
                 log.warning("%s sent listing rows that are not its site's", self.publisher)
@@ -287,7 +290,7 @@ class Upstream:
         intake.pulling.setdefault(key, set()).add(self)
         self.pulled_at = self._now()
         apart = tuple(intake.index.partial[site].late) if site in intake.index.partial else ()
-        request = Pull(site, since, 0, 0, project, apart)
+        request = Pull(site, since, 0, 0, project, apart, intake.index.part)
         parts: dict[int, Update] = {}
         wanted, size = deque([0]), 0
 
@@ -356,6 +359,7 @@ class _Overtaken(Exception):
 
 def _is_own(update: Update, site: int) -> bool:
     marks = [Mark(update.revision, update.as_of), *update.apart.values()]
+    sent = *update.rows, *(grave.row for grave in update.graves if grave.row)
     return (
         update.site == site
         and len(update.apart) <= MAX_LATE_PROJECTS
@@ -364,6 +368,7 @@ def _is_own(update: Update, site: int) -> bool:
         and all(rows.is_well_formed(row, site) for row in update.rows)
         and all(0 <= each < MAX_REVISION for each in (update.forgotten or 0, update.omitted))
         and all(_is_own_grave(grave, site) for grave in update.graves)
+        and (update.part is None or all(part_of_row(row) == update.part for row in sent))
         and update.arrivals is None
         and set((update.hosts or {}).values()) <= {"DOWN", "MAINTENANCE", "UNKNOWN"}
         and not _repeats_an_id(update)

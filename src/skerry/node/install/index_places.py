@@ -3,12 +3,22 @@
 Every copy takes every change in the fleet, so a site's share of the cost stays flat only if the
 copies stop multiplying. How far a listing travels depends on the fleet's extent and not its size,
 so a fixed number, well placed, are as near in a large fleet as in a smaller one.
+
+A large fleet has as many copies, but each is split by project among three regions.
 """
 
 import math
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
+from skerry.net.topology import INDEX_PARTS, Group
+
 INDEX_REGIONS = 15
+# Past so many sites, new regions get an index until each part can have that number of them.
+MOST_SITES_UNSPLIT = 500
+# It is split only once each part can have this many, as a listing must still find one nearby.
+FEWEST_REGIONS_A_PART = 8
 # More sites' changes than this would overfill the longest links, at the peak and with 1% loss.
 SITES_PER_INDEX_REGION = 70
 # A region that is farther than this from every copy gets one all the same.
@@ -23,7 +33,8 @@ def choose_index_regions(
     """One at a time, the region that most shortens the new regions' ways to their nearest copy."""
     ways = {name: min([math.inf, *(_way(at, k) for k in kept_at)]) for name, at in new.items()}
     chosen: list[str] = []
-    needed = max(INDEX_REGIONS, sites / SITES_PER_INDEX_REGION) - len(kept_at)
+    parts = INDEX_PARTS if sites > MOST_SITES_UNSPLIT else 1
+    needed = max(parts * INDEX_REGIONS, sites / SITES_PER_INDEX_REGION) - len(kept_at)
 
     def total_with(candidate: str) -> float:
         return sum(min(ways[name], _way(at, new[candidate])) for name, at in new.items())
@@ -34,6 +45,40 @@ def choose_index_regions(
         chosen.append(min(candidates, key=total_with))
         ways = {name: min(ways[name], _way(at, new[chosen[-1]])) for name, at in new.items()}
     return chosen
+
+
+def with_parts(old: list[Group], new: list[Group], sites: int) -> list[Group]:
+    """The new regions, each with its part of the index, if the fleet is that large."""
+    parts = dict(pair for region in old for pair in region.index_parts)
+    keepers = [g for g in old + new if not g.retired and any(m.keeps_index for m in g.members)]
+    is_large = sites > MOST_SITES_UNSPLIT and len(keepers) >= INDEX_PARTS * FEWEST_REGIONS_A_PART
+    if not (parts or is_large):
+        return new
+    if parts:
+        parts = {region.name: region.number % INDEX_PARTS for region in old} | parts
+    dealt, older = _deal(keepers, parts).items(), {region.name for region in old}
+    return [
+        replace(region, index_parts=tuple(p for p in dealt if p[0] in {*older, region.name}))
+        for region in new
+    ]
+
+
+def _deal(keepers: list[Group], parts: dict[str, int]) -> dict[str, int]:
+    """The part with the fewest regions takes the one that most shortens the ways to that part."""
+    places = [[g.position for g in keepers if parts.get(g.name) == n] for n in range(INDEX_PARTS)]
+    dealt: dict[str, int] = {}
+    while left := [g for g in keepers if g.name not in parts and g.name not in dealt]:
+        # The regions that run already are shared out first.
+        left = [g for g in left if g.is_enrolled] or left
+        part = min(range(INDEX_PARTS), key=lambda each: len(places[each]))
+        ways = [min([math.inf, *(_way(g.position, at) for at in places[part])]) for g in keepers]
+        totals = [
+            sum(map(min, ways, (_way(g.position, each.position) for g in keepers))) for each in left
+        ]
+        best = left[totals.index(min(totals))]
+        dealt[best.name] = part
+        places[part].append(best.position)
+    return dealt
 
 
 def _way(one: Position, other: Position) -> float:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from skerry.compute.attachments.addresses.network import default_network
 from skerry.net.topology import Group, Member
-from skerry.node.install.index_places import choose_index_regions
+from skerry.node.install.index_places import choose_index_regions, with_parts
 from skerry.node.install.inventory import (
     GROUP_SIZES,
     Inventory,
@@ -172,7 +172,8 @@ def _with_indexes(groups: list[Group], regions: list[Group], sites: int) -> list
         last = (replace(member, keeps_index=True) for member in region.members[-INDEX_NODES:])
         return replace(region, members=(*region.members[:-INDEX_NODES], *last))
 
-    return [with_index(region) if region.name in chosen else region for region in regions]
+    regions = [with_index(region) if region.name in chosen else region for region in regions]
+    return with_parts([group for group in groups if group.kind == "region"], regions, sites)
 
 
 def most_central(sites: list[Site]) -> Site:
