@@ -227,3 +227,4 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [openstacksdk could not page role assignments or services](role-assignments-cannot-be-paged.md)
 - [openstacksdk took a refused check of a role for its absence](refused-role-check-read-as-absent.md)
 - [Two messages meant one thing to 0.6.0 and another to 0.7.0](messages-between-releases.md)
+- [A floating address got 409 with quota free](quota-on-its-way-called-used.md)

@@ -164,6 +164,19 @@ index node and one dead site would then stop the lists of every site that had ev
 **The checker was wrong: a listing by name was out of order** (139699). The recorded pages are in order. Two launches had used one name, and the checker renames the second in its own
 copy of the record before it compares. It now compares the names that were sent, and finds no listing out of order in the same record.
 
+## Refusals of the last runs
+
+**Mended: two 409s and a 503 for ports and floating addresses** (732478, 598937 and 581686). They have [an entry](../bugs/quota-on-its-way-called-used.md). With the fix, none of the three seeds gave such an answer, and two held.
+598937 shared its cores with other work, and had seven 429s at 7% idle. It also had one 503 at a cut site for a token whose ending was not confirmed there, which the changelog allows and the checker does not.
+
+**Open: five refusals at 2% idle** (`lab chaos`, 508740). None was a wrong answer.
+
+| Refusals | What the logs show |
+|---|---|
+| Two reads named a site whose leader had been killed. | It had a new leader within a second. In the call that was logged, both further attempts went through one relay, whose site was cut just then. A process that runs late shuns no silent relay, which is probably why it tried no other. |
+| One launch got 504. | Its site's leader ran 157 ms late, and handed over during the call. |
+| Two launches got 503, as a site that held rights "did not answer". | That site had lost a node, and the asking site's leader handed over meanwhile. We did not find why its answer was missed. |
+
 ## Findings that are not yet traced
 
 Eight more runs used `64e4e0f`, each on four cores. Those with cuts and with batches held. None of the rest has been traced, so some may be faults of the checker.
@@ -171,6 +184,4 @@ Eight more runs used `64e4e0f`, each on four cores. Those with cuts and with bat
 | Faults (seed) | Finding |
 |---|---|
 | A region and its trustees (139699) | 168 calls were refused by a region that was still recovering, with at most one site away. |
-| Hosts (732478), and region restores (598937) | In each, one floating address or port got 409 while quota was free. |
-| All kinds (581686) | A floating address and a poll each got 503 with no excuse. |
-| `lab chaos` (508740) | It had 5 violations in 170,901 calls, all of the promise that a site with a majority keeps serving. |
+| All kinds (581686) | A poll got 503 while one index node was paused and another's site was cut. |

@@ -409,6 +409,7 @@ CASES = [
         )
     ),
     Case("reader", 200, "GET", "/image/v2/metadefs/namespaces"),
+    Case("reader", 200, "GET", "/image/v2/metadefs/namespaces/Skerry::Flavor"),
     Case("member", 400, "POST", "/image/v2/metadefs/namespaces"),
     Case("reader", 200, "GET", "/image/v2/metadefs/resource_types"),
     Case("reader", 200, "GET", "/image/v2/info/import"),

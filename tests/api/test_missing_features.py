@@ -19,7 +19,6 @@ def test_lists_of_what_cannot_be_made_are_empty_even_at_a_cut_site(fleet):
         (f"{NETWORK}/service-providers?service_type=VPN", "service_providers"),
         (f"{NETWORK}/subnetpools?project_id={tenant.project_id}", "subnetpools"),
         (f"{NETWORK}/agents", "agents"),
-        ("/image/v2/metadefs/namespaces?resource_types=OS::Nova::Server", "namespaces"),
         (f"{IDENTITY}/groups?domain_id=default", "groups"),
         (f"{IDENTITY}/users/{tenant.user_id}/groups", "groups"),
     ):

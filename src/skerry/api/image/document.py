@@ -78,6 +78,15 @@ def read_patch(steps: list[Json]) -> list[Operation]:
         raise Invalid(f"Invalid patch: {error}") from None
 
 
+def schema() -> Json:
+    """python-glanceclient refuses any view that does not fit it."""
+    properties = msgspec.json.schema(Attributes)["$defs"]["Attributes"]["properties"]
+    for name in sorted(_READ_ONLY - {"locations"}):
+        kind = "integer" if name.endswith("size") else "string"
+        properties[name] = {"type": ["null", kind], "readOnly": name != "id"}
+    return {"name": "image", "properties": properties, "additionalProperties": {"type": "string"}}
+
+
 def view(image: Image) -> Json:
     path = f"/v2/images/{image.id}"
     return {

@@ -4,10 +4,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-import msgspec
-
 from skerry.api.errors import NO_IMPORT, HttpRefusal
-from skerry.api.image import document, listing
+from skerry.api.image import definitions, document, listing
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.directory.catalog import Images
@@ -18,8 +16,6 @@ from skerry.runtime.errors import Forbidden, Invalid, NotFound
 from skerry.runtime.long_work import LongWork
 
 IMAGES = "/image/v2/images"
-# Horizon edits no metadata unless it can list these definitions, of which there are none.
-METADEFS = "/image/v2/metadefs"
 
 
 class ImageRoutes:
@@ -32,9 +28,6 @@ class ImageRoutes:
             ("GET", "/image", _versions, Access.PUBLIC),
             ("GET", "/image/versions", _versions, Access.PUBLIC),
             ("GET", "/image/v2/info/import", _import_methods, Access.READER),
-            ("GET", f"{METADEFS}/namespaces", partial(_none, "namespaces"), Access.READER),
-            ("POST", f"{METADEFS}/namespaces", _no_definitions, Access.MEMBER),
-            ("GET", f"{METADEFS}/resource_types", partial(_none, "resource_types"), Access.READER),
             ("GET", IMAGES, self._list, Access.READER),
             ("POST", IMAGES, self._create, Access.MEMBER),
             ("GET", one, self._show, Access.READER),
@@ -51,10 +44,11 @@ class ImageRoutes:
             ("POST", f"{one}/members", _no_members, Access.MEMBER),
         ):
             routes.add(method, path, handler, access)
-        for noun, item in (("image", _image_schema), ("member", _member_schema)):
+        for noun, item in (("image", document.schema), ("member", _member_schema)):
             for name in (noun, noun + "s"):
                 show = partial(_schema, name, item)
                 routes.add("GET", f"/image/v2/schemas/{name}", show, Access.READER)
+        definitions.add_routes(routes)
         for name in ("namespace", "resource_type"):
             show = partial(_schema, name, partial(dict, name=name, properties={}))
             routes.add("GET", f"/image/v2/schemas/metadefs/{name}", show, Access.READER)
@@ -148,12 +142,6 @@ async def _versions(request: Request) -> Response:
     return json_response({"versions": versions}, 200 if "versions" in request.path else 300)
 
 
-def _image_schema() -> document.Json:
-    properties = msgspec.json.schema(document.Attributes)["$defs"]["Attributes"]["properties"]
-    free = {"type": "string"}
-    return {"name": "image", "properties": properties, "additionalProperties": free}
-
-
 def _member_schema() -> document.Json:
     names = ("member_id", "image_id", "status", "created_at", "updated_at", "schema")
     return {"name": "member", "properties": {name: {"type": "string"} for name in names}}
@@ -171,14 +159,6 @@ async def _schema(name: str, item: Callable[[], document.Json], request: Request
 async def _import_methods(request: Request) -> Response:
     methods = {"description": "Skerry takes only direct uploads.", "type": "array", "value": []}
     return json_response({"import-methods": methods})
-
-
-async def _none(collection: str, request: Request) -> Response:
-    return json_response({collection: []})
-
-
-async def _no_definitions(request: Request) -> Response:
-    raise HttpRefusal(400, "Skerry does not support metadata definitions. Nothing was done.")
 
 
 async def _no_import(request: Request) -> Response:
