@@ -5,7 +5,7 @@ import pytest
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.compute import claims
 from skerry.compute.restores import region_witness
-from skerry.compute.site.settings import region_doubt
+from skerry.compute.site.settings import region_doubt, unheard_hosts
 from skerry.mapper import replace
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape
@@ -100,6 +100,9 @@ def test_a_server_follows_the_guest_that_a_drain_moved(site, server_id):
     ((host, guest),) = site.guests_of(server_id).items()
 
     restore(site, backup)
+    site.world.run_until(
+        lambda: not unheard_hosts(site.fleet.leader(site.name).program.homes.local), 5
+    )
     site.admin.wait_for(server_id, "ACTIVE")
     assert (site.host_of(server_id), site.guests_of(server_id)) == (host, {host: guest})
     site.assert_books_balance()

@@ -56,7 +56,15 @@ def by_accepted_loss(office, group):
     behind, emptied, absent = *office.fleet.followers(group), office.fleet.leader(group)
     behind.kill()
 
+    def is_left_out():
+        statuses = [
+            node.program.homes.replica.status() for node in (emptied, absent) if node.program
+        ]
+        return not any(behind.name in status.in_sync for status in statuses)
+
     def lose():
+        # Until then a site has lost nothing, and would resume by itself.
+        office.world.try_until(is_left_out, 3)
         emptied.kill()
         absent.kill()
         emptied.drive.wipe()

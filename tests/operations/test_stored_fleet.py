@@ -60,6 +60,7 @@ def open_fleet(world, archive, from_backup):
         voters = [node.name for node in fleet.nodes(group)]
         for node in fleet.nodes(group):
             node.lives = 1  # Past the one start that founds a group.
+            node._chance.getrandbits(64)  # And its random bytes, or stored request ids recur.
             if from_backup and group == SITE:
                 node.main = restoring(node.main, voters, archive.read("backup"))
             else:

@@ -87,7 +87,7 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
     if as_json:
         echo_json(rows)
     else:
-        columns = ("name", "replica", "term", "applied", "health", "detail")
+        columns = ("name", "replica", "term", "applied", "in_sync", "health", "detail")
         echo_table(columns, ([row[column] for column in columns] for row in rows))
     for wait in waits:
         click.echo(str(wait), err=as_json)
@@ -226,6 +226,27 @@ def add(fleet_dir: Path, as_json: bool, name: str, keeps_index: bool, **place: s
 def promote(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
     """Have an added replica copy its group's data, and then vote."""
     _echo_voters(as_json, with_crew(fleet_dir, lambda c: replicas.promote(c, name), patience_s))
+
+
+@group.command()
+@fleet_option
+@json_option
+@publishes_map
+@wait_option
+@node_argument
+def spare(fleet_dir: Path, as_json: bool, patience_s: int, name: str) -> None:
+    """Have an added replica follow its site, and vote once another stays dead.
+
+    \b
+    Example:
+      skerry group add oslo/node-4 --address 192.0.2.14:7400
+      skerry fleet token oslo/node-4    # then enrol and start the machine
+      skerry group spare oslo/node-4
+    """
+    with_crew(fleet_dir, lambda crew: replicas.keep_as_spare(crew, name), patience_s)
+    finish(
+        as_json, f"{name} is a spare. It takes the vote of a replica that stays dead.", spare=name
+    )
 
 
 @group.command()

@@ -28,7 +28,7 @@ from skerry.agent.fake import FakeHypervisor
 from skerry.agent.identity import DirectoryIdentity
 from skerry.api.server import HttpServer
 from skerry.images.shelf import Shelf
-from skerry.net.addresses import facing
+from skerry.net.addresses import facing, is_own
 from skerry.net.certificates import key_from_pem
 from skerry.net.rpc import Rpc
 from skerry.net.tls import TlsNetwork
@@ -67,6 +67,7 @@ from skerry.runtime.errors import Invalid
 
 READY = "READY=1"
 ATTACHED = "STATUS=attached to its site"
+CLEAN_STOP_TIMEOUT_S = 2.0
 
 log = logging.getLogger(__name__)
 
@@ -200,6 +201,9 @@ async def _node(
     start_sampling(runtime.charges)
     yield caretaker
     await caretaker.prepare_to_leave()
+    # Its machine may be about to reboot.
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(node.homes.replica.stop_cleanly(), CLEAN_STOP_TIMEOUT_S)
 
 
 def _serve_api(node: SiteNode, api: Api, log_level: str, caretaker: NodeCaretaker) -> None:
@@ -224,7 +228,8 @@ async def _agent(
     identity = DirectoryIdentity(runtime, disk)
     await identity.check()
     kept = keepsakes.Keepsakes(config.data_dir / keepsakes.FILE_NAME, config.libvirt is not None)
-    agent = Agent(rpc, await _open_driver(config, rpc), disk, identity, kept)
+    runs_a_node = partial(_runs_a_node, rpc)
+    agent = Agent(rpc, await _open_driver(config, rpc), disk, identity, kept, runs_a_node)
     caretaker = Caretaker(rpc, network, config, path)
     runtime.spawn(take_orders(rpc, caretaker), "take orders")
 
@@ -256,6 +261,14 @@ async def _own_ip(config: AgentConfig, rpc: Rpc) -> str | None:
     nodes = [member.lan for member in rpc.topology.group(rpc.site).members]
     try:
         return await rpc.runtime.offload(facing, nodes)
+    except OSError:
+        return None
+
+
+async def _runs_a_node(rpc: Rpc) -> bool | None:
+    nodes = [member.lan for member in rpc.topology.group(rpc.site).members]
+    try:
+        return await rpc.runtime.offload(lambda: any(map(is_own, nodes)))
     except OSError:
         return None
 

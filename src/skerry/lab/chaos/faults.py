@@ -98,6 +98,30 @@ class Faults:
         self._levers.count_as_out_until_now(forgetful)
         return self._nodes(site)
 
+    async def reboot_with_one_dead(self, site: int) -> list[str]:
+        """A clean reboot, or a power cut and an old disk. The rest must resume by themselves."""
+        levers, dead = self._levers, self._minority(self._nodes(site))
+        survivors = [node for node in self._nodes(site) if node not in dead]
+        rebooted = [victim := self.random.choice(survivors)]
+        with levers.shelf() as shelf:
+            await levers.copy_disk(victim, shelf)
+            await levers.kill(dead)
+            await self._wait(LONG_S)
+            await levers.wait_until_in_sync(survivors)
+            await self._witness.write(site, self._numbers(site, [victim]))
+            if self._coin():
+                await levers.shut_down(victim)
+            else:
+                everything = await levers.everything_at(self._run.sites[site].name)
+                await levers.kill(rebooted := [name for name in everything if name not in dead])
+                await levers.swap_disk(victim, shelf)
+        await levers.start(rebooted, rebooted=True)
+        await levers.wait_until_healthy(survivors)
+        await self._witness.read(site, self._numbers(site, survivors))
+        await self._wait(LONG_S)
+        await levers.start(dead, rebooted=True)
+        return [*self._nodes(site), *rebooted]
+
     async def late_agent(self, site: int) -> list[str]:
         return await self._silence([f"{self._run.sites[site].name}/agent"])
 
@@ -269,6 +293,7 @@ LOCAL = (
     "old_disk",
     "empty_disk",
     "forgetful_majority",
+    "reboot_with_one_dead",
     "late_agent",
     "dead_host",
     "broken_host",

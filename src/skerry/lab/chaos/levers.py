@@ -20,6 +20,7 @@ from skerry.lab.crowd import crowd
 from skerry.lab.status import lab_status, leader_of, workers_of
 from skerry.lab.stutter import stutter
 from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.store.witnesses.steward import LONGEST_REJOIN_S
 
 MEND_WITHIN_S = 60.0
 LOOK_EVERY_S = 0.5
@@ -73,6 +74,21 @@ class Levers:
         os.kill(process.pid, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
         yield self._open[name].began
         await asyncio.to_thread(self._lab.kill if how == "kill" else self._lab.pause, name)
+
+    async def shut_down(self, name: str) -> None:
+        """As its machine's service manager would."""
+        (process,) = await asyncio.to_thread(self._lab.processes, name)
+        self._lab.require_alive([process])
+        assert process.pid is not None
+        self._begin([name], "kill")
+        os.kill(process.pid, signal.SIGTERM)
+        deadline = self._now() + MEND_WITHIN_S
+        while process.pid:
+            if self._now() > deadline:
+                raise Unavailable(f"{name} has not stopped {MEND_WITHIN_S:g} s after SIGTERM.")
+            await asyncio.sleep(LOOK_EVERY_S)
+            (process,) = await asyncio.to_thread(self._lab.processes, name)
+        self._lab.require_alive([process] if process.exit_code else [])
 
     async def crowd(self, names: Sequence[str]) -> None:
         """On a machine with no core to spare, the nodes start no workers even so."""
@@ -158,6 +174,16 @@ class Levers:
                     raise
             await asyncio.sleep(LOOK_EVERY_S)
 
+    async def wait_until_in_sync(self, names: Sequence[str]) -> None:
+        deadline = self._now() + MEND_WITHIN_S + LONGEST_REJOIN_S
+        while True:
+            report = await asyncio.to_thread(lab_status, self._lab, *names)
+            if not (out := [row["name"] for row in report["nodes"] if not row["in_sync"]]):
+                return
+            if self._now() > deadline:
+                raise Unavailable(f"{out[0]} runs, but its site's witnesses do not stand for it.")
+            await asyncio.sleep(LOOK_EVERY_S)
+
     async def wait_until_healthy(self, names: Sequence[str]) -> None:
         deadline = self._now() + MEND_WITHIN_S
         while True:
@@ -175,7 +201,8 @@ class Levers:
     async def require_no_crash(self) -> None:
         """Starting a process again would hide that it had ended by itself."""
         processes = await asyncio.to_thread(self._lab.processes)
-        self._lab.require_alive([p for p in processes if p.exit_code != -signal.SIGKILL])
+        unasked = (p for p in processes if not (p.exit_code == 0 and p.name in self._open))
+        self._lab.require_alive([p for p in unasked if p.exit_code != -signal.SIGKILL])
 
     def undo_all(self) -> None:
         """For a run that ends in the middle of a fault. Raises only once it has tried them all."""

@@ -117,13 +117,28 @@ async def add(crew: Crew, machine: Machine) -> None:
     await _spread_if_possible(crew, group.name)
 
 
-async def promote(crew: Crew, name: str) -> Status:
-    """Let an added replica copy the group's state, and then vote."""
+async def keep_as_spare(crew: Crew, name: str) -> None:
+    """Let an added replica follow its site, so that it is ready to take a dead one's vote."""
+    if crew.group(group := node_named(crew, name).group).kind != "site":
+        raise Invalid(f"Only a site uses spares. See `skerry group promote {name}`.")
+    if name in (await _leader(crew, group)).voters:
+        raise Conflict(f"{name} has a vote. To add a spare, see `skerry group add`.")
+    await crew.until_well(await _add_learner(crew, name), [name])
+
+
+async def _add_learner(crew: Crew, name: str) -> str:
+    """Returns its group."""
     group = crew.group(node_named(crew, name).group).name
     if name not in [machine.name for machine in crew.machines([crew.group(group)])]:
         raise Conflict(f"{name} has not enrolled. Make its token with `skerry fleet token {name}`.")
     await crew.brief(group)
     await _change(crew, MemberChange("add_learner", name))
+    return group
+
+
+async def promote(crew: Crew, name: str) -> Status:
+    """Let an added replica copy the group's state, and then vote."""
+    group = await _add_learner(crew, name)
 
     async def obstacle() -> str | None:
         if unwell := first_unwell(await crew.operator.statuses([name])):
