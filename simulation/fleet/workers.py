@@ -1,7 +1,9 @@
 """A node's API workers, each a simulated process on the node's machine."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from mmap import MAP_PRIVATE, mmap
 
 from simulation.world import Process
 from skerry.api.messages import Request, Respond, Response
@@ -9,8 +11,11 @@ from skerry.net.topology import Identity
 from skerry.node.wiring import SiteNode
 from skerry.node.workers.pool import Pool
 from skerry.node.workers.worker import Worker
+from skerry.runtime.commons import Commons
 
 MOST_WORKERS = 4
+# So little that a run fills it.
+COMMONS_BYTES = 512 << 10
 HEALTHY_DELAY_S = 0.0002
 DRAIN_STEP_S = 0.25
 
@@ -85,10 +90,11 @@ class Processor:
 class WorkerProcess(Process):
     """`delay_s` is the longest that a message to or from its node takes."""
 
-    def __init__(self, node: Process, name: str, share: float) -> None:
+    def __init__(self, node: Process, name: str, share: float, memory: mmap) -> None:
         super().__init__(node.world, Identity("worker", node.identity.site, name), _run_worker)
         self.parent, self.chance = node, node.world.random_for(f"pipe {name}")
         self.delay_s, self.door, self.processor = HEALTHY_DELAY_S, Door(), Processor(self, share)
+        self.memory = memory
         node.children.append(self.start())
         self.own_end, self.nodes_end = PipeEnd(self, self), PipeEnd(node, self)
         self.own_end.other, self.nodes_end.other = self.nodes_end, self.own_end
@@ -109,6 +115,7 @@ class WorkerProcess(Process):
 
 
 async def _run_worker(process: WorkerProcess) -> Worker:
+    process.runtime.commons = Commons(process.memory)
     worker = Worker(
         process.runtime, process.own_end, process.processor.used_s, process.own_end.kill
     )
@@ -144,9 +151,17 @@ class Crew:
     def most_workers(self) -> int:
         return MOST_WORKERS
 
+    def use_huge_pages(self) -> None:
+        pass
+
+    @contextmanager
+    def sharing(self) -> Iterator[Commons]:
+        self._memory = mmap(-1, COMMONS_BYTES, MAP_PRIVATE)
+        yield Commons(self._memory)
+
     async def start(self) -> PipeEnd:
         if self.refusal:
             raise self.refusal
         self._started += 1
         name = f"{self._process.name}/worker-{self._process.lives}.{self._started}"
-        return WorkerProcess(self._process, name, self.worker_share).nodes_end
+        return WorkerProcess(self._process, name, self.worker_share, self._memory).nodes_end

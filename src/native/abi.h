@@ -24,6 +24,13 @@ typedef struct PyModuleDef {
     PyMethodDef *m_methods;
     void *m_slots, *m_traverse, *m_clear, *m_free;
 } PyModuleDef;
+typedef struct {
+    void *buf;
+    PyObject *obj;
+    Py_ssize_t len, itemsize;
+    int readonly, ndim;
+    void *format, *shape, *strides, *suboffsets, *internal;
+} Py_buffer;
 #define Py_None (&_Py_NoneStruct)
 
 #define Py_EQ 2
@@ -60,6 +67,7 @@ void Py_DecRef(PyObject *);
 int PyArg_ParseTuple(PyObject *, const char *, ...);
 int PyArg_UnpackTuple(PyObject *, const char *, Py_ssize_t, Py_ssize_t, ...);
 PyObject *Py_BuildValue(const char *, ...);
+void PyBuffer_Release(Py_buffer *);
 
 void PyErr_Clear(void);
 PyObject *PyErr_NoMemory(void);

@@ -65,4 +65,5 @@ bool add_index(PyObject *module);
 bool add_keys(PyObject *module);
 bool add_layers(PyObject *module);
 bool add_records(PyObject *module);
+bool add_shared(PyObject *module);
 bool add_syncer(PyObject *module);

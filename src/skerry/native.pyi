@@ -122,6 +122,22 @@ class Edits(Reads):
     def delete(self, record: Any, /) -> None:
         """Remove whatever has this record's key."""
 
+class Ring:
+    """Records in shared memory, which one process writes and never waits for its readers."""
+
+    def __init__(self, memory: memoryview, /) -> None: ...
+    def append(self, record: bytes, /) -> None: ...
+    def read(self) -> list[bytes] | None:
+        """Those since the last call, or since this was made. None if any of them is lost."""
+
+class Memo:
+    """A cache in shared memory. It may forget a pair, or keep an earlier one with the same key."""
+
+    def __init__(self, memory: memoryview, slot_bytes: int, /) -> None: ...
+    def get(self, key: bytes, /) -> bytes | None: ...
+    def put(self, key: bytes, value: bytes, /) -> None:
+        """A pair that is larger than a slot is not kept."""
+
 class SteadyClock:
     def __init__(self, read: Callable[[int], float] = ..., /) -> None: ...
     def monotonic(self) -> float: ...

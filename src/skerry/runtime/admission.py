@@ -14,7 +14,7 @@ and not by the one leader behind all entrances.
 
 A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
 longer than SHORT_WAIT_S is then refused, until nothing has been for as long again. What an election
-held up remains a burst for as long as it shrinks.
+held up remains a burst for as long as it shrinks, and so does what waits for workers to start.
 """
 
 import asyncio
@@ -35,6 +35,8 @@ MAX_WAITING = 2048
 MAX_WAIT_S = 3.0
 SHORT_WAIT_S = 0.05
 STANDING_S = 1.0
+# For workers to start, and then to work off what has gathered.
+RELIEF_S = 3.0
 # Most requests end sooner than this, and then no marker is needed.
 MARK_AFTER_S = 0.005
 MARK_WHILE_PACING_S = SHORT_WAIT_S / 2
@@ -75,7 +77,11 @@ class Admission:
         self._busy_since, self._shed_at = math.inf, -math.inf
         # What waited at `_busy_since` because of an election. Infinite until that is over.
         self._backlog = 0.0
+        self._relieved_by = -math.inf
         self._is_marking = self._has_timer = False
+
+    def expect_relief(self) -> None:
+        self._relieved_by = self._now() + RELIEF_S
 
     def lets_pass(self, project_id: str) -> bool:
         """Whether a read that costs less than its turn would may go without one."""
@@ -168,6 +174,7 @@ class Admission:
                 self._backlog = 0
         # Shedding can empty the queue, which must not pass for the end of the overload.
         is_overloaded = now - self._busy_since > STANDING_S or now - self._shed_at < STANDING_S
+        is_overloaded &= now >= self._relieved_by
         for project_id, queue in list(self._waiting.items()):
             shed = self._shed_from(queue.deletes, now - MAX_WAIT_S)
             shed |= self._shed_from(queue.others, now - MAX_WAIT_S)

@@ -15,6 +15,7 @@ from typing import Any, Protocol, TypeVar
 
 from skerry.native import SteadyClock
 from skerry.runtime.charges import Charges
+from skerry.runtime.commons import Commons
 from skerry.runtime.long_work import LongWork
 from skerry.runtime.strain import Strain, kernels_core_time
 
@@ -44,6 +45,8 @@ class Runtime:
     counts: Counter[str] = field(default_factory=Counter)
     gauges: dict[str, Callable[[], float]] = field(default_factory=dict)
     strain: Strain = field(default_factory=Strain)
+    # Only in an API worker.
+    commons: Commons | None = None
     _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)
 
     @cached_property

@@ -7,6 +7,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
+from skerry.listing.endpoint import reuse
 from skerry.net.rpc import Rpc
 from skerry.node.workers.relay import RelayedRpc
 from skerry.runtime import admission
@@ -160,3 +161,36 @@ def test_a_launch_through_a_worker_says_where_its_time_went(fleet):
     reply, parts, _ = timed_launch(tenant, "site-001")
     assert parts["commit"] > 0
     assert reply.headers["skerry-waited-for-rights"] and parts["rights"] > 0
+
+
+def test_a_status_that_one_worker_rendered_is_shown_to_no_other_project_and_no_longer(fleet):
+    (first, second), tenant = fleet.workers(fleet["site-001/node-1"]), fleet.tenant
+    body = {"server_group": {"name": "web", "policy": "soft-affinity"}}
+    group_id = tenant.post(f"{COMPUTE}/os-server-groups", body).json["server_group"]["id"]
+    plain = tenant.boot(site="site-001")
+    member = tenant.boot(site="site-001", group=group_id)
+    for server_id in (plain, member):
+        shown = tenant.through(first).show(server_id).expect(200)
+        assert tenant.through(second).show(server_id).body == shown.body
+    fleet.new_tenant("other").through(second).show(plain).expect(404)
+    tenant.put(f"{COMPUTE}/servers/{plain}", {"server": {"name": "new"}}).expect(200)
+    assert tenant.through(second).show(plain).server["name"] == "new"
+    tenant.delete(f"{COMPUTE}/os-server-groups/{group_id}").expect(204)
+    fleet.world.run_for(6)
+    assert tenant.through(second).show(member).server["server_groups"] == []
+
+
+def test_busy_workers_ask_an_index_once_between_them_and_list_the_same(fleet, monkeypatch):
+    monkeypatch.setattr(reuse, "BUSY_PAGES_PER_S", 0)
+    (first, second), tenant = fleet.workers(fleet["site-001/node-1"]), fleet.tenant
+    for site in ("site-001", "site-002"):
+        tenant.boot(site=site)
+    # The second time, the index answers only that the rows are the same.
+    for asker, other in ((first, second), (first, second), (second, first)):
+        fleet.world.run_for(3)
+        page = tenant.through(asker).list().expect(200)
+        monkeypatch.setattr(other.program.services.homes.rpc, "call_group", None)
+        again = tenant.through(other).list().expect(200)
+        monkeypatch.delattr(other.program.services.homes.rpc, "call_group")
+        assert again.body == page.body and len(page.json["servers"]) == 2
+        assert int(again.headers["skerry-age-ms"]) >= int(page.headers["skerry-age-ms"]) > 0

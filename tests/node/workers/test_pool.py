@@ -90,3 +90,13 @@ def test_a_node_that_stops_lets_its_workers_answer_first(make_fleet):
     node.run(fleet.crews[NODE].pool.close())
     assert [launch.result().status for launch in launches] == [202, 202]
     assert not node.children
+
+
+def test_a_node_that_many_clients_fill_at_once_starts_all_its_workers_at_once(fleet):
+    crew = fleet.crews[NODE]
+    crew.processor.share, crew.door.connections = 1.0, 500
+    for _ in range(3):
+        for _ in range(REQUESTS_A_LOOK):
+            fleet.tenant.through(fleet[NODE]).begin("GET", f"{COMPUTE}/flavors")
+        fleet.world.run_for(0.1)
+    assert len(crew.serving) == MOST_WORKERS

@@ -68,6 +68,7 @@ class _Asked(NamedTuple):
     # Why the name that is sought is no pattern. An empty list for it would read as absence.
     flaw: str | None
     server_id: str | None
+    has_limit: bool
 
 
 class _Filters(Fields):
@@ -138,7 +139,7 @@ async def _list(call: Call, is_detailed: bool) -> Response:
         raise Invalid(asked.flaw)
     members: dict[str, object] = {}
     rows, cursor = server_rows.rows_of(page, style, asked.wants_ages, statuses)
-    if rows and "limit" in request.args:
+    if rows and asked.has_limit:
         # With no link, openstacksdk goes on from the last id, which is refused if that has moved.
         cursor = cursor or page.end
     if cursor:
@@ -235,6 +236,7 @@ def _parse(query_string: str, version: int, is_admin: bool) -> _Asked:
         sent.marker,
         flaw,
         sent.uuid or None,
+        "limit" in request.args,
     )
 
 

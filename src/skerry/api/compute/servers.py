@@ -20,6 +20,7 @@ from skerry.api.routing import Access
 from skerry.compute.orders import Action, Edit
 from skerry.compute.servers.actions import visible_server
 from skerry.listing.query import Freshness
+from skerry.mapper.schema import decode_record
 from skerry.models.filters import FIXED_GROUPS
 from skerry.models.plans import Group
 from skerry.models.servers import Server, site_number_of
@@ -90,10 +91,24 @@ def glance(call: Call) -> Callable[[], Response] | None:
     if request.query or caller.is_admin or not compute.may_read_here(server_id):
         return None
 
-    def answer() -> Response:
-        server = visible_server(call.services.homes.local, caller, server_id)
+    homes = call.services.homes
+
+    def render() -> bytes:
+        server = visible_server(homes.local, caller, server_id)
         row = shared_view(request.base_url, call.version, False).single(server)
-        return json_response({"server": row}, 200, _CURRENT.copy())
+        return json_response({"server": row}).body
+
+    def answer() -> Response:
+        if not (commons := homes.runtime.commons):
+            return Response(200, render(), _CURRENT.copy())
+        stored = homes.local.row(Server, server_id) or b""
+        key = f"show {call.version} {caller.project_id} {request.base_url} ".encode() + stored
+        if (body := commons.rows.get(key)) is None:
+            body = render()
+            # A member's answer changes when its group is deleted, although its row does not.
+            if decode_record(Server, stored).group is None:
+                commons.rows.put(key, body)
+        return Response(200, body, _CURRENT.copy())
 
     return answer
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from skerry.listing import rows
 from skerry.listing.query import ListQuery, Rendered
 from skerry.models.servers import Server
+from skerry.native import Memo
 from skerry.net.channel import encode
 
 MAX_KEPT_BYTES = 64 << 20
@@ -26,6 +27,7 @@ Render = Callable[[Server], bytes]
 # By name. A style whose output changes takes a new name, as nodes are upgraded one by one.
 Styles = Mapping[str, Render]
 
+_ID_IN_TEXT = slice(len('{"id":"'), len('{"id":"') + 36)
 _id_of, _text_of = attrgetter("id"), attrgetter("text")
 
 
@@ -37,8 +39,9 @@ class _Kept:
 
 
 class Renderings:
-    def __init__(self, styles: Styles) -> None:
-        self.styles = styles
+    def __init__(self, styles: Styles, shared: Memo | None = None) -> None:
+        """The processes that have the same `shared` render each row once between them."""
+        self.styles, self._shared = styles, shared
         self.size_bytes = self.rendered_rows = 0
         # Least recently read first.
         self._pages: dict[tuple[str, ListQuery], _Kept] = {}
@@ -51,11 +54,11 @@ class Renderings:
         kept.size_bytes = kept.size_bytes or kept.query_bytes
         by_row = kept.by_row
         if new := list(filterfalse(by_row.__contains__, page)):
-            servers = rows.split_bodies(rows.join_bodies(new))
-            texts = list(map(self.styles[style], servers))
-            by_row.update(zip(new, map(Rendered, map(_id_of, servers), texts), strict=True))
-            kept.size_bytes += sum(map(len, texts)) + _overhead(new)
-            self.rendered_rows += len(new)
+            made = (
+                self._recall(new, style, self._shared) if self._shared else self._render(new, style)
+            )
+            by_row.update(zip(new, made, strict=True))
+            kept.size_bytes += sum(map(len, map(_text_of, made))) + _overhead(new)
         rendered = list(map(by_row.__getitem__, page))
         if len(by_row) > len(page) * (1 + MAX_LEFT_SHARE):
             kept.by_row = dict(zip(page, rendered, strict=True))
@@ -64,6 +67,21 @@ class Renderings:
         if page and query.marker is None:
             self._keep((style, query), kept)
         return rendered
+
+    def _render(self, new: list[rows.Row], style: str) -> list[Rendered]:
+        servers = rows.split_bodies(rows.join_bodies(new))
+        self.rendered_rows += len(new)
+        return list(map(Rendered, map(_id_of, servers), map(self.styles[style], servers)))
+
+    def _recall(self, new: list[rows.Row], style: str, shared: Memo) -> list[Rendered]:
+        prefix, made = f"list {style}:".encode(), []
+        for row in new:
+            if text := shared.get(prefix + row):
+                made.append(Rendered(text[_ID_IN_TEXT].decode(), text))
+            else:
+                made += self._render([row], style)
+                shared.put(prefix + row, made[-1].text)
+        return made
 
     def _keep(self, key: tuple[str, ListQuery], kept: _Kept) -> None:
         self._pages[key] = kept

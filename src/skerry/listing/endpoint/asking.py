@@ -77,7 +77,7 @@ FOR_A_PAGE = Patience(SILENT_S, HEDGE_AFTER_S)
 FOR_A_SEARCH = Patience(3.0, 1.0)
 
 
-class _Asked(NamedTuple):
+class Asked(NamedTuple):
     answer: Answer
     # No later than the request's arrival at the index.
     asked_at: float
@@ -92,8 +92,8 @@ class _Inquiry:
     part: IndexPart
     patience: Patience
     last_at: float
-    best: _Asked | None = None
-    answers: list[_Asked] = field(default_factory=list)
+    best: Asked | None = None
+    answers: list[Asked] = field(default_factory=list)
     regions: list[asyncio.Task[None]] = field(default_factory=list)
     was_kept_waiting: bool = False
     # Of a region that had no index node with room. It stands unless another region answers.
@@ -146,9 +146,9 @@ class Indexes:
         inquiry = _Inquiry(method, request, part, patience, last_at)
         while best := await self._best(inquiry):
             await self.turns.take(expanded_bytes(best.answer.servers))
-            answered, asked = self._unpack(best, request, held), inquiry.request
-            if method is PAGE and len(inquiry.answers) > 1 and _held_and_stale(best.answer)[1]:
-                rest = (self._unpack(a, request, held) for a in inquiry.answers if a is not best)
+            answered, asked = self.unpack(best, request, held), inquiry.request
+            if method is PAGE and best.answer.is_behind and _held_and_stale(best.answer)[1]:
+                rest = (self.unpack(a, request, held) for a in inquiry.answers if a is not best)
                 answered = answered._replace(others=tuple(each.copy for each in rest))
             if not (patience.insists and self._has_aged(answered.copy)):
                 return answered
@@ -180,7 +180,7 @@ class Indexes:
         lagging = copy.date(copy.sites, copy.asked_at + BOUND_S - LAGGING_S)[1]
         return copy.date(copy.sites, now)[1] != lagging
 
-    def _unpack(self, best: _Asked, request: object, held: Answered | None) -> Answered:
+    def unpack(self, best: Asked, request: object, held: Answered | None) -> Answered:
         servers: Sequence[Server | Rendered] = ()
         answer, size = best.answer, 0
         if held and answer.digest and answer.digest == held.answer.digest:
@@ -196,7 +196,7 @@ class Indexes:
         copy = Copy(servers, answer.is_all, sites, answer.ages, best.asked_at, wall=answer.wall)
         return Answered(answer, copy, size)
 
-    async def _best(self, inquiry: _Inquiry) -> _Asked | None:
+    async def _best(self, inquiry: _Inquiry) -> Asked | None:
         """The first answer from a node that is not behind, or else the best, or else None."""
         began_at, patience, tasks = self._clock.monotonic(), inquiry.patience, inquiry.regions
         # However late it begins, a sound index has time to answer.
@@ -264,7 +264,7 @@ class Indexes:
             is_better = best is None or _merit(method, answer) > _merit(method, best.answer)
             # A cut site must list its own servers, whatever state its own index node is in.
             is_better &= not (inquiry.is_settled or (answer.is_outdated and is_here))
-            inquiry.answers.append(_Asked(answer, asked_at))
+            inquiry.answers.append(Asked(answer, asked_at))
             if is_better or not answer.is_behind:
                 inquiry.best = inquiry.answers[-1]
             members = [n for n in members if n != answer.index and answer.index in members]

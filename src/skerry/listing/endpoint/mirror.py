@@ -8,8 +8,9 @@ meanwhile is framed once, and one that came and went is not framed at all.
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from operator import attrgetter
+from typing import TypeVar
 
 from skerry.listing import deletions, rows
 from skerry.listing.copies.index import Index
@@ -17,11 +18,13 @@ from skerry.listing.copies.search import Found, Searcher, Sought
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import SiteCopy, Update
 from skerry.listing.deletions import Grave
+from skerry.listing.endpoint.unburied import Unburied
 from skerry.listing.polling import polls
 from skerry.listing.polling.arrivals import FROM_THE_START, Floors
 from skerry.listing.query import ListQuery
 from skerry.mapper import Homes
 from skerry.mapper.homes import StoredChange
+from skerry.models.deletions import Deletion
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from skerry.runtime.errors import Invalid, Unavailable
@@ -33,6 +36,7 @@ SYNC_TIMEOUT_S = 4.0
 # A reader shares no read that is older, however long ago its own request came.
 SHARE_READ_FOR_S = 0.06
 
+T = TypeVar("T")
 _revision_of = attrgetter("revision")
 
 
@@ -48,6 +52,11 @@ class Mirror:
         # How far the feed has been read. An index may pull the copy at any moment, so the copy's
         # own revision moves only when every project's changes are shelved, with their graves.
         self._followed = 0
+        # A worker publishes nothing, so it may have one project's graves before another's.
+        commons = homes.runtime.commons
+        self._unburied = Unburied(self.copy, commons.rows) if commons else None
+        # Up to which revision every deletion has its grave; or has that, or is unburied.
+        self._buried = self._sorted = FROM_THE_START
         self._loading = asyncio.Lock()
         # The store keeps a table's feed once it has been asked.
         homes.changes(Server, homes.local.revision)
@@ -72,8 +81,12 @@ class Mirror:
         With a query, only what that may list.
         """
         began_at = await self.sync(since)
+        if began_at is None:
+            return False
+        if query and query.with_deleted and query.project_id and self._unburied:
+            return await self._catch_up_with_graves(query.project_id, self._unburied)
         project_id = query.project_id if query and not query.with_deleted else None
-        if began_at is None or not await self.catch_up(project_id):
+        if not await self.catch_up(project_id):
             return False
         if project_id is None:
             self.index.hold(self.copy, max(self.copy.as_of, began_at))
@@ -109,10 +122,33 @@ class Mirror:
             self._shelve(self._waiting.pop(project_id, {}).values(), ())
             return True
         async with self._loading:
-            graves = await self._read_graves(self.copy.revision)
+            graves = await self._read_deletions(self._buried, deletions.grave_of)
             if is_following := self._follow_feed():
                 self._shelve_all(graves)
             return is_following
+
+    async def _catch_up_with_graves(self, project_id: str, unburied: Unburied) -> bool:
+        async with self._loading:
+            if not (self._follow_feed() or await self._load()):
+                return False
+            newer = await self._read_deletions(self._sorted, lambda deletion: deletion)
+            if not self._follow_feed():
+                return False
+            self._note_losses(len(newer))
+            unburied.add(newer)
+            self._sorted = self._followed
+            self._shelve(self._waiting.pop(project_id, {}).values(), ())
+            self._shelve((), unburied.take(project_id))
+            return True
+
+    def _note_losses(self, deletions_read: int) -> None:
+        if deletions_read >= deletions.MAX_KEPT:
+            self.copy.lose(EVERY_PROJECT, deletions.forgotten_revision(self._homes.local))
+
+    def _note_buried(self, revision: int) -> None:
+        self._buried = self._sorted = revision
+        if self._unburied:
+            self._unburied.clear()
 
     def _follow_feed(self) -> bool:
         copy, waiting, head_of = self.copy, self._waiting, rows.head_of
@@ -132,17 +168,17 @@ class Mirror:
 
     def _shelve_all(self, graves: list[Grave]) -> None:
         copy, since = self.copy, self.copy.revision
-        if since == self._followed:
+        if since == self._buried == self._followed:
             return
         changes = [change for waiting in self._waiting.values() for change in waiting.values()]
-        if len(graves) >= deletions.MAX_KEPT:
-            copy.lose(EVERY_PROJECT, deletions.forgotten_revision(self._homes.local))
+        self._note_losses(len(graves))
         was_touched = next(reversed(copy.rows.values()), b"")[rows.REVISION] > since.to_bytes(8)
         self._shelve(sorted(changes, key=_revision_of), graves)
         if was_touched:
             copy.sort_from(since + 1)
         self._waiting.clear()
         copy.revision = self._followed
+        self._note_buried(self._followed)
 
     def _shelve(self, changes: Iterable[StoredChange], graves: Sequence[Grave]) -> None:
         copy, packed, gone = self.copy, [], []
@@ -157,17 +193,17 @@ class Mirror:
             digest = 0 if self._homes.is_worker else copy.digest_after(put, gone)
             self.index.change(copy, put, gone, copy.revision, digest, graves)
 
-    async def _read_graves(self, revision: int) -> list[Grave]:
+    async def _read_deletions(self, revision: int, make: Callable[[Deletion], T]) -> list[T]:
         """Oldest first, up to the moment at which it returns."""
-        local, graves = self._homes.local, list[Grave]()
+        local, made = self._homes.local, list[T]()
         while revision != local.revision:
-            after, revision, newer = revision, local.revision, list[Grave]()
+            after, revision, newer = revision, local.revision, list[T]()
             for deletion in deletions.recorded_after(local, after):
-                newer.append(deletions.grave_of(deletion))
+                newer.append(make(deletion))
                 if len(newer) % LOAD_ROWS_PER_TURN == 0:
                     await asyncio.sleep(0)
-            graves += reversed(newer)
-        return graves
+            made += reversed(newer)
+        return made
 
     async def _load(self) -> bool:
         """Read the tables in turns, and then the changes that were made meanwhile."""
@@ -185,7 +221,9 @@ class Mirror:
             if cursor is None:
                 break
             await asyncio.sleep(0)
-        graves = await self._read_graves(FROM_THE_START)
+        graves: list[Grave] = []
+        if not self._unburied:
+            graves = await self._read_deletions(FROM_THE_START, deletions.grave_of)
         if (changes := homes.stored_changes(Server, revision)) is None:
             return False
         for change in changes:
@@ -198,5 +236,6 @@ class Mirror:
         self.index.install(self.copy, whole)
         self.copy.sort_from(0)
         self._waiting.clear()
+        self._note_buried(FROM_THE_START if self._unburied else local.revision)
         self._is_loaded, self._followed = True, local.revision
         return True

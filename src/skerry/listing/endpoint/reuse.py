@@ -2,7 +2,8 @@
 
 An answer is reused with the time at which it was asked for, so a page states its true age. The
 site's own rows and the endpoint's forwarded writes are never part of it: each page adds them anew.
-When it is asked for again, the index sends the rows only if they have changed.
+When it is asked for again, the index sends the rows only if they have changed. The workers of
+one node share their answers, and their renderings of the site's own rows.
 """
 
 import asyncio
@@ -10,11 +11,12 @@ import math
 from dataclasses import dataclass
 from operator import attrgetter
 
+import msgspec
 from msgspec.structs import replace
 
 from skerry.listing.copies.renderings import Renderings
-from skerry.listing.endpoint.asking import LAST_S, Answered, Indexes, Patience
-from skerry.listing.protocol import PAGE, PageRequest
+from skerry.listing.endpoint.asking import LAST_S, Answered, Asked, Indexes, Patience
+from skerry.listing.protocol import PAGE, Answer, PageRequest
 from skerry.listing.query import BOUND_MS, ListQuery, Rendered, Showing
 from skerry.listing.rows import Row
 from skerry.net.channel import encode
@@ -28,11 +30,14 @@ REUSE_UNTIL_MS = 1200
 REUSE_AT_LEAST_S = 0.1
 KEEP_UNUSED_S = 10.0
 MAX_ANSWER_BYTES = 32 << 20
+# A larger one is unpacked only in its turn.
+MAX_COMMON_ANSWER_BYTES = 256 << 10
 # So that an answer outlasts the next few forwarded writes, each of which can take a row out of it.
 SPARE_ROWS = 16
 
 # It has the token, as an index may refuse one that this site accepts.
 _key_of = attrgetter("token", "query", "part", "without_site", "style", "wants_row_ages")
+_decode_common = msgspec.msgpack.Decoder(tuple[float, PageRequest, Answer, float]).decode
 
 
 @dataclass(slots=True)
@@ -44,9 +49,8 @@ class _Shared:
     held: Answered | None
     size_bytes: int = 0
 
-    def covers(self, request: PageRequest) -> bool:
-        asked = self.request
-        return request.count <= asked.count and set(request.about_sites) <= set(asked.about_sites)
+    def serves(self, request: PageRequest, now: float) -> bool:
+        return now < self.good_until and _covers(self.request, request)
 
 
 class Reuse:
@@ -73,7 +77,9 @@ class Reuse:
         return self._pages >= (1 if self._runtime.charges.paced else pages)
 
     def render(self, rows: list[Row], showing: Showing, query: ListQuery) -> list[Rendered]:
-        self._renderings = self._renderings or Renderings(showing.styles)
+        if self._renderings is None:
+            commons = self._runtime.commons
+            self._renderings = Renderings(showing.styles, commons.rows if commons else None)
         return self._renderings.of(rows, showing.style, query)
 
     async def ask(self, request: PageRequest, patience: Patience) -> Answered | None:
@@ -81,7 +87,9 @@ class Reuse:
             return await self._indexes.ask(PAGE, request, request.part, patience)
         key = _key_of(request)
         shared, now = self._answers.get(key), self._clock.monotonic()
-        if shared and now < shared.good_until and shared.covers(request):
+        if not (shared and shared.serves(request, now)):
+            shared = self._from_another_worker(key, request, shared) or shared
+        if shared and shared.serves(request, now):
             self._runtime.counts["listing_answers_reused"] += 1
         else:
             held = shared.held if shared else None
@@ -113,8 +121,29 @@ class Reuse:
         shared.outcome.set_result(answered)
         if answered and self._answers.get(key) is shared:
             shared.good_until = max(self._clock.monotonic() + REUSE_AT_LEAST_S, _young(answered))
-            shared.held = answered
+            shared.held = answered = _with_rows(answered, shared.held)
             self._keep(key, shared)
+            is_plain = answered.size_bytes <= MAX_COMMON_ANSWER_BYTES and not answered.others
+            if is_plain and (commons := self._runtime.commons):
+                told = shared.good_until, request, answered.answer, answered.copy.asked_at
+                commons.answers.put(encode(key), encode(told))
+
+    def _from_another_worker(
+        self, key: object, request: PageRequest, own: _Shared | None
+    ) -> _Shared | None:
+        """They have one clock, so its times hold here."""
+        if not ((commons := self._runtime.commons) and (told := commons.answers.get(encode(key)))):
+            return None
+        good_until, asked, answer, asked_at = _decode_common(told)
+        shared = _Shared(asked, asyncio.get_running_loop().create_future(), good_until, None)
+        if not shared.serves(request, self._clock.monotonic()):
+            return None
+        shared.held = self._indexes.unpack(
+            Asked(answer, asked_at), asked, own.held if own else None
+        )
+        shared.outcome.set_result(shared.held)
+        self._keep(key, shared)
+        return shared
 
     def _keep(self, key: object, shared: _Shared) -> None:
         self._forget(key)
@@ -139,6 +168,19 @@ class Reuse:
                 self._forget(key)
         self.is_busy, self._answers, self._size_bytes = False, {}, 0
         self._renderings = None
+
+
+def _with_rows(answered: Answered, held: Answered | None) -> Answered:
+    """As if the index had sent them again, for the workers that lack them."""
+    answer = answered.answer
+    if not (held and answer.digest and answer.digest == held.answer.digest):
+        return answered
+    whole = replace(answer, servers=held.answer.servers, is_rendered=held.answer.is_rendered)
+    return answered._replace(answer=whole)
+
+
+def _covers(asked: PageRequest, request: PageRequest) -> bool:
+    return request.count <= asked.count and set(request.about_sites) <= set(asked.about_sites)
 
 
 def _young(answered: Answered) -> float:

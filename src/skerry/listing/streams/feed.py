@@ -24,6 +24,8 @@ from skerry.runtime.errors import Overloaded
 READ_HOSTS_EVERY_S = 2.0
 # In a round. Pushing more stops a leader for over a millisecond, while its commits wait.
 BUSY_CHANGES = 200
+# A busy site shelves its changes about so many at a time, but no more often than this.
+STEP_CHANGES, MIN_STEP_S = 300, 0.02
 
 
 class Feed:
@@ -52,17 +54,28 @@ class Feed:
         return reply
 
     async def _run(self, part: IndexPart) -> None:
-        copy = self._mirror.copy
+        copy, revision = self._mirror.copy, self._mirror.copy.revision
         while self._publisher.has_subscribers(part):
-            is_fresh, revision = False, copy.revision
+            is_fresh = False
             with suppress(Overloaded):
                 is_fresh = await self._mirror.refresh(since=-math.inf)
             now, self._changes = self._clock.monotonic(), copy.revision - revision
+            revision = copy.revision
             is_due = now > self._hosts_read_at + READ_HOSTS_EVERY_S
             if is_due and copy.revision != self._hosts_revision:
                 copy.hosts = self._mirror.read_hosts()
                 self._hosts_read_at, self._hosts_revision = now, copy.revision
             self._marks.read(copy)
             self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [], part)
-            await asyncio.sleep(rounds.until_next(self._beat_at[part], self._clock.monotonic()))
+            await self._keep_up(rounds.until_next(self._beat_at[part], self._clock.monotonic()))
         del self._beat_at[part]
+
+    async def _keep_up(self, span_s: float) -> None:
+        """A whole round's changes at once would stop the replica for tens of milliseconds."""
+        ends_at = self._clock.monotonic() + span_s
+        step_s = max(rounds.ROUND_S * STEP_CHANGES / max(self._changes, 1), MIN_STEP_S)
+        while span_s > 1.5 * step_s:
+            await asyncio.sleep(step_s)
+            await self._mirror.catch_up()
+            span_s = ends_at - self._clock.monotonic()
+        await asyncio.sleep(span_s)

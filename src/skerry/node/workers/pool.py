@@ -7,17 +7,20 @@ and not by how late it runs, since more processes cannot help a machine that has
 import asyncio
 import logging
 import math
+from contextlib import AbstractContextManager, ExitStack
 from typing import Protocol
 
 from skerry.api.messages import Request, Respond
 from skerry.api.server import DRAIN_TIMEOUT_S
 from skerry.listing.endpoint.forwarded import Note
 from skerry.net.topology import Group
+from skerry.node.tuning import HUGE_PAGES_EVERY_S
 from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
 from skerry.node.workers.seat import Child, Seat
 from skerry.node.workers.worker import WORKERS_PATHS, Door
 from skerry.runtime.charges import ROOM_SHARED
+from skerry.runtime.commons import Commons
 from skerry.runtime.workers import Workers
 from skerry.store.lending import Lender
 from skerry.store.replica import Replica
@@ -27,6 +30,8 @@ REVIEW_EVERY_S = 0.5
 REQUESTS_A_LOOK = 100
 # Shares of one core. Past the first, a node's queue begins to show in its answers.
 BUSY_SHARE = 0.6
+# A node that is this full cannot tell how much more is waiting, so it goes by its clients' number.
+SURGE_SHARE, SURGE_S, SURGE_CONNECTIONS, CONNECTIONS_A_WORKER = 0.8, 0.15, 150, 32
 # Each worker repeats every change and makes its node's batches smaller, so few and full is cheaper.
 # One that paces a large project stays at ROOM_SHARED, and that must still call for another.
 FULL_SHARE = ROOM_SHARED - 0.02
@@ -51,6 +56,12 @@ class Spawner(Protocol):
     def cpu_s(self) -> float:
         """Of the node's event loop."""
 
+    def use_huge_pages(self) -> None:
+        """For the node's own memory. It runs in another thread."""
+
+    def sharing(self) -> AbstractContextManager[Commons]:
+        """Fresh memory, for the node and the workers that start meanwhile. Raises OSError."""
+
     async def start(self) -> Child:
         """Raises OSError."""
 
@@ -66,8 +77,11 @@ class Pool:
         self._lender = Lender(runtime.clock, node.homes.replica)
         self._tasks = Workers(lambda work: runtime.spawn(work, "serve workers"))
         self._requests, self._looked = 0, (self._now(), spawner.cpu_s())
+        self._glanced = self._looked
         self._needed_at = self._start_at = -math.inf
         self._pause_s = 0.0
+        self._commons: Commons | None = None
+        self._sharing = ExitStack()
         self._is_reviewing = self._is_closed = False
         node.listing.forwarded.on_added = lambda note: self._share_note(None, note)
         node.homes.topology.watch(self._tell_of)
@@ -115,22 +129,42 @@ class Pool:
             seat.child.kill()
 
     def _look(self) -> None:
-        now, (then, cpu_then_s), self._requests = self._now(), self._looked, 0
-        if now - then >= REVIEW_EVERY_S:
-            self._looked = now, (cpu_s := self._spawner.cpu_s())
-            if not self.wanted and (cpu_s - cpu_then_s) / (now - then) > BUSY_SHARE:
-                self.want(2)
+        now, cpu_s, self._requests = self._now(), self._spawner.cpu_s(), 0
+        if (span_s := now - self._glanced[0]) >= SURGE_S:
+            share, self._glanced = (cpu_s - self._glanced[1]) / span_s, (now, cpu_s)
+            connections = self._door.count_active()
+            if not self.wanted and share > SURGE_SHARE and connections >= SURGE_CONNECTIONS:
+                self._call_for(connections // CONNECTIONS_A_WORKER)
+        if (span_s := now - self._looked[0]) >= REVIEW_EVERY_S:
+            share, self._looked = (cpu_s - self._looked[1]) / span_s, (now, cpu_s)
+            if not self.wanted and share > BUSY_SHARE:
+                self._call_for(2)
+        self._relieve()
+
+    def _call_for(self, count: int) -> None:
+        self.want(count)
+        if self.wanted:
+            self._node.homes.rpc.admission.expect_relief()
 
     async def _review_while_needed(self) -> None:
+        tuned_at = self._now()
         while self.wanted or self.seats:
             serving = [seat for seat in self.seats if seat.takes_clients]
             self._end_the_silent()
             self._resize(serving)
+            self._relieve()
             self._spread(serving)
             await self._staff()
+            if self._now() - tuned_at > HUGE_PAGES_EVERY_S:
+                tuned_at = self._now()
+                self._runtime.spawn(self._tune(), "use huge pages")
             await asyncio.sleep(REVIEW_EVERY_S)
         self._door.shed(0)
-        self._is_reviewing = False
+        self._sharing.close()
+        self._is_reviewing, self._commons = False, None
+
+    async def _tune(self) -> None:
+        await self._runtime.offload(self._spawner.use_huge_pages)
 
     def _end_the_silent(self) -> None:
         for seat in self.seats:
@@ -152,10 +186,12 @@ class Pool:
         elif self._now() - self._needed_at > (SPARE_FOR_S if enough else QUIET_FOR_S):
             self.want(enough)
 
+    def _relieve(self) -> None:
+        is_relieved = any(seat.takes_clients and seat.silent_reviews <= 1 for seat in self.seats)
+        self._door.shed(math.inf if is_relieved else 0)
+
     def _spread(self, serving: list[Seat]) -> None:
         """A client that is told "Connection: close" comes back, and `choose` places it anew."""
-        is_relieved = any(seat.silent_reviews <= 1 for seat in serving)
-        self._door.shed(math.inf if is_relieved else 0)
         mean = sum(seat.cpu_share for seat in serving) / (len(serving) or 1)
         for seat in serving:
             if (excess := seat.cpu_share - mean) > UNEVEN_SHARE:
@@ -176,6 +212,7 @@ class Pool:
             if self._now() < self._start_at or self._is_closed:
                 return
             try:
+                self._commons = self._commons or self._share_memory()
                 child = await self._spawner.start()
             except OSError as error:
                 log.warning("cannot start an API worker: %s", error)
@@ -187,6 +224,9 @@ class Pool:
             if directory := self._node.monitoring.trail.directory:
                 seat.line.send(messages.AuditIn(str(directory)))
             self.seats.append(seat)
+
+    def _share_memory(self) -> Commons:
+        return self._sharing.enter_context(self._spawner.sharing())
 
     def _forget(self, seat: Seat) -> None:
         self.seats.remove(seat)

@@ -11,13 +11,16 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from mmap import mmap
 from pathlib import Path
 from typing import cast
 
 from skerry.node.care.https import HttpsKeys
+from skerry.node.tuning import use_huge_pages
 from skerry.node.version import VERSION
+from skerry.runtime.commons import COMMONS_BYTES, Commons
 
 # A replica that leads is itself full by the time that this many are.
 MOST_WORKERS = 6
@@ -97,6 +100,7 @@ class WorkerProcess(SocketPipe):
 
 class ProcessSpawner:
     cpu_s = staticmethod(time.thread_time)
+    use_huge_pages = staticmethod(use_huge_pages)
 
     def __init__(self, base_url: str, log_level: str) -> None:
         self._arguments = [VERSION, str(os.getpid()), base_url, log_level]
@@ -104,13 +108,19 @@ class ProcessSpawner:
     def most_workers(self) -> int:
         return int(min(len(os.sched_getaffinity(0)), _allowed_cores(), MOST_WORKERS + 1)) - 1
 
+    @contextmanager
+    def sharing(self) -> Iterator[Commons]:
+        with open(os.memfd_create("skerry-commons"), "r+b", buffering=0) as memory:
+            self._commons = memory.fileno()
+            yield Commons(mmap(self._commons, memory.truncate(COMMONS_BYTES)))
+
     async def start(self) -> WorkerProcess:
         line, their_line = socket.socketpair()
         with their_line, line:
             line.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LINE_BUFFER_BYTES)
             clients, their_clients = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with their_clients:
-                theirs = their_line.fileno(), their_clients.fileno()
+                theirs = their_line.fileno(), their_clients.fileno(), self._commons
                 command = [sys.executable, "-P", "-m", __package__, *self._arguments]
                 process = subprocess.Popen(
                     [*command, *map(str, theirs)], stdin=subprocess.DEVNULL, pass_fds=theirs

@@ -10,6 +10,7 @@ import ssl
 import sys
 import time
 from contextlib import suppress
+from mmap import mmap
 from pathlib import Path
 
 import uvloop
@@ -17,12 +18,13 @@ import uvloop
 from skerry.api.server import HttpServer
 from skerry.node.care.https import context_from
 from skerry.node.logs import log_as
-from skerry.node.tuning import tune_memory
+from skerry.node.tuning import HUGE_PAGES_EVERY_S, tune_memory, use_huge_pages
 from skerry.node.version import VERSION
 from skerry.node.workers.processes import MAX_NEWS_BYTES, NO_NEWS, SocketPipe
 from skerry.node.workers.worker import Worker
 from skerry.runtime import real_runtime
 from skerry.runtime.charges import start_sampling
+from skerry.runtime.commons import Commons
 
 # When the machine is short of cores or memory, its replica comes first.
 NICENESS = 2
@@ -37,17 +39,19 @@ def run(version: str, base_url: str, log_level: str, *descriptors: str) -> None:
     with suppress(OSError):
         Path("/proc/self/oom_score_adj").write_text(OOM_SCORE)
     tune_memory()
-    line, clients = (socket.socket(fileno=int(number)) for number in descriptors)
-    uvloop.run(_serve(line, clients, base_url, log_level))
+    *sockets, memory = map(int, descriptors)
+    line, clients = (socket.socket(fileno=number) for number in sockets)
+    uvloop.run(_serve(line, clients, Commons(mmap(memory, 0)), base_url, log_level))
 
 
 async def _serve(
-    line: socket.socket, clients: socket.socket, base_url: str, log_level: str
+    line: socket.socket, clients: socket.socket, commons: Commons, base_url: str, log_level: str
 ) -> None:
     loop = asyncio.get_running_loop()
     _, pipe = await loop.connect_accepted_socket(SocketPipe, line)
     log_as("worker", log_level)
     runtime = real_runtime()
+    runtime.commons = commons
     worker = Worker(runtime, pipe, time.process_time, lambda: os._exit(0))
     server = HttpServer(worker.handle, base_url, None, lambda sent: worker.api.project_of(sent))
     # A service manager signals all of a node's processes at once.
@@ -69,12 +73,15 @@ async def _serve(
     def before_serving(node: str) -> None:
         log_as(f"{node}/worker-{os.getpid()}", log_level)
         gc.freeze()
+        gc.enable()
         start_sampling(runtime.charges)
         clients.setblocking(False)
         loop.add_reader(clients, take_clients)
 
     await worker.start(server, before_serving)
-    await asyncio.Event().wait()
+    while True:
+        await asyncio.sleep(HUGE_PAGES_EVERY_S)
+        await runtime.offload(use_huge_pages)
 
 
 def _context_or_exit(packed: bytes) -> ssl.SSLContext:

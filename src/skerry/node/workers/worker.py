@@ -99,6 +99,7 @@ class Worker:
         self.api.may_glance = lambda: self._replica.has_standing
         self.services.listing.forwarded.on_added = self._share_note
         self.services.monitoring.trail.hand_on = self._share_entry
+        rpc.admission.expect_relief()
         before_serving(welcome.identity.name)
         self._door = door
         for message in self._early:
