@@ -4,7 +4,7 @@
 directly. Each host gets a second VXLAN link for such a network, with a fixed entry for every far port. This replaces the rule that [a network has one site](tenant-networks.md#one-site-for-a-network).
 
 **Result.** Real guests of two tenants with the same subnet each reach their own at another site, by a remote-group rule, and `openstack` launches on one network at two sites. A launch within a site's blocks
-makes no WAN round trip, and a plain launch runs none of this. A site's first launch on a network with no hint still waits for the region.
+makes no WAN round trip, and a plain launch reads and writes nothing more. A site's first launch on a network with no hint still waits for the region.
 
 ## The problem
 
@@ -28,6 +28,18 @@ that it has forgotten, which fences those that are still on their way.
 A restore can bring back a deleted port whose address has since gone to another site. The site drops such a port when it first hears from the region, and gives it to no server before that. If a region loses its deposits, each site's word replaces its records.
 A site that was restored too is believed only about the addresses that its ports have, and only where no sound site claims them.
 
+### The size of a first block
+
+The first guess was generous, so that a cut site would last longer. But the first fifteen sites then held nearly all of a /24, and each later one asked all of them at once. The table has the slowest of 40 launches, sent at once at 40 simulated sites of four regions, in
+three waves 3 s apart. It is one run of each, in simulated seconds, and the changes were not measured apart.
+
+| Spare addresses, and whom a search asks | /16 | /24 | /25, which the third wave nearly fills |
+|---|---|---|---|
+| 16, or a quarter of what is free; every holder | 0.58, 0, 0 | 4.1, 4.8, 3.0 | 3.9, 3.7, and 7.0 with two 503s |
+| 4, or an eighth; two large holders, then all. Chosen. | 0.65, 0, 0 | 0.37, 0, 0 | 4.2, 3.8, 2.9 |
+
+A subnet is called full only when each holder has twice shown the same blocks, no idle address and the same newest port. One reading would not do, as an address can be freed at a site that has answered and another taken at one that has yet to.
+
 ## Between hosts
 
 | Option | Why not, or why |
@@ -40,6 +52,9 @@ The link has its own UDP port, as two links on one port cannot share an id. The 
 machine's kernel has no WireGuard, and keys for every pair of hosts would be a mechanism of their own.
 
 The first test across sites failed for routed packets only. The rule that rewrites a router's MAC address named just the site's own link.
+
+With 10,000 scattered far members, one more took the guard 8.6 s. Of that, 7 s went on replacing a set of intervals, and a plain hash set for single addresses brought the whole to 1.6 s. No longer decoding every link's entries with pyroute2 brought it to 0.5 s.
+Each change still sends a host all its filters, which is 1 MB at that size.
 
 ## Far ports and members
 
@@ -54,3 +69,8 @@ for longer than the lapse would mend that, but would add a row to every plain de
 ## What it cost
 
 A cut site used to list a network's ports, as it had them all. It now cannot tell whether another site has made one, so that list gets 503 unless the caller sends `freshness=true`.
+
+## A frozen region
+
+A site's door used to name its leader for `PREPARE` and `RECALL`, and a far caller reaches that leader through a node of the site's region. With that region frozen, a port at the site got 503 through each of three endpoints, though the project's
+own region was sound. The door now passes all such calls on.

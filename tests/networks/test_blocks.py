@@ -10,7 +10,7 @@ from skerry.networks.blocks import spans
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
-from tests.networks.neutron import address_of, on
+from tests.networks.neutron import address_of, on, path_of
 from tests.networks.test_restores import lose_every_deposit as lose_every_deposit
 
 NEAR, FAR = "site-002", "site-004"
@@ -64,6 +64,19 @@ def test_sites_that_race_for_a_subnet_use_all_of_it_once(fleet, neutron):
     sent = [ask(neutron, network, site) for site in fleet.sites]
     assert sorted(each.result().status for each in sent) == [201, 409, 409, 409]
     assert given(neutron, network) == ALL_OF_SMALL
+
+
+def test_clients_that_together_fit_into_a_subnet_never_find_it_full(fleet, neutron):
+    network, choose, made = neutron.network(cidr="192.168.1.0/29"), random.Random(0).choice, 0
+    calls = [ask(neutron, network, choose(fleet.sites)) for _ in range(5)]
+    while made < 150:
+        fleet.world.run_until(lambda: any(call.done for call in calls))
+        calls.remove(call := next(call for call in calls if call.done))
+        if (reply := call.result()).status == 204:
+            calls.append(ask(neutron, network, choose(fleet.sites)))
+        else:
+            port, made = reply.expect(201).json["port"], made + 1
+            calls.append(neutron.client.begin("DELETE", path_of("port", port)))
 
 
 def test_a_named_address_comes_from_the_site_that_has_it_idle(fleet, neutron):

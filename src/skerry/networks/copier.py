@@ -193,7 +193,7 @@ class Copier:
             await self._exchange(project_id, asked.heir)
         return _holding(homes.local, project_id, kind)
 
-    async def _recall_blocks(self, _: Identity, asked: BlockRecall) -> bool:
+    async def _recall_blocks(self, _: Identity, asked: BlockRecall) -> protocol.Full | None:
         await self._admit(asked.heir.token, asked.project_id)
         return await self._seeker.give(asked)
 

@@ -96,6 +96,13 @@ class BlockRecall(Struct, frozen=True):
     heir: BlockWant
 
 
+class Full(Struct, frozen=True):
+    """A site uses all that it has. Two equal readings show that it did so in between too."""
+
+    version: int
+    newest_port_id: str
+
+
 class Statement(Struct, frozen=True):
     """A site's Join as it would have it, except for `granted`."""
 
@@ -119,7 +126,7 @@ class Standing(Struct, frozen=True):
     peers: tuple[str, ...]
     # Those of `low` of which it got none.
     spent: tuple[str, ...]
-    # If too few addresses were free: the sites that have any, each with its blocks' version.
+    # If too few addresses were free: the version of each holder's blocks, from the largest down.
     holders: dict[str, int] | None
 
 
@@ -153,7 +160,7 @@ PREPARE = Method[tuple[str, Readiness], str | None](
 # It gives the id of a server or port that uses one of the items.
 FIND_HOLDER = Method[Inquiry, str | None]("networks.find_holder", Inquiry, str | None)
 RECALL = Method[Recall, Holding]("networks.recall", Recall, Holding)
-# It says whether the site had any that are idle.
-RECALL_BLOCKS = Method[BlockRecall, bool]("networks.recall_blocks", BlockRecall, bool)
+# It gives None if the site had any that are idle.
+RECALL_BLOCKS = Method[BlockRecall, Full | None]("networks.recall_blocks", BlockRecall, Full | None)
 # At a site's leader, from its own nodes: join this project.
 JOIN = Method[str, None]("networks.join", str, None)

@@ -48,6 +48,8 @@ _TUNNELS, _LEGS, _OUTSIDES = (
 
 # Each with its tap's name, which ends in a hash of its key.
 _Slots = dict[int, tuple[str, Port]]
+# By group: the tests of which a member passes one. Each has a gap for `saddr` or `daddr`.
+_Remotes = dict[str, list[str]]
 
 
 def zones_for(filters: Filters, old: dict[int, int]) -> dict[int, int]:
@@ -188,16 +190,20 @@ def _by_prefix(end: str, test: str, prefix: str) -> str:
 def _ip_table(
     slots: _Slots, filters: Filters, numbers: dict[str, int], zones: dict[int, int]
 ) -> Iterator[str]:
+    remotes = {name: _tests_of(filters.groups[name], number) for name, number in numbers.items()}
     for name, number in numbers.items():
         group = filters.groups[name]
         elements = _elements(f"{nic.address} . {nic.mac}" for nic in group.members)
         yield f"set members_{number} {{ type ipv4_addr . ether_addr; {elements} }}"
         elements = _elements(_senders(group))
         yield f"set senders_{number} {{ type devgroup . ipv4_addr; flags interval; {elements} }}"
+        # The kernel takes seconds to replace a set of intervals that has thousands.
+        elements = _elements(f"{at} . {p[:-3]}" for at, p in group.far_senders if p.endswith("/32"))
+        yield f"set far_{number} {{ type devgroup . ipv4_addr; {elements} }}"
         for way in _WAYS:
-            yield _chain(f"{way}_{number}", *_allowing(group.rules, way, numbers))
+            yield _chain(f"{way}_{number}", *_allowing(group.rules, way, remotes))
         inward = (rule for rule in group.rules if rule.direction == "ingress")
-        matches = (match for rule in inward for match in _matches(rule, "ingress", numbers))
+        matches = (match for rule in inward for match in _matches(rule, "ingress", remotes))
         yield _chain(f"unasked_{number}", *(f"{match} goto pass" for match in matches))
     for slot, (tap, port) in slots.items():
         signature = int(tap[-8:], 16) | 1
@@ -241,26 +247,33 @@ def _ip_table(
     )
 
 
+def _tests_of(group: SecurityGroup, number: int) -> list[str]:
+    tests = ["ip {0} . ether {0} @members", "iifgroup . ip {0} @senders"]
+    tests += ["iifgroup . ip {0} @far"] * bool(group.far_senders)
+    return [f"{test}_{number}" for test in tests]
+
+
 def _senders(group: SecurityGroup) -> Iterator[str]:
     prefixes: dict[int, list[str]] = {}
-    for domain, prefix in (*group.senders, *group.far_senders):
+    ranges = (each for each in group.far_senders if not each[1].endswith("/32"))
+    for domain, prefix in (*group.senders, *ranges):
         prefixes.setdefault(domain, []).append(prefix)
     return (f"{domain} . {each}" for domain in prefixes for each in collapsed(prefixes[domain]))
 
 
-def _allowing(rules: Iterable[Rule], way: Direction, numbers: dict[str, int]) -> Iterator[str]:
+def _allowing(rules: Iterable[Rule], way: Direction, remotes: _Remotes) -> Iterator[str]:
     """For packets that go that way: those of its own rules, and replies to the other way's."""
     verdict = "goto pass" if way == "ingress" else "goto sent"
     # Such as "fragmentation needed", about a connection that the receiver has sent on.
     for has_sent in ("ct direction reply", "ct status seen-reply"):
         yield f"ct state related meta l4proto icmp {has_sent} {verdict}"
     for rule in rules:
-        for match in _matches(rule, way, numbers):
+        for match in _matches(rule, way, remotes):
             direction = "original" if rule.direction == way else "reply"
             yield f"ct direction {direction} {match} {verdict}"
 
 
-def _matches(rule: Rule, way: Direction, numbers: dict[str, int]) -> list[str]:
+def _matches(rule: Rule, way: Direction, remotes: _Remotes) -> list[str]:
     """A packet needs any one of them. There is none if it names a group that is not known."""
     peer, end = "saddr" if way == "ingress" else "daddr", "d" if rule.direction == way else "s"
     match = f"ip {peer} {IPv4Network(rule.prefix or ANYWHERE)}"
@@ -273,12 +286,7 @@ def _matches(rule: Rule, way: Direction, numbers: dict[str, int]) -> list[str]:
         match += f" icmp type {kind}" + f" icmp code {code}" * (code is not None)
     if rule.remote_group is None:
         return [match]
-    if (number := numbers.get(rule.remote_group)) is None:
-        return []
-    return [
-        f"ip {peer} . ether {peer} @members_{number} {match}",
-        f"iifgroup . ip {peer} @senders_{number} {match}",
-    ]
+    return [f"{test.format(peer)} {match}" for test in remotes.get(rule.remote_group, ())]
 
 
 def _elements(items: Iterable[str]) -> str:

@@ -3,10 +3,13 @@
 A frame for an address that the link has not learned is sent to each of those hosts.
 """
 
+import json
 from typing import Any
 
+from msgspec.structs import replace
 from pyroute2 import IPRoute
 
+from skerry.agent.guard.links import run
 from skerry.agent.guard.names import VXLAN_PORT, bridge_of, tunnel_of
 from skerry.models.filters import Segment
 
@@ -20,7 +23,7 @@ class Tunnels:
 
     def match(self, networks: dict[int, Segment], own_end: str | None, links: set[str]) -> None:
         """`links` are those that the host has. `links.connect` plugs in the new ones."""
-        wanted = {vni: (segment, own_end) for vni, segment in networks.items()}
+        wanted = {vni: (replace(segment, far=()), own_end) for vni, segment in networks.items()}
         self._made = {
             vni: made
             for vni, made in self._made.items()
@@ -33,7 +36,7 @@ class Tunnels:
                 if self._made.get(vni) != wanted[vni]:
                     _make_bridge(kernel, vni, segment)
                     index = make_tunnel(kernel, tunnel_of(vni), vni, own_end, vxlan_port=VXLAN_PORT)
-                    _set_peers(kernel, index, segment.peers)
+                    _set_peers(kernel, tunnel_of(vni), index, segment.peers)
                     self._made[vni] = wanted[vni]
 
 
@@ -55,10 +58,10 @@ def make_tunnel(kernel: Any, name: str, vni: int, own_end: str | None, **setting
     return int(kernel.link_lookup(ifname=name)[0])
 
 
-def _set_peers(kernel: Any, index: int, peers: tuple[str, ...]) -> None:
+def _set_peers(kernel: Any, name: str, index: int, peers: tuple[str, ...]) -> None:
     """What it has learned of a host that is no peer any more goes too."""
-    entries = [e for e in kernel.fdb("dump") if e["ifindex"] == index and e.get("dst")]
-    held = {(entry.get("lladdr"), entry.get("dst")) for entry in entries}
+    entries = json.loads(run("bridge", "-json", "fdb", "show", "dev", name))
+    held = {(entry["mac"], entry["dst"]) for entry in entries if "dst" in entry}
     for mac, peer in held:
         if peer not in peers:
             kernel.fdb("del", ifindex=index, lladdr=mac, dst=peer)

@@ -5,6 +5,7 @@ It does no I/O, so the simulator and `skerry chaos` both run it.
 
 from collections import Counter, defaultdict
 from collections.abc import Generator, Iterator
+from ipaddress import IPv4Network
 from random import Random
 from typing import Any, NamedTuple
 
@@ -91,11 +92,23 @@ class NetworkTenant:
             },
             "subnet": {"network_id": self._any("network"), **subnet},
             "router": {"external_gateway_info": {"network_id": EXTERNAL_NETWORK}},
-            "port": {"network_id": self._any_network()},
+            "port": {"network_id": self._any_network()} | self._any_place(),
             "floatingip": {"floating_network_id": EXTERNAL_NETWORK}
             | draw.choice(({}, {"port_id": self._any("port")})),
         }
         return Call("POST", path_of(kind), {kind: fields[kind]})
+
+    def _any_place(self) -> Row:
+        """Sites then take addresses from each other, as the subnets are tiny."""
+        draw, subnet = self._random, self._made["subnet"].get(self._any("subnet"))
+        if subnet is None or draw.random() < 0.5:
+            return {}
+        site, address = (
+            draw.choice([*self._site_networks]),
+            str(IPv4Network(subnet["cidr"])[draw.randint(2, 6)]),
+        )
+        place = {"network_id": subnet["network_id"], "availability_zone_hints": [site]}
+        return place | draw.choice(({}, {"fixed_ips": [{"ip_address": address}]}))
 
     def _delete(self) -> Call:
         kind = self._random.choice([*LIMITS, "port"])

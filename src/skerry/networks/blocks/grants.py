@@ -10,10 +10,10 @@ from skerry.networks.blocks import spans
 from skerry.networks.blocks.holding import fitting
 from skerry.networks.protocol import BlockWant, Lack
 
-# A site's first block is this many addresses, or this share of the subnet if that is more.
-FIRST_BLOCK, FIRST_SHARE = 16, 1 / 1024
+# A site's first block has this many to spare, or this share of the subnet if that is more.
+FIRST_BLOCK, FIRST_SHARE = 4, 1 / 1024
 # Beyond its need, a site is granted at most this share of what no site has.
-SPARE_SHARE = 1 / 4
+SPARE_SHARE = 1 / 8
 # A network's hinted sites begin with this share between them. Others must not have to ask those.
 HINTED_SHARE = 1 / 2
 
@@ -37,15 +37,19 @@ class Grants:
             self._set(join, {k: spans.common(join.blocks[k], said.blocks[k]) for k in kept})
 
     def meet(self, want: BlockWant) -> dict[str, int] | None:
-        """If too few are free: the sites that have any, each with the version of its blocks."""
+        """If too few are free: the version of each holder's blocks, from the largest down."""
         known, key = self._before.get(want.site), want.lack.network_id
         if not (known and known.blocks_version == want.version and self._plan.find(Network, key)):
             return None
         if self._grant(want.site, want.lack, want.count, SPARE_SHARE) >= want.count:
             return None
         fit = fitting(self._plan, want.lack)
-        holders = (j for j in self._joins.values() if spans.common(j.blocks.get(key, ()), fit))
-        return {join.site: join.blocks_version for join in holders}
+        held = {
+            site: spans.size(spans.common(join.blocks.get(key, ()), fit))
+            for site, join in self._joins.items()
+        }
+        in_turn = sorted(filter(held.get, held), key=lambda site: -held[site])
+        return {site: self._joins[site].blocks_version for site in in_turn}
 
     def top_up(self, said: Join, subnet_ids: Iterable[str]) -> tuple[str, ...]:
         """Returns those with nothing to spare. With no token, a site joins only by a hint."""

@@ -12,12 +12,14 @@ from skerry.models.plans import Use
 from skerry.networks import protocol, shares
 from skerry.networks.asking import KEEP_S, PAUSE_S, ask_each
 from skerry.networks.blocks import holding, spans
-from skerry.networks.protocol import BlockRecall, BlockWant, Lack, Standing
+from skerry.networks.protocol import BlockRecall, BlockWant, Full, Lack, Standing
 from skerry.runtime import errands
 from skerry.runtime.errors import Conflict, SkerryError, Unavailable
 
 # For so long after a search, a launch with a `max_count` makes do with what the site has.
 SEARCH_LASTS_MS = 2000
+# A search first asks so many of the largest holders, and all of them only if that is not enough.
+ASKED_FIRST, DRAWN_FROM = 2, 12
 
 
 def none_free(lack: Lack) -> Conflict:
@@ -59,45 +61,59 @@ class Seeker:
         self._awaited[key] += 1
         homes.runtime.spawn(self._keep_awhile(key), "keep new addresses")
 
-    async def give(self, asked: BlockRecall) -> bool:
-        """Whether the site had any that are idle."""
+    async def give(self, asked: BlockRecall) -> Full | None:
         homes, project_id, lack = self._homes, asked.project_id, asked.heir.lack
         share = await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports=True))
         is_sure = shares.is_confirmed(homes.local, share) and share.confirmed >= share.turn
         if not is_sure or share.blocks_version != asked.version:
             await self._exchange(project_id, None)
-        if lack.network_id in self._awaited:
-            return True
-        if had_any := await homes.write_now(partial(self._give_back, project_id, asked.heir)):
-            await self._exchange(project_id, asked.heir)
-        return had_any
+        if lack.network_id in self._awaited and self._at_hand(project_id, lack):
+            return None
+        if full := await homes.write_now(partial(self._give_back, project_id, asked.heir)):
+            return full
+        await self._exchange(project_id, asked.heir)
+        return None
 
     async def _search(self, token: str, project_id: str, lack: Lack, requests: int) -> None:
-        """None is free only if no holder had any, and no block moved while they were asked."""
+        """None is free only if every holder was full before and after the region answered."""
         homes, now = self._homes, self._homes.runtime.clock.monotonic
-        in_vain, silent, ends_at = None, list[str](), now() + errands.TIMEOUT_S
+        seen, silent = dict[str, Full | None](), set[str]()
+        ends_at, is_wide = now() + errands.TIMEOUT_S, False
         while not self._is_met(project_id, lack):
             count = (1 if lack.address else lack.most * requests) - self._at_hand(project_id, lack)
             version = shares.share_of(homes.local, project_id).blocks_version
-            want = partial(BlockWant, token, lack, count, homes.site)
+            want = partial(BlockWant, token, lack, max(count, 1), homes.site)
             standing = await self._exchange(project_id, want(version))
             if self._is_met(project_id, lack):
                 return
-            holders, heir = standing.holders, want(standing.join.blocks_version)
-            asked = {s: BlockRecall(project_id, v, heir) for s, v in (holders or {}).items()}
-            asked.pop(homes.site, None)
-            if (holders and silent) or now() > ends_at:
-                raise Unavailable(
-                    f"Cannot tell if {lack.address or 'an address'} is free, as "
-                    f"{some_of(silent or [homes.site, *asked])} may hold it. Nothing was done."
-                )
+            holders = {s: v for s, v in (standing.holders or {}).items() if s != homes.site}
+            if now() > ends_at:
+                raise _may_be_held(lack, [homes.site, *holders])
+            if standing.holders is None:
+                continue
             is_level = shares.share_of(homes.local, project_id).blocks == standing.join.blocks
-            if holders is not None and is_level and (holders == in_vain or not asked):
+            sites, heir = (
+                [s for s in holders if s not in silent],
+                want(standing.join.blocks_version),
+            )
+            chosen = sites if is_wide else self._some_of(sites)
+            asked = {site: BlockRecall(project_id, holders[site], heir) for site in chosen}
+            before, (seen, unheard) = seen, await ask_each(homes, protocol.RECALL_BLOCKS, asked)
+            silent.update(unheard)
+            full = {
+                s for s, f in seen.items() if f and f == before.get(s) and f.version == holders[s]
+            }
+            if is_level and full == holders.keys():
                 raise none_free(lack)
-            had_any, silent = await ask_each(homes, protocol.RECALL_BLOCKS, asked)
-            in_vain = None if any(had_any.values()) else holders
-            if asked and not in_vain:
+            if is_level and full | silent >= holders.keys():
+                raise _may_be_held(lack, sorted(silent))
+            if is_wide and None in seen.values():
                 await asyncio.sleep(PAUSE_S * homes.runtime.random.random())
+            is_wide = True
+
+    def _some_of(self, sites: list[str]) -> list[str]:
+        largest = sites[:DRAWN_FROM]
+        return self._homes.runtime.random.sample(largest, min(ASKED_FIRST, len(largest)))
 
     def _is_met(self, project_id: str, lack: Lack) -> bool:
         """Also if its network or subnets have gone, which the request will then be told."""
@@ -116,7 +132,7 @@ class Seeker:
         held = holding.held_for(shares.share_of(local, project_id), plan, lack)
         return holding.count_idle(local, lack.network_id, held)
 
-    def _give_back(self, project_id: str, heir: BlockWant, tx: Transaction) -> bool:
+    def _give_back(self, project_id: str, heir: BlockWant, tx: Transaction) -> Full | None:
         """Half of what is idle, so that the next site need not ask, or more if that is wanted."""
         self._require_all_known(tx)
         share, key = shares.share_of(tx, project_id), heir.lack.network_id
@@ -125,7 +141,11 @@ class Seeker:
             given = spans.some(idle, max(heir.count, spans.size(idle) // 2))
             left = spans.without(share.blocks[key], given)
             holding.keep_only(tx, project_id, share.blocks | {key: left})
-        return bool(idle) or share.confirmed < share.turn
+        if idle or share.confirmed < share.turn:
+            return None
+        uses = tx.query(Use).where(project_id=project_id, item_id=key)
+        newest = uses.order_by("-holder_id").first()
+        return Full(share.blocks_version, newest.holder_id if newest else "")
 
     async def _keep_awhile(self, network_id: str) -> None:
         await asyncio.sleep(KEEP_S)
@@ -145,6 +165,13 @@ class Seeker:
         await asyncio.sleep(errands.TIMEOUT_S)
         with suppress(SkerryError):
             await self._homes.write_now(leave)
+
+
+def _may_be_held(lack: Lack, sites: list[str]) -> Unavailable:
+    return Unavailable(
+        f"Cannot tell if {lack.address or 'an address'} is free, as {some_of(sites)} may hold it. "
+        "Nothing was done."
+    )
 
 
 def _note_search(project_id: str, network_id: str, tx: Transaction) -> None:
