@@ -85,7 +85,7 @@ def give_up_after_the_nearest_site(site_with_room, search, deadline):
     return site_with_room(search, deadline)
 
 
-@plant("compute.launch.Launches._launch_once", "one key has one effect")
+@plant("compute.launch.Launches.launch_once", "one key has one effect")
 def ignore_the_idempotency_key(launch_once, launches, tx, launch):
     order = replace(launch.order, idempotency_key=None)
     return launch_once(launches, tx, replace(launch, order=order))

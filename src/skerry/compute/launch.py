@@ -101,7 +101,9 @@ class Launches:
         self._tokens, self._quota, self._scheduler = tokens, quota, scheduler
         self._site = homes.site
         self._site_number = homes.topology.group(homes.site).number
-        homes.serve_write(LAUNCH, self._launch_once, any_node)
+
+    def serve(self, homes: Homes) -> None:
+        homes.serve_write(LAUNCH, self.launch_once, any_node)
         homes.serve_write(RECALL, self._recall, any_node)
 
     def _recall(self, tx: Transaction, recall: Recall) -> Launched | None:
@@ -130,7 +132,7 @@ class Launches:
         servers = until_full(found, lambda server: len(encode_record(server)))
         return Launched(seen.server_ids, seen.reservation_id, tuple(servers))
 
-    def _launch_once(self, tx: Transaction, launch: Launch) -> Launched | str:
+    def launch_once(self, tx: Transaction, launch: Launch) -> Launched | str:
         caller = self._tokens.check(launch.token)
         caller.require("member" if launch.order.host is None else "admin")
         check_order(launch.order)

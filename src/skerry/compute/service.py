@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from skerry.compute.agents.blueprints import serve_blueprints
@@ -16,12 +17,15 @@ from skerry.compute.idempotency import keys
 from skerry.compute.idempotency.key_claims import KeyClaims
 from skerry.compute.idempotency.key_life import KeyLife
 from skerry.compute.idempotency.key_passwords import KeyPasswords
-from skerry.compute.launch import Launch, Launches, Recall, recall_at
+from skerry.compute.launch import LAUNCH, Launch, Launches, Recall, recall_at
 from skerry.compute.launching import demands, drivers
 from skerry.compute.launching.placement import Scheduler
 from skerry.compute.launching.siting import MIN_ATTEMPT_S, Siting
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
+from skerry.compute.prepared.finishing import finish_write
+from skerry.compute.prepared.preparer import Preparer
+from skerry.compute.prepared.reports import serve_rehearsals
 from skerry.compute.restores.reconcile import Reconciler
 from skerry.compute.server_groups.affinity import Affinity
 from skerry.compute.servers import actions
@@ -90,8 +94,12 @@ class Compute:
         scheduler = Scheduler(homes.site, Standing(homes.runtime.clock.monotonic))
         books = Books(quota, scheduler)
         gate = AdminGate(homes, tokens)
-        Launches(homes, tokens, quota, scheduler)
-        Actions(homes, tokens, books)
+        Launches(homes, tokens, quota, scheduler).serve(homes)
+        Actions(tokens, books).serve(homes)
+        preparer, finish = Preparer(homes, tokens), partial(finish_write, tokens, books)
+        homes.serve_prepared(LAUNCH, preparer.launch, finish)
+        homes.serve_prepared(actions.ACT, preparer.act, finish)
+        serve_rehearsals(homes, preparer.report)
         sessions = Sessions(homes, tokens, books, Reconciler(books))
         serve_blueprints(homes, tokens)
         FilterFeed(homes)

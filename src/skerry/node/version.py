@@ -1,9 +1,9 @@
 """This release, and which others it can work with."""
 
 import re
-from importlib import metadata
 
-VERSION = metadata.version("skerry")
+from skerry.runtime.release import VERSION as VERSION
+
 # Links carry no version, so the operator's commands keep anything older out of the fleet.
 OLDEST_BESIDE = "0.6.0"
 

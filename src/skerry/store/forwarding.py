@@ -19,6 +19,7 @@ from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.charges import ticket
 from skerry.runtime.errors import OutcomeUnknown, Refused, Unavailable
+from skerry.store.interface import Prepare
 from skerry.store.outcomes import Outcome
 from skerry.store.requests import (
     FORWARD,
@@ -48,7 +49,10 @@ class _Waiting(NamedTuple):
 
 
 class Forwarder:
-    def __init__(self, runtime: Runtime, rpc: Rpc, deadlines: Deadlines) -> None:
+    def __init__(
+        self, runtime: Runtime, rpc: Rpc, deadlines: Deadlines, preparers: dict[str, Prepare]
+    ) -> None:
+        self._preparers = preparers
         self._rpc, self._deadlines, self._counts = rpc, deadlines, runtime.counts
         self._now, self._loop = runtime.clock.monotonic, asyncio.get_running_loop()
         self._calls: dict[Call[Any], None] = {}
@@ -56,16 +60,27 @@ class Forwarder:
         self._gathered: list[_Waiting] = []
         self._leader = ""
         self._alone_until = self._busy_until = -math.inf
-        self._alarm = Alarm(self._send_gathered)
+        self._alarm = Alarm(self._send_paced)
 
     async def forward(
-        self, leader: str, caller: Identity, request: WriteRequest, deadline: float, is_first: bool
+        self,
+        leader: str,
+        caller: Identity,
+        request: WriteRequest,
+        deadline: float,
+        is_first: bool,
+        script: bytes | None,
     ) -> Outcome:
         """One attempt. Any Refused means that this attempt did nothing, and never will."""
         is_plain = len(request.argument) <= MAX_BATCHED_BYTES and request.timeout_s >= MIN_BATCHED_S
-        if not (is_first and is_plain and (self._gathered or self._is_busy())):
+        is_busy = is_first and is_plain and (self._gathered or self._is_busy())
+        if not (is_busy or (script and is_first and is_plain and self._now() >= self._alone_until)):
             return await self._answer_to(self._start_alone(leader, caller, request, deadline))
-        waiting = self._gather(leader, caller, request, deadline)
+        if script is None and (prepare := self._preparers.get(request.name)):
+            script = prepare(caller, request.argument)
+        waiting = self._gather(leader, caller, request, deadline, script or b"")
+        if not is_busy:
+            self._send_gathered()
         self._deadlines.add(waiting, deadline)
         try:
             answer = await waiting
@@ -111,23 +126,29 @@ class Forwarder:
             del self._calls[call]
 
     def _gather(
-        self, leader: str, caller: Identity, request: WriteRequest, deadline: float
+        self, leader: str, caller: Identity, request: WriteRequest, deadline: float, script: bytes
     ) -> asyncio.Future[Outcome | Unanswered]:
         if not self._gathered:
             self._leader = leader
             # A timer rings up to a step after it is due.
             self._alarm.set((now := self._now()) + PACE_S - TIMER_STEP_S, now)
         payer = (turn.project_id, turn.is_delete) if (turn := ticket.get()) else None
-        write = Batched(request, None if caller is self._rpc.identity else caller, payer)
+        write = Batched(
+            request, None if caller is self._rpc.identity else caller, payer, 0.0, script
+        )
         self._gathered.append(_Waiting(write, deadline, answer := self._loop.create_future()))
         if len(self._gathered) >= MAX_BATCH_WRITES:
-            self._send_gathered()
+            self._send_paced()
         return answer
 
     def _take_gathered(self) -> list[_Waiting]:
         self._alarm.set(math.inf, 0.0)
         gathered, self._gathered = self._gathered, []
         return [waiting for waiting in gathered if not waiting.answer.done()]
+
+    def _send_paced(self) -> None:
+        self._unpaced.take()
+        self._send_gathered()
 
     def _send_gathered(self) -> None:
         """In no project's name, or the leader might hold the whole batch to that project's pace."""
@@ -136,7 +157,6 @@ class Forwarder:
     def _send_batch(self) -> None:
         if not (batch := self._take_gathered()):
             return
-        self._unpaced.take()
         if len(batch) >= BUSY_BATCH_WRITES:
             self._busy_until = self._now() + BUSY_FOR_S
         last = max(waiting.deadline for waiting in batch)

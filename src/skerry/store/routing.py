@@ -10,6 +10,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import copy_context
+from functools import partial
 from typing import Generic, NamedTuple, TypeVar, cast
 
 from skerry.net.link_clock import HOP_MARGIN
@@ -31,7 +32,7 @@ from skerry.runtime.errors import (
 )
 from skerry.runtime.timing import spent
 from skerry.store.forwarding import Forwarder
-from skerry.store.interface import Allow, Hold, Lagging, View, Writes
+from skerry.store.interface import Allow, Finish, Hold, Lagging, Prepare, View, Writes
 from skerry.store.outcomes import Outcome, Receipt, TimedOutcome
 from skerry.store.replica import Replica
 from skerry.store.requests import (
@@ -47,6 +48,7 @@ from skerry.store.requests import (
     Unanswered,
     WriteRequest,
 )
+from skerry.store.tables import Transaction
 from skerry.store.transactions import Transactions
 from skerry.store.waiting import fail
 
@@ -111,11 +113,13 @@ class RoutingStore:
         self._writes: dict[str, _Procedure[Callable[[Writes, Identity, bytes], bytes]]] = {}
         self._reads: dict[str, _Procedure[Callable[[View, Identity, bytes], bytes]]] = {}
         self._holds: dict[str, Hold] = {}
+        self._preparers: dict[str, Prepare] = {}
+        self._finishers: dict[str, Finish] = {}
         # Only for homes whose clock disagrees with ours.
         self._stamp_offsets_ms: dict[str, int] = {}
         self._pauses: dict[asyncio.Future[None], None] = {}
         if replica:
-            self._forwarder = Forwarder(runtime, rpc, replica.deadlines)
+            self._forwarder = Forwarder(runtime, rpc, replica.deadlines, self._preparers)
             replica.on_leader_change.append(self._interrupt)
             # Each procedure has its own rule, which is checked where it runs.
             rpc.serve(READ, self._serve_read, lambda _: True)
@@ -133,10 +137,15 @@ class RoutingStore:
     ) -> None:
         self._reads[name] = _Procedure(handler, allow)
 
+    def serve_prepared(self, name: str, prepare: Prepare, finish: Finish) -> None:
+        self._preparers[name], self._finishers[name] = prepare, finish
+
     def hold_results(self, name: str, hold: Hold) -> None:
         self._holds[name] = hold
 
-    async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
+    async def write(
+        self, group: str, name: str, argument: bytes, timeout_s: float, script: bytes | None = None
+    ) -> bytes:
         runtime, rpc, replica, task = self._runtime, self._rpc, self.replica, errand.get()
         deadline = deadline_within(self._clock, min(timeout_s, MAX_TIMEOUT_S))
         for _ in range(MAX_STAMPS):
@@ -150,7 +159,9 @@ class RoutingStore:
             )
             try:
                 if replica and group == rpc.group and not replica.is_unfit:
-                    outcome = await self._write_here(replica, rpc.identity, request, deadline)
+                    outcome = await self._write_here(
+                        replica, rpc.identity, request, deadline, script
+                    )
                 else:
                     outcome = await rpc.call_group(
                         group, WRITE, request, left_s, HEDGE_AFTER_S, has_effects=True
@@ -256,7 +267,9 @@ class RoutingStore:
             errand.set(Errand(deadline))
             ticket.set(payer and Ticket(payer[0], payer[1], now))
             try:
-                return self._submit(transactions, write.caller or follower, write.request, deadline)
+                return self._submit(
+                    transactions, write.caller or follower, write.request, deadline, write.script
+                )
             except Refused:
                 return None
 
@@ -269,18 +282,23 @@ class RoutingStore:
         raise Elsewhere(f"{self._rpc.name} does not lead its group.")
 
     async def _write_here(
-        self, replica: Replica, caller: Identity, request: WriteRequest, deadline: float
+        self,
+        replica: Replica,
+        caller: Identity,
+        request: WriteRequest,
+        deadline: float,
+        script: bytes | None = None,
     ) -> Outcome:
         may_land = False
         while (left_s := deadline - self._now()) > 0:
             try:
                 leader = replica.leader
                 if transactions := replica.transactions:
-                    return await self._run(replica, transactions, caller, request, deadline)
+                    return await self._run(replica, transactions, caller, request, deadline, script)
                 if leader and leader != self._rpc.name:
                     request.timeout_s = left_s
                     return await self._forwarder.forward(
-                        leader, caller, request, deadline, is_first=not may_land
+                        leader, caller, request, deadline, not may_land, script
                     )
                 if replica.is_stranded and not may_land:
                     break
@@ -308,8 +326,9 @@ class RoutingStore:
         caller: Identity,
         request: WriteRequest,
         deadline: float,
+        script: bytes | None,
     ) -> Outcome:
-        outcome = self._submit(transactions, caller, request, deadline)
+        outcome = self._submit(transactions, caller, request, deadline, script)
         replica.deadlines.add(outcome, deadline)
         try:
             return await outcome
@@ -319,10 +338,17 @@ class RoutingStore:
             replica.deadlines.drop(outcome)
 
     def _submit(
-        self, transactions: Transactions, caller: Identity, request: WriteRequest, deadline: float
+        self,
+        transactions: Transactions,
+        caller: Identity,
+        request: WriteRequest,
+        deadline: float,
+        script: bytes | None = None,
     ) -> asyncio.Future[Outcome]:
         # It may run later, from a timer, and is still charged to its own project.
         run, within = self._find(self._writes, request.name, caller), copy_context().run
+        if script and (finish := self._finishers.get(request.name)):
+            run = partial(self._finish_or_run, finish, script, run)
         asker = request.asker
         outcome = transactions.submit(
             lambda tx: within(run, tx, caller, request.argument),
@@ -332,6 +358,24 @@ class RoutingStore:
             Receipt(request.origin, asker, caller.name, request.name) if asker else None,
         )
         return _held(outcome, hold) if (hold := self._holds.get(request.name)) else outcome
+
+    def _finish_or_run(
+        self,
+        finish: Finish,
+        script: bytes,
+        run: Callable[[Writes, Identity, bytes], bytes],
+        tx: Writes,
+        caller: Identity,
+        argument: bytes,
+    ) -> bytes:
+        if tx.was_postponed or tx.has_long_turn:
+            return run(tx, caller, argument)  # A rehearsal takes itself for a first run.
+        if (result := finish(tx, caller, script)) is not None:
+            self._runtime.counts["store_prepared_writes"] += 1
+            return result
+        self._runtime.counts["store_doubted_writes"] += 1
+        cast(Transaction, tx).abort()
+        return run(tx, caller, argument)
 
     async def _pause(self, replica: Replica, until: float) -> None:
         """Sleep, but no longer than until the leader changes."""

@@ -108,12 +108,14 @@ def visible_server(reader: Reader, caller: Caller, server_id: str) -> Server:
 
 
 class Actions:
-    def __init__(self, homes: Homes, tokens: Tokens, books: Books) -> None:
+    def __init__(self, tokens: Tokens, books: Books) -> None:
         self._tokens, self._books = tokens, books
+
+    def serve(self, homes: Homes) -> None:
         homes.serve_read(SHOW, self._show, any_node)
         homes.serve_read(USER_DATA, self._user_data, any_node)
         homes.serve_read(HISTORY, self._history, any_node)
-        homes.serve_write(ACT, self._act, any_node)
+        homes.serve_write(ACT, self.act, any_node)
 
     def _show(self, reader: Reader, about: About) -> Server:
         return visible_server(reader, self._tokens.check(about.token), about.server_id)
@@ -125,7 +127,7 @@ class Actions:
     def _history(self, reader: Reader, about: About) -> list[PastAction]:
         return list(reversed(history.actions_of(reader, self._show(reader, about))))
 
-    def _act(self, tx: Transaction, act: Act) -> Server | None:
+    def act(self, tx: Transaction, act: Act) -> Server | None:
         caller, action = self._tokens.check(act.token), act.action
         server = visible_server(tx, caller, act.server_id)
         _check_rights(caller, server, action)

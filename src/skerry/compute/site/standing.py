@@ -72,9 +72,18 @@ class Standing:
         if failures := host.failed_boots:
             if boots or not may_try or self.is_resting(host):
                 return failures, boots
-        elif not self._contacts.get(host.name, self._not_yet_heard).is_attached:
+            return NO_HANDICAP
+        return self._crowding(host.name, boots)
+
+    def _crowding(self, name: str, boots: int) -> Handicap:
+        if not self._contacts.get(name, self._not_yet_heard).is_attached:
             return 0, boots + 1
         return NO_HANDICAP if boots < MOST_BOOTS else (0, boots + 1 - MOST_BOOTS)
+
+    def is_unhindered(self, name: str) -> bool:
+        """For a host that did not fail its last boot: it is not lost, and has no handicap."""
+        boots = len(self.booting.get(name, ()))
+        return self._crowding(name, boots) == NO_HANDICAP and not self.is_lost(name)
 
     def note_boot(self, tx: Transaction, host: Host, error: str | None) -> None:
         if error is not None:

@@ -44,7 +44,7 @@ def erase_records(tx: Transaction, books: Books, server: Server) -> Server:
     if server.has_setup:
         tx.delete(GuestSetup(server_id=server.id))
     tx.delete(server)
-    deletions.record(tx, server)
+    books.append_deletion(tx, deletions.unnumbered(server))
     return server
 
 

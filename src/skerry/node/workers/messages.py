@@ -49,6 +49,7 @@ class Write(Question):
     name: str
     argument: bytes
     asker: Asker | None = None
+    script: bytes = b""
 
 
 class Read(Question):

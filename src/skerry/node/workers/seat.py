@@ -160,7 +160,9 @@ class Seat:
         rpc = self._node.homes.rpc
         reply: Awaitable[msgspec.Raw]
         if isinstance(asked, messages.Write):
-            return await self._node.store.write(asked.group, asked.name, asked.argument, left_s)
+            return await self._node.store.write(
+                asked.group, asked.name, asked.argument, left_s, asked.script
+            )
         if isinstance(asked, messages.Read):
             return await self._node.store.read(asked.group, asked.name, asked.argument, left_s)
         if isinstance(asked, messages.Call):

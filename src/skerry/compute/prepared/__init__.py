@@ -1,0 +1,1 @@
+"""A plain launch, delete or report, rehearsed away from a busy leader. See `store/prepared`."""

@@ -1,0 +1,5 @@
+"""Which release this process runs."""
+
+from importlib import metadata
+
+VERSION = metadata.version("skerry")
