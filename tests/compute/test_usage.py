@@ -271,3 +271,14 @@ def test_a_bad_question_is_refused_with_its_cause(fleet):
         (f"{ALWAYS}&availability_zone=mars", b"mars"),
     ):
         assert cause in report(fleet.tenant, query).expect(400).body
+
+
+def test_each_flavor_has_its_line_although_the_clock_has_gone_back(fleet):
+    tenant = fleet.tenant
+    server_id = tenant.boot(1, "site-001")
+    fleet.leader("site-001").wall_skew_s = -30.0
+    tenant.resize(server_id, 4).expect(202)
+    tenant.wait_for(server_id, "VERIFY_RESIZE")
+    tenant.act(server_id, "revertResize").expect(202)
+    tenant.wait_for(server_id, "ACTIVE")
+    assert sorted(line["vcpus"] for line in usage(tenant)["server_usages"]) == [1, 1, 4]

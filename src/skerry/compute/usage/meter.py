@@ -36,7 +36,8 @@ def metered(tx: Transaction, server: Server) -> Server:
     """Before a server's record is replaced with this one, or deleted."""
     stored = tx.get(Server, server.id)
     if stored and stored.flavor != server.flavor and (span := span_of(stored, tx.now_ms)):
-        tx.put(span)
+        # While the clock is behind, two spans of no length would have one key.
+        span = tx.put(span, ended_at=max(span.ended_at, span.started_at + 1))
         server = replace(server, flavor_since=span.ended_at)
         claims.touch(tx, server)
     if server.task == DELETING and server.delete_asked_at is None:
