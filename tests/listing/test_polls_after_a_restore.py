@@ -7,14 +7,8 @@ import pytest
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_changes import Poller
 
-MARKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A restore marks every index node as untold for 13 s"
-)
 
-
-@pytest.mark.parametrize(
-    ("houses_an_index", "after_s"), [(False, 2), (True, 20), pytest.param(True, 2, marks=MARKED)]
-)
+@pytest.mark.parametrize(("houses_an_index", "after_s"), [(False, 2), (True, 20), (True, 2)])
 def test_a_poll_names_a_site_that_is_cut_after_anothers_restore(
     make_fleet, houses_an_index, after_s
 ):

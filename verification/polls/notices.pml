@@ -16,7 +16,7 @@
 byte now = 1, faults, asks;
 /* At each site, until when each node is marked as untold. */
 byte marks[SITES * NODES];
-bool abstains[SITES];
+bool abstains[SITES], was_just_restored;
 
 /* At each node. It has the notice of every poll after `since`, and its own after `own_since`. */
 bool has[NODES], is_young[NODES];
@@ -49,7 +49,7 @@ inline stop_giving() {
 }
 
 inline tick() {
-    now++;
+    now++; was_just_restored = false;
     end_round();
     permitted_until = (permitted_until >= now -> permitted_until : NEVER);
     EACH(i) { excused[i] = (excused[i] >= now -> excused[i] : NEVER) }
@@ -134,17 +134,25 @@ active [SITES] proctype site() {
         taken_at = (MOST(took) -> now : NEVER)
 #endif
     }
-    /* It is restored from a backup, and counts again once it has marked every node. */
+    /* It is restored from a backup, and counts again once it has marked every node, or has the others' marks. */
     :: d_step {
         ME == 0 && NODES == 2 && faults < FAULTS -> faults++;
         EACH(i) { marks[i] = NEVER }
 #ifdef WITHOUT_ABSTAINING_AFTER_A_RESTORE
         skip
 #else
-        abstains[0] = true
+        abstains[0] = true;
+#ifndef WITHOUT_OUTLASTING_THE_MARKING
+        was_just_restored = true
+#endif
 #endif
     }
     :: d_step { abstains[ME] -> EACH(i) { marks[i] = now + NOTICE + 1 }; abstains[ME] = false }
+    :: d_step {
+        abstains[ME] && !was_just_restored ->
+        EACH(i) { best = MAX(marks[NODES + i], marks[2 * NODES + i]); marks[i] = MAX(marks[i], best) };
+        abstains[ME] = false
+    }
     od
 }
 

@@ -16,6 +16,7 @@ from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.rounds import LEASE_S, ROUND_S, SILENT_S
 from skerry.listing.routes import index_nodes
 from skerry.mapper import Homes, Procedure, Transaction
+from skerry.mapper.ages import MAX_DRIFT
 from skerry.models.untold import Untold
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity, Topology
@@ -24,6 +25,8 @@ from skerry.runtime.errors import SkerryError, Unavailable
 
 # A node acts on marks that are this old, so a new one counts only after as long.
 HEARD_S = 2.0
+# Sites' answers to a marking count for this long.
+MARKING_S = 2 * SILENT_S
 # A mark against every node.
 EVERYBODY = ""
 # A time that is further ahead came from clocks that have since been mended, and is ignored.
@@ -140,6 +143,8 @@ class Electorate:
         self.keepers = Keepers.of(homes.topology)
         self._sites: set[int] = set()
         self._voters: list[int] = []
+        # Those that are being readmitted.
+        self._restored: set[int] = set()
         self._counted_at = self._most_heard_at = -math.inf
         self._writing = asyncio.Lock()
         homes.rpc.serve(MARK_SITES, self._serve_mark_sites, index_nodes(homes.topology))
@@ -164,10 +169,11 @@ class Electorate:
     async def mark(self, until: Until) -> bool:
         """Whether most sites have stored it."""
         marking, lacking = Marking(self.keepers.digest, until), set(self._voters)
+        ends_at = self._now() + MARKING_S
 
         async def ask(name: str) -> list[int]:
             with suppress(SkerryError):
-                return await self._rpc.call(name, MARK_SITES, marking, 2 * SILENT_S)
+                return await self._rpc.call(name, MARK_SITES, marking, MARKING_S)
             return []
 
         for reply in asyncio.as_completed(
@@ -175,16 +181,33 @@ class Electorate:
         ):
             lacking.difference_update(await reply)
             if 2 * len(lacking) < len(self._voters):
-                return True
+                return self._now() <= ends_at
         return False
 
     async def readmit_restored(self, until: int) -> None:
-        """A mark against everybody stands for those that such a site has forgotten."""
-        restored = [site for site, stored in self._marks.stored.items() if stored is None]
+        """Such a site is given back every mark that counts, as most of the others show them all.
+
+        If too few of those are heard, a mark against everybody stands for the forgotten ones.
+        """
+        stored = self._marks.stored
+        restored = [site for site in stored if stored[site] is None and site not in self._restored]
+        self._restored.update(restored)
+        # By then, every marking has ended that the site had answered before its restore.
+        ended_at = self._now() + MARKING_S * (1 + MAX_DRIFT)
+        may_suffice = 2 * len({*self._voters} - self._restored) > len(self._voters)
+        patient_until = ended_at + HEARD_S if restored and may_suffice else -math.inf
+        while not self.is_in_touch(ended_at + HEARD_S) and self._now() < patient_until:
+            await asyncio.sleep(ROUND_S)
+        marks = {EVERYBODY: until}
+        if self.is_in_touch(ended_at + HEARD_S):
+            marks = {EVERYBODY: 0} | self._marks.until
+        await asyncio.gather(
+            *(self._write(n, Marking(self.keepers.digest, marks)) for n in restored)
+        )
         for site in restored:
-            del self._marks.stored[site]  # Its next push says whether this has worked.
-        marking = Marking(self.keepers.digest, {EVERYBODY: until})
-        await asyncio.gather(*(self._write(site, marking) for site in restored))
+            self._restored.remove(site)
+            if stored.get(site) is None:
+                stored.pop(site, None)  # Its next push says whether this has worked.
 
     async def _serve_mark_sites(self, _peer: Identity, marking: Marking) -> list[int]:
         self.keepers.require(marking.keepers)
