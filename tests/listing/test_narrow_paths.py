@@ -62,10 +62,7 @@ def test_polls_name_the_site_and_lose_nothing(make_fleet, is_cut_again):
     assert poller.seen == {path.doomed: "DELETED", path.idle: "ACTIVE", path.new: "ACTIVE"}
 
 
-NO_THIRD_NODE = pytest.mark.xfail(strict=True, reason="Neither can tell whose link is at fault.")
-
-
-@pytest.mark.parametrize("regions", [2, pytest.param(1, marks=NO_THIRD_NODE)])
+@pytest.mark.parametrize("regions", [2, 1])
 def test_listings_go_on(make_fleet, regions):
     path = NarrowPath(make_fleet, regions)
     for _ in range(20):
@@ -73,8 +70,9 @@ def test_listings_go_on(make_fleet, regions):
         assert path.listed(HERE) == {path.doomed, path.idle}
 
 
-def test_its_index_shows_other_sites_no_row_that_their_next_listing_would_lack(make_fleet):
-    path = NarrowPath(make_fleet, lost=[PULL])
+@pytest.mark.parametrize("regions", [2, 1])
+def test_its_index_shows_other_sites_no_row_that_their_next_listing_would_lack(make_fleet, regions):
+    path = NarrowPath(make_fleet, regions, lost=[PULL])
     for _ in range(5):
         path.fleet.world.run_for(8)
         assert path.listed(path.site) == {path.idle, path.new}

@@ -29,6 +29,7 @@ from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
 from skerry.images.shelf import Shelf
 from skerry.listing import RegionListing, SiteListing, TenantFile
+from skerry.listing.indexing.second_opinions import serve_second_opinions
 from skerry.listing.polling.notices import NoticeBoard
 from skerry.mapper import Homes, Transaction
 from skerry.monitoring.service import Monitoring
@@ -112,6 +113,7 @@ async def start_node(
         if index is None:
             TenantFile(rpc, disk)
             NoticeBoard(rpc)
+        serve_second_opinions(rpc)
         deposits = Deposits(homes, is_fleet_upgraded=ticks.has_begun)
         serve_pins(homes, tokens, deposits)
         serve_region_room(homes)

@@ -31,6 +31,7 @@ RIGHTS = {
     "listing.saved_last": REGIONS,
     "listing.tenants": REGIONS,
     "listing.add_tenants": REGIONS,
+    "listing.try_pull": REGIONS,
     "listing.pull": REGIONS,
     "listing.subscribe": REGIONS,
     "listing.unsubscribe": REGIONS,

@@ -15,6 +15,7 @@ from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.indexing.archive import Archive
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S
+from skerry.listing.indexing.second_opinions import SecondOpinions
 from skerry.listing.indexing.tenancies import Tenancies
 from skerry.listing.polling.last_release import ask_witnesses_the_time
 from skerry.listing.polling.notices import Notices, Notifier
@@ -70,6 +71,7 @@ class Collection:
         self.notices = Notices(homes, marks, self.time)
         self.notifier = Notifier(rpc, marks, self.notices.electorate, self.time)
         self.tenancies = Tenancies(self._intake, disk)
+        self._second_opinions = SecondOpinions(self._intake)
         self.is_ready = False
         self._peers: dict[str, Upstream] = {}
         # The sites that it collects, stands in for, or has not heard of lately.
@@ -235,6 +237,8 @@ class Collection:
 
     def _tend_peers(self, now: float) -> None:
         self.lateness.forget_met_offers()
+        if len(self._peers) == 1:
+            self._second_opinions.tend()
         compare_since = now - SILENT_S
         if not self.lateness.doubted():
             compare_since = min(self.lateness.must_compare_since(), compare_since)

@@ -86,6 +86,8 @@ class Lateness:
         self.compared_at: dict[str, float] = {}
         # For each site, when the peers last showed that there is no later copy.
         self.confirmed_at: dict[int, float] = {}
+        # When a node with no index, at a third site, last failed to pull what is offered here.
+        self.failed_others_at: dict[Key, float] = {}
         self.reached: dict[str, Reached] = {}
         self._started_at = self._now()
         self._heard_at = -math.inf
@@ -203,7 +205,7 @@ class Lateness:
     def is_shut_in(self) -> bool:
         """Whether its own site's rows reach no peer, so that all of them list without those."""
         lacks = [lacks for at, lacks in self._lacks_here.values() if at > self._now() - LEASE_S]
-        return len(lacks) > 1 and all(lacks)
+        return len(lacks) >= (1 if len(self.compared_at) == 1 else 2) and all(lacks)
 
     def note_offer(self, key: Key, offer: Mark, peer: str) -> None:
         """A peer has a state that this node could not apply."""
@@ -277,13 +279,23 @@ class Lateness:
 
     def _owed_s(self, key: Key) -> float:
         """How much older the copy is than a peer's, or 0 if that peer is as good as cut off."""
-        leads, now = self._leads(key), self._now()
-        if len(leads) == 1 and now > self._offers[key].fed_at + STALLED_S:
-            site = self.site_of(*leads)
-            heard = {self.site_of(n) for n, at in self.compared_at.items() if at > now - LEASE_S}
-            if heard - {site} and site in map(self.live_sites.get, self.lacking(LAGGING_S)):
+        if peer := self.stalled_peer(key):
+            lately = self._now() - LEASE_S
+            heard = {self.site_of(name) for name, at in self.compared_at.items() if at > lately}
+            if heard - {self.site_of(peer)} or self.failed_others_at.get(key, lately) > lately:
                 return 0
-        return max(leads.values(), default=0)
+        return max(self._leads(key).values(), default=0)
+
+    def stalled_peer(self, key: Key) -> str | None:
+        """The only one that offers those rows, if neither it nor its site gets any through."""
+        leads = self._leads(key)
+        if len(leads) != 1 or self._now() <= self._offers[key].fed_at + STALLED_S:
+            return None
+        (peer,), silent = leads, map(self.live_sites.get, self.lacking(LAGGING_S))
+        return peer if self.site_of(peer) in silent else None
+
+    def stalled(self) -> dict[Key, str]:
+        return {key: peer for key in self._offers if (peer := self.stalled_peer(key))}
 
     def _leads(self, key: Key) -> dict[str, float]:
         """How much newer each peer's copy is, unless that is little or the peer is gone."""

@@ -29,7 +29,7 @@ from skerry.listing.protocol import (
 from skerry.listing.rounds import LEASE_S, SILENT_S
 from skerry.listing.routes import index_nodes
 from skerry.listing.streams.transfers import MAX_PLAIN_BYTES, Transfers, without_bulk
-from skerry.net.rpc import Rpc
+from skerry.net.rpc import Rpc, regions
 from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.errors import SkerryError, Unavailable
 
@@ -63,7 +63,9 @@ class Publisher:
         self._leases: dict[str, _Lease] = {}
         self._published: defaultdict[IndexPart, dict[int, int]] = defaultdict(dict)
         self._transfers = Transfers(rpc, index, codec, self.run)
-        rpc.serve(PULL, self._transfers.serve, index_nodes(rpc.topology))
+        # Any node of a region may try a pull from an index: see `second_opinions.py`.
+        allow = regions if rpc.identity.role == "region" else index_nodes(rpc.topology)
+        rpc.serve(PULL, self._transfers.serve, allow)
 
     def subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         """A node that has missed the split hears no site, as it is no longer given all notices."""
