@@ -26,7 +26,6 @@ UNCHECKED = "CPU ms a second"
 # The costs that miss their target, each with the multiples that it must not pass meanwhile.
 # See journal/design/flat-costs.md.
 KNOWN_MISSES: dict[tuple[str, str], tuple[float, float]] = {
-    (INDEX, "lines run a second"): (1.25, 3.3),
     (INDEX, "links"): (2.4, 5.6),
     (RELAY, "links"): (4.8, 3.3),
 }

@@ -5,6 +5,9 @@ other reading is placed relative to that one, allowing for the two clocks to run
 rates. Delays and pauses can therefore only make data look older, and wall clocks play no part.
 """
 
+import math
+from collections.abc import Iterable
+
 from skerry.mapper.ages import MAX_DRIFT
 
 # For a pair of clocks that have been seen to drift further, as a hypervisor can make them.
@@ -17,8 +20,11 @@ class PeerClock:
         self._asked_at, self._reading, self._drift = asked_at, reading, MAX_DRIFT
 
     def no_later_than(self, reading: float) -> float:
-        elapsed = reading - self._reading
-        return self._asked_at + elapsed - abs(elapsed) * self._drift
+        return self.all_no_later_than([reading], math.inf)[0]
+
+    def all_no_later_than(self, readings: Iterable[float], now: float) -> list[float]:
+        at, first, drift = self._asked_at, self._reading, self._drift
+        return [min(at + (each - first) - abs(each - first) * drift, now) for each in readings]
 
     def refine(self, asked_at: float, reading: float, answered_at: float) -> None:
         """Keep the tighter of the two bounds, unless this round trip proves the old one false."""

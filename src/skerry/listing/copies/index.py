@@ -102,6 +102,21 @@ class Index:
         self._recent_from = min(self._recent.values(), default=math.inf)
         return self._recent_from
 
+    def date(self, updates: list[Update]) -> list[Update]:
+        """Most are a quiet site's, and only give its copy a later time. Returns the others."""
+        others, times, copies = [], dict[int, float](), self.copies
+        for new in updates:
+            copy = copies.get(new.site)
+            if not copy or new.digest != copy.digest or new.graves or new.apart or copy.late:
+                others.append(new)
+            elif new.forgotten is None or max(new.omitted, new.forgotten) > copy.revision:
+                others.append(new)  # It may lack some graves.
+            elif new.as_of > copy.as_of:
+                copy.revision, copy.hosts = new.revision, new.hosts
+                times[new.site] = copy.as_of = new.as_of
+        self._note_watermarks(times)
+        return others
+
     def apply(self, update: Update) -> Fit:
         held = self.version(update.site, update.project)
         copy = self.copies.get(update.site) or SiteCopy(update.site, self.part)
@@ -113,9 +128,7 @@ class Index:
         if update.digest == copy.digest_for(update):
             if update.as_of <= version.as_of:
                 return Fit.APPLIED
-            if held and self._only_dates(copy, update):
-                copy.revision, copy.hosts = update.revision, update.hosts
-                self.hold(copy, update.as_of)
+            if held and not self.date([update]):
                 return Fit.APPLIED
         elif not version.is_behind(update):
             return Fit.OUTDATED
@@ -164,9 +177,8 @@ class Index:
         return True
 
     def hold(self, copy: SiteCopy, as_of: float) -> None:
-        self.watermarks[copy.number] = self._recent[copy.number] = copy.as_of = as_of
-        self._old.pop(copy.number, None)
-        self._recent_from = min(self._recent_from, as_of)
+        copy.as_of = as_of
+        self._note_watermarks({copy.number: as_of})
         if copy.number not in self.copies:
             self.copies[copy.number] = copy
             self.held |= 1 << copy.number
@@ -252,12 +264,12 @@ class Index:
             for copy in copies:
                 self.drop_graves(copy, copy.arrivals.floor(until, copy.last_buried))
 
-    def _only_dates(self, copy: SiteCopy, update: Update) -> bool:
-        """Of one with the copy's digest. Most updates are a quiet site's, and say nothing more."""
-        return (
-            not (update.graves or update.apart or copy.late or update.forgotten is None)
-            and max(update.omitted, update.forgotten or 0) <= copy.revision
-        )
+    def _note_watermarks(self, times: dict[int, float]) -> None:
+        self.watermarks |= times
+        self._recent |= times
+        for site in self._old.keys() & times.keys():
+            del self._old[site]
+        self._recent_from = min([self._recent_from, *times.values()])
 
     def _unbury(self, copy: SiteCopy, server_id: bytes) -> None:
         row = copy.graves.pop(server_id)[1].row

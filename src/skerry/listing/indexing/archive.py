@@ -12,6 +12,7 @@ import asyncio
 import math
 import re
 from contextlib import suppress
+from itertools import chain, islice
 
 from skerry.listing import files
 from skerry.listing.copies.site_copy import SiteCopy, Update
@@ -42,7 +43,7 @@ _NEVER = None, -math.inf
 class Archive:
     def __init__(self, intake: Intake, disk: Disk) -> None:
         self._intake, self._disk, self._runtime = intake, disk, intake.rpc.runtime
-        # For each site that has a file, what this process last saved, and when.
+        # For each site that has a file, what this process last saved, and when. Oldest first.
         self._saved: dict[int, tuple[tuple[int, bool] | None, float]] = {}
         intake.rpc.serve(SAVED_LAST, self._serve_saved_last, index_nodes(intake.rpc.topology))
 
@@ -94,18 +95,21 @@ class Archive:
 
     async def _save(self, sites: list[int], longest_gap_s: float, most: int) -> bool:
         copies, now = self._intake.index.copies, self._runtime.clock.monotonic()
-        due = []
-        for site in filter(copies.__contains__, sites):
+
+        def is_due(site: int) -> bool:
             saved, saved_at = self._saved.get(site, _NEVER)
             gap_s = min(len(copies[site].rows) / SAVED_ROWS_PER_S, longest_gap_s)
-            if now - saved_at > gap_s and self._state(copies[site]) != saved:
-                due.append((saved_at, site))
-        for _, site in sorted(due)[:most]:
+            return now - saved_at > gap_s and self._state(copies[site]) != saved
+
+        held = copies.keys() & sites
+        in_turn = chain(sorted(held - self._saved.keys()), filter(held.__contains__, self._saved))
+        for site in list(islice(filter(is_due, in_turn), most)):
             if (copy := copies.get(site)) and copy.part == self._intake.index.part:
                 update, state = copy.whole(), self._state(copy)
                 update.as_of = -math.inf if state[1] else 0.0
                 if not await files.save(self._disk, _name(site), update):
                     return False
+                self._saved.pop(site, None)
                 self._saved[site] = state, now
         return True
 

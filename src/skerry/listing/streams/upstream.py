@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from collections import deque
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -125,9 +126,8 @@ class Upstream:
         except SkerryError:
             self._runtime.counts["listing_pushes_dropped"] += 1
             return
-        for update in updates:
-            if now - update.as_of < BOUND_S:
-                self.pushed_at[update.site] = now
+        self.pushed_at |= {update.site: now for update in updates if now - update.as_of < BOUND_S}
+        for update in self._intake.index.date(updates) if self._only_site is None else updates:
             self._take(update)
         if push.marks is not None and self._follows:
             self._take_marks(push, updates)
@@ -140,16 +140,14 @@ class Upstream:
         assert self._clock is not None
         marks, heard = self._intake.marks, self._intake.marks.heard_at
         self._add_marks(push.marks or {})
-        for update in updates:
-            site, as_of = update.site, update.as_of
-            if site in push.marks_as_of:
-                if (earlier := push.marks_as_of[site]) is None:
-                    if site == self._only_site:
-                        marks.stored[site] = None
-                    continue
-                as_of = min(as_of, self._clock.no_later_than(earlier))
-            if as_of > heard.get(site, -math.inf):
-                heard[site] = as_of
+        times = dict(map(attrgetter("site", "as_of"), updates))
+        for site in push.marks_as_of.keys() & times.keys():
+            earlier = push.marks_as_of[site]
+            if earlier is None and site == self._only_site:
+                marks.stored[site] = None
+            as_of = -math.inf if earlier is None else self._clock.no_later_than(earlier)
+            times[site] = min(times[site], as_of)
+        heard |= {site: at for site, at in times.items() if at > heard.get(site, -math.inf)}
 
     def _add_marks(self, until: Until) -> None:
         marks = self._intake.marks
@@ -217,11 +215,13 @@ class Upstream:
         now = self._now()
         if updates and updates[0].part != self._intake.index.part:
             raise Unavailable(f"{self.publisher} sent another part of the index.")
-        for update in updates:
-            if self._only_site is not None and not _is_own(update, self._only_site):
-                log.warning("%s sent listing rows that are not its site's", self.publisher)
-                raise Invalid(f"{self.publisher} may send only its own site's rows.")
-            update.as_of = min(self._clock.no_later_than(update.as_of), now)
+        if self._only_site is not None and not all(_is_own(u, self._only_site) for u in updates):
+            log.warning("%s sent listing rows that are not its site's", self.publisher)
+            raise Invalid(f"{self.publisher} may send only its own site's rows.")
+        times = self._clock.all_no_later_than(map(attrgetter("as_of"), updates), now)
+        for update, as_of in zip(updates, times, strict=True):
+            update.as_of = as_of
+        for update in filter(attrgetter("apart"), updates):
             for mark in update.apart.values():
                 mark.as_of = min(self._clock.no_later_than(mark.as_of), now)
         return [update for update in updates if update.site in self._intake.lateness.live_sites]
