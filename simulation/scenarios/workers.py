@@ -1,12 +1,16 @@
 """Faults of API workers, which strike beside a storm's own."""
 
 from collections import Counter
+from random import Random
 
 from simulation.faults import Storm
 from simulation.fleet import Fleet
 from simulation.fleet.workers import HEALTHY_DELAY_S, MOST_WORKERS, WorkerProcess
+from skerry.node.workers.pool import POSTING_WAITS_PER_S
 
 MEAN_GAP_S = 0.7
+# Rounds are dear to simulate, so one node posts at a time.
+POSTING_S = 2.0
 
 
 class WorkerFaults:
@@ -19,6 +23,18 @@ class WorkerFaults:
         self.counts: Counter[str] = Counter()
         if fleet.layout.workers:
             self._strike()
+            self._post_by_turns(fleet.world.random_for("posting nodes"))
+
+    def _post_by_turns(self, chance: Random) -> None:
+        """As if each node in turn were very busy."""
+        if self._storm.is_raging:
+            pool, after = (
+                chance.choice(list(self._fleet.crews.values())).pool,
+                self._fleet.world.after,
+            )
+            after(POSTING_S, setattr, pool, "posting_waits_per_s", POSTING_WAITS_PER_S)
+            after(POSTING_S, self._post_by_turns, chance)
+            pool.posting_waits_per_s = 0
 
     def _strike(self) -> None:
         if self._storm.is_raging:

@@ -34,6 +34,8 @@ _NO_TABLE = b"lending\0"
 
 
 class Piece(msgspec.Struct, array_like=True, gc=False):
+    # How often the replica's whole state has been replaced.
+    history: int
     # The index of the entry before `effects`.
     after: int
     is_first: bool
@@ -57,6 +59,12 @@ class Place(msgspec.Struct):
     history: int = -1
     index: int = 0
     next_key: bytes | None = None
+    is_drafting: bool = True
+
+    def skip_to(self, history: int, index: int) -> None:
+        """The borrower has got so far by other means. Its draft still needs every entry."""
+        if history == self.history and not self.is_drafting:
+            self.index = max(self.index, index)
 
 
 class Lender:
@@ -65,6 +73,22 @@ class Lender:
         self._readers: list[tuple[Callable[[Refused | None], None], float]] = []
         self._asked_at, self._alarm = -math.inf, Alarm(self._ask_for_readers)
         replica.watch(_NO_TABLE, self._note_replaced)
+
+    def watch(self, on_change: Callable[[], None] | None) -> None:
+        self.replica.on_applied = on_change
+
+    def present(self) -> Place:
+        return Place(self._history, self.replica.machine.applied)
+
+    def latest_piece(self, place: Place) -> Piece:
+        """A level one, for every borrower. It leaves out whatever it has no room for."""
+        applied, base = self.replica.machine.applied, self.replica.raft.log.base.index
+        has_news = place.history == self._history and base <= place.index < applied
+        effects = self._effects(place) if has_news else []
+        if place.index != applied:
+            effects = []
+        place.history, place.index = self._history, applied
+        return Piece(self._history, applied - len(effects), False, [], effects, True)
 
     def after_sync(self, then: Callable[[Refused | None], None], timeout_s: float) -> None:
         """Borrowers share their confirmations, so their number costs the leader nothing."""
@@ -92,15 +116,17 @@ class Lender:
         is_first = place.history != self._history or place.index < log.base.index
         if is_first:
             place.history, place.index, place.next_key = self._history, machine.applied, b""
+            place.is_drafting = True
         after = place.index
         if place.next_key is not None:
             rest = machine.tables.scan(place.next_key, _PAST_EVERY_KEY)
             pairs = list(until_full(rest, lambda pair: len(pair[0]) + len(pair[1]), PIECE_BYTES))
             place.next_key = pairs[-1][0] + b"\0" if pairs else None
             # Entries go with the keys, or a long load could outlast the log that it needs.
-            return Piece(after, is_first, pairs, self._effects(place), False)
-        effects = self._effects(place)
-        return Piece(after, False, [], effects, place.index == machine.applied)
+            return Piece(self._history, after, is_first, pairs, self._effects(place), False)
+        effects, is_level = self._effects(place), place.index == machine.applied
+        place.is_drafting &= not is_level
+        return Piece(self._history, after, False, [], effects, is_level)
 
     def _effects(self, place: Place) -> list[bytes]:
         entries, _ = self.replica.raft.log.batch_after(place.index, ENTRIES_FACTOR * PIECE_BYTES)
@@ -110,22 +136,39 @@ class Lender:
 
     def _note_replaced(self, _changes: list[Change] | None) -> None:
         self._history += 1
+        if self.replica.on_applied:
+            self.replica.on_applied()
 
 
 class Borrower:
     def __init__(self) -> None:
         self.machine = Machine(None, 0.0)
         self._draft: dict[bytes, bytes] | None = None
+        self._history = -1
+
+    @property
+    def place(self) -> tuple[int, int]:
+        return self._history, self.machine.applied
+
+    def has(self, piece: Piece) -> bool:
+        end = piece.after + len(piece.effects)
+        return piece.history == self._history and end <= self.machine.applied
+
+    def take_if_next(self, piece: Piece) -> bool:
+        """For one that was cut for every borrower. False if it must wait for earlier ones."""
+        if (piece.history, piece.after) > (self._history, self.machine.applied):
+            return False
+        if piece.effects and piece.history == self._history:
+            self._apply(piece)
+        return True
 
     def take(self, piece: Piece) -> None:
         machine, index = self.machine, piece.after
         if piece.is_first:
             self._draft = {}
         if (draft := self._draft) is None:
-            assert index == machine.applied, "a piece was skipped"
-            effects = [Effect(_decode_writes(d).writes) if d else NO_EFFECT for d in piece.effects]
-            machine.apply(effects, 0.0)
-            return machine.feeds.notify() if piece.effects else None
+            assert index <= machine.applied, "a piece was skipped"
+            return self._apply(piece)
         draft.update(piece.pairs)
         for data in filter(None, piece.effects):
             for key, value in _decode_writes(data).writes.items():
@@ -134,6 +177,14 @@ class Borrower:
                 else:
                     draft[key] = value
         if piece.is_level:
-            machine.applied, self._draft = index + len(piece.effects), None
-            machine.tables.load(draft, machine.applied)
-            machine.feeds.restart(machine.tables.revision)
+            self._draft = None
+            if not self.has(piece):
+                self._history, machine.applied = piece.history, index + len(piece.effects)
+                machine.tables.load(draft, machine.applied)
+                machine.feeds.restart(machine.tables.revision)
+
+    def _apply(self, piece: Piece) -> None:
+        if new := piece.effects[self.machine.applied - piece.after :]:
+            effects = [Effect(_decode_writes(data).writes) if data else NO_EFFECT for data in new]
+            self.machine.apply(effects, 0.0)
+            self.machine.feeds.notify()

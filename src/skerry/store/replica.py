@@ -76,6 +76,8 @@ class Replica:
         self.deadlines = Deadlines(runtime.clock)
         self.compaction = Compaction(runtime, rpc, self.raft, self.machine, files, self.wake)
         self.on_leader_change: list[Callable[[], None]] = []
+        # Called once the watchers have heard of new entries, and before any client does.
+        self.on_applied: Callable[[], None] | None = None
         self._transactions: Transactions | None = None
         self._conversions: list[Callable[[Writes], None]] = []
         self._duties: list[Callable[[], Coroutine[Any, Any, None]]] = []
@@ -421,6 +423,8 @@ class Replica:
                 self._review(now)
             if has_applied:
                 self.machine.feeds.notify()
+                if self.on_applied:
+                    self.on_applied()
                 if self.machine.applied > self.compaction.trim_after:
                     self.compaction.trim_memory(now)
             if leadership and (alarm_at := leadership.alarm_at) != self._hedge_alarm.due:

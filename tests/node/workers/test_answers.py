@@ -19,8 +19,8 @@ TOKENS = "/identity/v3/auth/tokens"
 
 
 @pytest.fixture
-def fleet(make_fleet):
-    return make_fleet(workers=2)
+def fleet(crewed_fleet):
+    return crewed_fleet
 
 
 def processes_of(fleet, node):

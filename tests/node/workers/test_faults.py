@@ -11,8 +11,8 @@ from skerry.store import compaction, lending
 
 
 @pytest.fixture
-def fleet(make_fleet):
-    return make_fleet(workers=2)
+def fleet(crewed_fleet):
+    return crewed_fleet
 
 
 def rename(client, server_id, name):
@@ -46,7 +46,8 @@ def test_a_worker_ends_as_soon_as_its_node_hangs_up(fleet):
     assert not any(worker.running for worker in workers)
 
 
-def test_a_frozen_nodes_workers_refuse_in_time_and_then_end(fleet):
+def test_a_frozen_nodes_workers_refuse_in_time_and_then_end(make_fleet):
+    fleet = make_fleet(workers=2)
     node, tenant = fleet.followers("site-001")[0], fleet.tenant
     server_id, (worker, other) = tenant.boot(site="site-001"), fleet.workers(node)
     node.pause()

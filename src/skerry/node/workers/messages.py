@@ -31,6 +31,8 @@ class Follow(_Message):
     """Asks for the next piece of the replica. With a timeout, once a quorum has confirmed it."""
 
     number: int
+    # How far its copy is, as for `Place.skip_to`.
+    place: tuple[int, int]
     confirm_within_s: float | None
 
 
@@ -90,8 +92,9 @@ class Audited(_Message):
 
 class Report(_Message):
     counted: Counted
-    # The connections that it has answered since its last report.
+    # The connections that it has answered since its last report, and its waits for its copy.
     connections: int
+    waits: int
     is_leaving: bool
     # The number of the latest roll call that it has heard.
     roll_call: int
@@ -105,16 +108,38 @@ class Welcome(_Message):
     groups: list[Group]
 
 
-class Lent(_Message):
-    number: int
-    piece: Piece | None
-    failure: PackedError | None
+class Condition(Struct, array_like=True, gc=False):
     leader: str | None
     is_stuck: bool
     is_served: bool
     # Whether the node may answer from its copy of the directory.
     has_standing: bool
     is_short_handed: bool
+
+
+class Lent(_Message):
+    number: int
+    piece: Piece | None
+    failure: PackedError | None
+    condition: Condition
+
+
+class Post(Struct, array_like=True, gc=False):
+    """On the board, for every worker."""
+
+    piece: Piece
+    condition: Condition
+    told: int
+    # The latest round that has begun, the latest that a quorum confirmed, and when that one began.
+    begun: int
+    confirmed: int
+    confirmed_from: float
+
+
+class Told(_Message):
+    """It follows each message that goes to every worker, and counts them."""
+
+    count: int
 
 
 class Answer(_Message):
@@ -158,4 +183,6 @@ class Leave(_Message):
 
 
 ToNode = Noted | Follow | Write | Read | Call | CallGroup | Handle | Audited | Report
-ToWorker = Noted | Welcome | Lent | Answer | Handled | Mapped | AuditIn | RollCall | Shed | Leave
+ToWorker = (
+    Noted | Welcome | Lent | Answer | Handled | Mapped | Told | AuditIn | RollCall | Shed | Leave
+)

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from contextlib import AbstractContextManager, ExitStack
+from functools import partial
 from typing import Protocol
 
 from skerry.api.messages import Request, Respond
@@ -17,7 +18,8 @@ from skerry.net.topology import Group
 from skerry.node.tuning import HUGE_PAGES_EVERY_S
 from skerry.node.wiring import SiteNode
 from skerry.node.workers import messages
-from skerry.node.workers.seat import Child, Seat
+from skerry.node.workers.herald import Herald
+from skerry.node.workers.seat import Child, Seat, condition_of
 from skerry.node.workers.worker import WORKERS_PATHS, Door
 from skerry.runtime.charges import ROOM_SHARED
 from skerry.runtime.commons import Commons
@@ -38,6 +40,8 @@ FULL_SHARE = ROOM_SHARED - 0.02
 EASY_SHARE = 0.6
 QUIET_SHARE = 0.15
 SPARE_FOR_S, QUIET_FOR_S = 5.0, 30.0
+# Of all workers, for a level or confirmed copy. Past this, posts cost the node less than answers.
+POSTING_WAITS_PER_S = 500
 # A worker that is this much busier than the mean gives up some of its connections.
 UNEVEN_SHARE = 0.1
 # Counted in reviews, so that a node which was frozen itself does not blame its workers.
@@ -69,7 +73,7 @@ class Spawner(Protocol):
 class Pool:
     def __init__(self, node: SiteNode, spawner: Spawner, door: Door) -> None:
         self.seats: list[Seat] = []
-        self.wanted = 0
+        self.wanted, self.posting_waits_per_s = 0, POSTING_WAITS_PER_S
         self._node, self._spawner, self._door = node, spawner, door
         self._runtime = runtime = node.homes.runtime
         self._now, self._handle = runtime.clock.monotonic, node.api.handle
@@ -80,7 +84,7 @@ class Pool:
         self._glanced = self._looked
         self._needed_at = self._start_at = -math.inf
         self._pause_s = 0.0
-        self._commons: Commons | None = None
+        self._herald: Herald | None = None
         self._sharing = ExitStack()
         self._is_reviewing = self._is_closed = False
         node.listing.forwarded.on_added = lambda note: self._share_note(None, note)
@@ -155,13 +159,15 @@ class Pool:
             self._relieve()
             self._spread(serving)
             await self._staff()
+            self._post(sum(seat.waits_per_s for seat in serving) >= self.posting_waits_per_s)
             if self._now() - tuned_at > HUGE_PAGES_EVERY_S:
                 tuned_at = self._now()
                 self._runtime.spawn(self._tune(), "use huge pages")
             await asyncio.sleep(REVIEW_EVERY_S)
         self._door.shed(0)
+        self._post(False)
         self._sharing.close()
-        self._is_reviewing, self._commons = False, None
+        self._is_reviewing, self._herald = False, None
 
     async def _tune(self) -> None:
         await self._runtime.offload(self._spawner.use_huge_pages)
@@ -212,7 +218,7 @@ class Pool:
             if self._now() < self._start_at or self._is_closed:
                 return
             try:
-                self._commons = self._commons or self._share_memory()
+                self._herald = self._herald or self._share_memory()
                 child = await self._spawner.start()
             except OSError as error:
                 log.warning("cannot start an API worker: %s", error)
@@ -223,10 +229,16 @@ class Pool:
             )
             if directory := self._node.monitoring.trail.directory:
                 seat.line.send(messages.AuditIn(str(directory)))
+            seat.line.send(messages.Told(self._herald.told))
             self.seats.append(seat)
 
-    def _share_memory(self) -> Commons:
-        return self._sharing.enter_context(self._spawner.sharing())
+    def _share_memory(self) -> Herald:
+        board = self._sharing.enter_context(self._spawner.sharing()).board
+        return Herald(self._runtime.clock, self._lender, board, partial(condition_of, self._node))
+
+    def _post(self, is_wanted: bool) -> None:
+        if self._herald:
+            self._herald.want(is_wanted)
 
     def _forget(self, seat: Seat) -> None:
         self.seats.remove(seat)
@@ -252,9 +264,12 @@ class Pool:
             self._tell(messages.Mapped(group))
 
     def _tell(self, message: messages.ToWorker, but: Seat | None = None) -> None:
-        for seat in self.seats:
-            if seat is not but:
-                seat.line.send(message)
+        if herald := self._herald:
+            herald.note_told()
+            for seat in self.seats:
+                if seat is not but:
+                    seat.line.send(message)
+                seat.line.send(messages.Told(herald.told))
 
     async def _call_roll(self) -> None:
         if calls := [seat.call_roll() for seat in self.seats if seat.is_ready]:

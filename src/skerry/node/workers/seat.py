@@ -26,6 +26,7 @@ from skerry.runtime.errors import (
 from skerry.runtime.timing import Spent, spent
 from skerry.runtime.workers import Workers
 from skerry.store.lending import Lender, Place
+from skerry.store.replica import Replica
 
 # How far each report moves a worker's share of a core.
 SHARE_STEP = 0.4
@@ -55,9 +56,9 @@ class Seat:
         self.child, self.line = child, Line(homes.runtime.clock, child)
         self.is_ready = self.is_leaving = False
         # As last reported, with the connections that it has been given since.
-        self.cpu_share, self.connections = 0.0, 0
+        self.cpu_share, self.waits_per_s, self.connections = 0.0, 0.0, 0
         self.silent_reviews = 0
-        self._node, self._runtime, self._replica = node, homes.runtime, lender.replica
+        self._node, self._runtime = node, homes.runtime
         self._now, self._lender, self._place = homes.runtime.clock.monotonic, lender, Place()
         self._admission, self._paced = homes.rpc.admission, homes.runtime.charges.paced
         self._tasks, self._on_note, self._on_end = tasks, on_note, on_end
@@ -118,18 +119,15 @@ class Seat:
 
     def _follow(self, asked: messages.Follow) -> None:
         self._node.tokens.copy.standing.renew()
+        self._place.skip_to(*asked.place)
         if asked.confirm_within_s is None:
             return self._lend(asked.number, None)
         self._lender.after_sync(partial(self._lend, asked.number), asked.confirm_within_s)
 
     def _lend(self, number: int, failure: Refused | None) -> None:
         piece = None if failure else self._lender.next_piece(self._place)
-        packed, replica = PackedError.of(failure) if failure else None, self._replica
-        standing = self._node.tokens.copy.standing
-        has_standing = standing.is_level() and standing.acceptance.is_current()
-        state = replica.leader, replica.is_stuck, replica.is_served, has_standing
-        is_short_handed = self._runtime.charges.is_short_handed()
-        self.line.send(messages.Lent(number, piece, packed, *state, is_short_handed))
+        packed = PackedError.of(failure) if failure else None
+        self.line.send(messages.Lent(number, piece, packed, condition_of(self._node)))
 
     async def _answer(self, asked: messages.Question) -> None:
         asker = asked.asker if isinstance(asked, messages.Write) else None
@@ -182,7 +180,7 @@ class Seat:
         elif (span_s := now - self._reported_at) > MIN_SPAN_S:
             self.cpu_share += (self._unshared_cpu_s / span_s - self.cpu_share) * SHARE_STEP
             self._reported_at, self._unshared_cpu_s = now, 0.0
-            self.connections = report.connections
+            self.connections, self.waits_per_s = report.connections, report.waits / span_s
         self.is_ready, self.is_leaving = True, self.is_leaving or report.is_leaving
         self._end_roll_calls(report.roll_call)
 
@@ -193,6 +191,14 @@ class Seat:
     def _close(self) -> None:
         self._end_roll_calls(self._roll_call)
         self._on_end(self)
+
+
+def condition_of(node: SiteNode) -> messages.Condition:
+    replica, standing = node.homes.replica, node.tokens.copy.standing
+    assert isinstance(replica, Replica)
+    has_standing = standing.is_level() and standing.acceptance.is_current()
+    state = replica.leader, replica.is_stuck, replica.is_served, has_standing
+    return messages.Condition(*state, node.homes.runtime.charges.is_short_handed())
 
 
 @lru_cache

@@ -74,7 +74,8 @@ class Worker:
         self._is_short_handed = False
         runtime.charges.is_short_handed = lambda: self._is_short_handed
         self._line = line = Line(runtime.clock, pipe, PACE_S)
-        self._replica = BorrowedReplica(runtime.clock, line)
+        assert runtime.commons is not None
+        self._replica = BorrowedReplica(runtime.clock, line, runtime.commons.board, self._note)
         self._questions = Questions(runtime.clock, line)
         self._welcome: asyncio.Future[messages.Welcome] = asyncio.get_running_loop().create_future()
         self._door: Door | None = None
@@ -116,7 +117,7 @@ class Worker:
                 self._report()
                 await self._door.drain(is_hurried)
                 self._report()
-            self._replica.after_level(lambda _: self._end(), GRACE_S)
+            self._replica.after_heard(lambda _: self._end(), GRACE_S)
 
         if is_hurried not in self._leaves:
             self._leaves.add(is_hurried)
@@ -147,7 +148,7 @@ class Worker:
             # The client's next call may reach another process, so the node must have the note.
             self._have_noted.remove(request.id)
             left_s = began_at + TIMEOUT_S + GRACE_S - self._now()
-            self._replica.after_level(lambda _: respond(response), left_s)
+            self._replica.after_heard(lambda _: respond(response), left_s)
         else:
             respond(response)
 
@@ -183,13 +184,15 @@ class Worker:
     def _share_entry(self, series: Series, entry: Entry) -> None:
         self._line.send(messages.Audited(series, _encode_json(entry)))
 
+    def _note(self, condition: messages.Condition) -> None:
+        self._runtime.charges.note_leader(condition.leader)
+        self._is_short_handed = condition.is_short_handed
+
     def _receive(self, frame: bytes) -> None:
         self._heard_at = self._now()
         try:
             for message in _decode(frame):
                 if isinstance(message, messages.Lent):
-                    self._runtime.charges.note_leader(message.leader)
-                    self._is_short_handed = message.is_short_handed
                     self._replica.take(message)
                 elif isinstance(message, messages.Answer):
                     self._questions.take(message)
@@ -211,6 +214,8 @@ class Worker:
                 self.services.listing.forwarded.put(note)
             case messages.Mapped(group):
                 self.services.homes.topology.put(group)
+            case messages.Told(count):
+                self._replica.board.heard = count
             case messages.AuditIn(directory):
                 self.services.monitoring.trail.keep_in(Path(directory))
             case messages.RollCall(number):
@@ -240,8 +245,9 @@ class Worker:
             cpu_s, before_s = self._cpu_s(), self._reported_cpu_s
             self._reported_cpu_s = cpu_s
             counted = self.services.monitoring.meter.take(cpu_s - before_s)
-            active = door.count_active()
-            self._line.send(messages.Report(counted, active, bool(self._leaves), self._roll_call))
+            active, is_leaving, board = door.count_active(), bool(self._leaves), self._replica.board
+            waits, board.waits = board.waits, 0
+            self._line.send(messages.Report(counted, active, waits, is_leaving, self._roll_call))
 
 
 def _refusal(error: SkerryError, request: Request) -> Response:
