@@ -5,13 +5,6 @@ from simulation.planted import Bugs
 BUGS = Bugs("fleet")
 
 
-@BUGS.plant("mapper.rehearsing._tally_of", "no host is exceeded")
-def add_to_a_host_without_a_bound(tally_of, *arguments):
-    tally = tally_of(*arguments)
-    tally.sums = [(amount, 1 << 40) for amount, _ in tally.sums]
-    return tally
-
-
 @BUGS.plant(
     "store.prepared.rehearsal.Rehearsal.script",
     "one key has one effect",

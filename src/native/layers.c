@@ -5,10 +5,11 @@ of its revision and its value, which is None for a delete. */
 
 #include "native.h"
 
-/* `undo` has the writes in flight that it covered. */
-typedef struct { PyObject base, *revision, *writes, *undo; Layers *layers; long long edits; } Draft;
+static PyTypeObject *layers_type, *draft_type;
 
-static PyTypeObject *layers_type;
+Draft *as_draft(PyObject *object) {
+    return (Draft *)(PyType_IsSubtype(object->ob_type, draft_type) ? object : wrong_type("expected a Draft"));
+}
 
 static PyObject *look_up(PyObject *dictionary, PyObject *key) {
     return PyDict_GetItemWithError(dictionary, key);
@@ -108,7 +109,7 @@ static PyObject *scan_newest(Draft *draft, PyObject *const *range, Py_ssize_t co
     return index_scan(layers->index, range, count, layers, layers->in_flight);
 }
 
-static PyObject *draft_write(Draft *draft, PyObject *object, PyObject *value) {
+PyObject *draft_write(Draft *draft, PyObject *object, PyObject *value) {
     Bytes key;
     Layers *layers = draft->layers;
     PyObject *write = read_bytes(object, &key) ? PyTuple_Pack(2, draft->revision, value) : NULL;
@@ -240,5 +241,5 @@ bool add_layers(PyObject *module) {
     PyType_Spec layers = {"skerry.native.Layers", sizeof(Layers), 0, 0, layers_slots};
     PyType_Spec draft = {"skerry.native.Draft", sizeof(Draft), 0, Py_TPFLAGS_BASETYPE, draft_slots};
     return PyModule_AddFunctions(module, functions) == 0 &&
-           (layers_type = add_type(module, &layers)) && add_type(module, &draft);
+           (layers_type = add_type(module, &layers)) && (draft_type = add_type(module, &draft));
 }

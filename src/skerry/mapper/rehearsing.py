@@ -6,16 +6,16 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from skerry import native
 from skerry.mapper.homes import Homes
 from skerry.mapper.schema import Record, encode_record
 from skerry.mapper.transaction import Transaction
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Refused
 from skerry.store.interface import Heavy, Postponed
-from skerry.store.prepared import replay as replaying
 from skerry.store.prepared.blanks import NeedsLeader as NeedsLeader
 from skerry.store.prepared.blanks import encode_blank
-from skerry.store.prepared.rehearsal import MARK_SECRET_BYTES, Marks, Rehearsal
+from skerry.store.prepared.rehearsal import MARK_SECRET_BYTES, RELEASE, Marks, Rehearsal
 from skerry.store.prepared.script import Tally
 
 ANY_NUMBER = 1 << 61
@@ -72,7 +72,8 @@ class Rehearser:
 
 def replay(tx: Transaction, script: bytes) -> tuple[bytes, bytes] | None:
     """Write what a rehearsal wrote, and return its result and rest. On any doubt, do nothing."""
-    return replaying.replay(tx._writes, script)
+    draft: Any = tx._writes
+    return native.replay(draft, script, RELEASE, draft.restored_at, draft.now_ms)
 
 
 def _tally_of(rehearsal: Rehearsal, counters: Counters, key: bytes, row: bytes) -> Tally:

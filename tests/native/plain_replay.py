@@ -1,4 +1,4 @@
-"""The leader's side of a script: it checks, adds, stamps and writes, or else does nothing."""
+"""What src/native/replay.c must do, in plain Python."""
 
 import msgspec
 
@@ -40,10 +40,7 @@ def replay(tx: Writes, data: bytes) -> tuple[bytes, bytes] | None:
         if tally.sums and row:
             tx.put(tally.key, row)
     for key, pieces in acts.writes.items():
-        if pieces is None:
-            tx.delete(key)
-        else:
-            tx.put(key, revision.join(pieces))
+        tx.put(key, None if pieces is None else revision.join(pieces))
     return revision.join(acts.result), acts.rest
 
 
