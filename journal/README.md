@@ -39,6 +39,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A site takes writes only while a host or a region accepts it](design/accepted-sites.md)
 - [Every vouch for a region is an accepted loss](design/doubt-counts-as-loss.md)
 - [A region deposits what it gives out with five sites](design/deposits.md)
+- [Homes move by hash slot, and the heir does the work](design/moving-homes.md)
 - [A directory change is confirmed only once a restore is sure to find it](design/confirm-once-copied.md)
 - [A copy sweeps out missed deletions a range of keys at a time](design/swept-in-pages.md)
 - [A site acts on a directory change at once, and shows it once it is confirmed](design/shown-once-confirmed.md)

@@ -28,6 +28,7 @@ SCENARIOS = (
     "disks",
     "hosts",
     "networks",
+    "homes",
 )
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
@@ -56,6 +57,8 @@ class Seed(NamedTuple):
             return cls("hosts", number)
         if number % FLEET_EVERY == FLEET_EVERY * 7 // 8:
             return cls("networks", number)
+        if number % (4 * FLEET_EVERY) == FLEET_EVERY - 1:
+            return cls("homes", number)
         if number % RESUMPTION_EVERY == 3:
             return cls("resumption", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)

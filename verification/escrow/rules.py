@@ -134,7 +134,7 @@ RULES = [
          "ledger.Books._take_statement", "era.number < self._last_restore", "False"),
     Rule("A restored ledger counts twice",
          REVIVE._replace(restores=(LEDGER, "a"), delays=0), UNSAFE,
-         "ledger.Books._try_to_end_recount", "ledger.counted_era < self._tx.restored_at", "False"),
+         "ledger.Books._try_to_end_recount", "ledger.counted_era < self._forgot_at", "False"),
     Rule("A site goes on burning until the restored ledger has counted",
          Bounds(restores=(LEDGER,), limits=(0,), takes_back=True, pays=0, delays=0), UNSAFE,
          "rights.Purse.follow", "kept_before=rights.keeps", ""),

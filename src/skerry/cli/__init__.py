@@ -17,6 +17,7 @@ COMMANDS = {
     "host": ("skerry.cli.host:host", "Disable, drain, fence and evacuate hosts."),
     "image": ("skerry.cli.image:image", "Keep images at sites, so that they boot in a cut."),
     "site": ("skerry.cli.site:site", "Change a site's settings, or retire it."),
+    "region": ("skerry.cli.region:region", "Move projects' homes, or re-home a lost region's."),
     "quota": ("skerry.cli.quota:quota", "Reserve quota, and see what a cut site could launch."),
     "restart": ("skerry.cli.restart:restart", "Restart or upgrade nodes one at a time."),
     "rotate": ("skerry.cli.rotate:rotate", "Replace certificates and keys, with no restart."),

@@ -2,20 +2,32 @@
 
 A grant is homed with its project and a credential with its user. So a deleted user's home cannot
 remove all their grants, nor a project's home all the credentials that a lost role ends.
+A credential from 0.6.0 is not in its user's slot, so a move may part those two as well.
 
 A region that may not write its own log just now notes what is due, and does it once it may.
 """
 
+from functools import partial
+
+import msgspec
+
 from skerry.directory import log
-from skerry.directory.placement import home_of
 from skerry.directory.rules import MAX_CASUALTIES, lost_credentials
-from skerry.mapper import Homes, Transaction, decode_record
-from skerry.models.directory import DirectoryRecord, DueCascade, Grant, User
+from skerry.mapper import Homes, Reader, Transaction, decode_record
+from skerry.models.directory import (
+    ApplicationCredential,
+    DirectoryRecord,
+    DueCascade,
+    Grant,
+    LogEntry,
+    User,
+)
+from skerry.recovery import Taking, tenure
 
 
 class Cascades:
     def __init__(self, homes: Homes) -> None:
-        self._topology, self._group = homes.topology, homes.topology.group(homes.group)
+        self._homes, self._group = homes, homes.topology.group(homes.group)
 
     def before(self, tx: Transaction, batch: log.LogBatch) -> None:
         for entry in log.news(tx, batch):
@@ -24,9 +36,38 @@ class Cascades:
                 due = DueCascade(user_id=user_id, project_id=project_id, sequence=entry.sequence)
                 after = None if entry.body is None else decode_record(Grant, entry.body)
                 self._follow(tx, due, tx.get(Grant, project_id, user_id), after)
+            elif entry.kind == User.schema.name and entry.body:
+                user = decode_record(User, entry.body)
+                if (old := tx.get(User, user.id)) and old.disabled_at < user.disabled_at:
+                    self._follow(tx, _due_for(user.id, user.disabled_at), None, None)
+
+    def missed_for(self, reader: Reader, record: DirectoryRecord) -> Taking:
+        """What is due for a record that has moved here, as for a while it had no working home."""
+
+        def was_deleted(kind: type[DirectoryRecord], *key: str) -> bool:
+            entry = reader.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key))
+            return entry is not None and entry.body is None
+
+        if isinstance(record, Grant | ApplicationCredential) and was_deleted(User, record.user_id):
+            return partial(self.after_deletion, user_id=record.user_id)
+        if not isinstance(record, ApplicationCredential):
+            return None
+        key = project_id, user_id = record.project_id, record.user_id
+        grant = reader.get(Grant, *key)
+        if (
+            grant.has_ended(record.project_sequence, record.role)
+            if grant
+            else was_deleted(Grant, *key)
+        ):
+            sequence = log.version(reader, self._group.number, Grant, key)
+            due = DueCascade(user_id=user_id, project_id=project_id, sequence=sequence)
+            # One from before 0.6.0 does not say when it was made.
+            if record.project_sequence:
+                return lambda tx: self._follow(tx, due, None, tx.get(Grant, *key))
+        return None
 
     def after_deletion(self, tx: Transaction, user_id: str) -> None:
-        self._follow(tx, DueCascade(user_id=user_id, project_id="", sequence=0), None, None)
+        self._follow(tx, _due_for(user_id, 0), None, None)
 
     def after_trim(self, tx: Transaction, gone: DirectoryRecord, floor: int) -> None:
         if isinstance(gone, User):
@@ -43,7 +84,10 @@ class Cascades:
     def _follow(
         self, tx: Transaction, due: DueCascade, before: Grant | None, after: Grant | None
     ) -> None:
-        if self._group.kind != "region" or (due.project_id and not self._is_home(due.user_id)):
+        if self._group.kind != "region":
+            return
+        held = tx.query(ApplicationCredential).where(user_id=due.user_id)
+        if due.project_id and not (self._is_home(tx, due.user_id) or held.first()):
             return
         if log.is_restoring(tx):
             tx.put(due)
@@ -52,10 +96,17 @@ class Cascades:
         if due.project_id:
             ended += lost_credentials(tx, due.project_id, due.user_id, before, after, due.sequence)
         elif not tx.row(User, due.user_id):
-            grants = tx.query(Grant).where(user_id=due.user_id)
-            ended += (g for g in grants.limit(MAX_CASUALTIES) if self._is_home(g.project_id))
+            ended += (*tx.query(Grant).where(user_id=due.user_id).limit(MAX_CASUALTIES), *held)
+        elif due.sequence:
+            slot_of = self._homes.topology.slots.slot_of
+            ended += (each for each in held if slot_of(each.id) != slot_of(due.user_id))
         for record in ended:
-            log.append(tx, self._group.number, type(record), log.key_of(record), None)
+            if self._is_home(tx, (key := log.key_of(record))[0]):
+                log.append(tx, self._group.number, type(record), key, None)
 
-    def _is_home(self, key: str) -> bool:
-        return home_of(self._topology, key).name == self._group.name
+    def _is_home(self, tx: Transaction, key: str) -> bool:
+        return tenure.holds(self._homes, tx, key)
+
+
+def _due_for(user_id: str, disabled_at: int) -> DueCascade:
+    return DueCascade(user_id=user_id, project_id="", sequence=disabled_at)

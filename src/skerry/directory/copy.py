@@ -15,8 +15,10 @@ import msgspec
 from skerry.directory import endings, log, sweeping, unconfirmed
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch, Span
+from skerry.directory.nearby import unfenced
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
+    ADOPT,
     APPLY,
     CLAIMANT,
     COPY_NOW,
@@ -27,8 +29,18 @@ from skerry.directory.procedures import (
     may_read,
 )
 from skerry.directory.standing import Standing
-from skerry.mapper import Homes, Lagging, Reader, Transaction, decode_record, encode_record, replace
+from skerry.mapper import (
+    Homes,
+    Lagging,
+    Procedure,
+    Reader,
+    Transaction,
+    decode_record,
+    encode_record,
+    replace,
+)
 from skerry.models.directory import DirectoryRecord, LogEntry, Project, User
+from skerry.models.moves import Fence
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errands import deadline_within
@@ -61,6 +73,7 @@ class Copy:
         # For each home that is being asked: the round that has not started yet, if any waits.
         self._next_round: dict[str, asyncio.Future[SkerryError | None] | None] = {}
         homes.serve_write(APPLY, self._apply, homes.rpc.own_group)
+        homes.serve_write(ADOPT, partial(self._apply, adopts=True), homes.rpc.own_group)
         homes.serve_write(DROP, self._drop, homes.rpc.own_group)
         homes.rpc.serve(COPY_NOW, self._copy_now, may_read)
         self.cascades = Cascades(homes)
@@ -119,9 +132,9 @@ class Copy:
         return endings.applied(self.local, record)
 
     async def _bring_level(self, kind: type[R], *key: str) -> None:
-        await self.catch_up(home := home_of(self._homes.topology, key[0]))
+        await self.catch_up(home_of(self._homes.topology, key[0]))
         if self.local.row(kind, *key) != self._homes.local.row(kind, *key):
-            await self.await_confirmed(home)
+            await self.await_confirmed(key[0])
 
     async def _find_named_here(self, kind: type[R], name: str) -> R | None:
         record = self.named(kind, name)
@@ -141,7 +154,23 @@ class Copy:
         return max(holders, key=lambda record: (record.revision, record.sequence), default=None)
 
     async def catch_up(self, home: Group) -> None:
-        """Return once this node has every change that the home acknowledged before the call."""
+        """Return once this node has every change that the home acknowledged before the call.
+
+        If the home turns out to have given slots away, that goes for their heirs too.
+        """
+        topology, before = self._homes.topology, self._homes.topology.slots
+        asked, due = set[str](), {home.name}
+        while due:
+            for name in sorted(due):
+                await self.read_to_the_end(topology.group(name))
+            asked |= due
+            now = topology.slots
+            moved = () if now is before else map(now.home, before.of(home.name))
+            heirs = unfenced(self._homes.local, map(topology.group, now.leaving(*asked)))
+            due = {*moved, *(heir.name for heir in heirs if not heir.retired)} - asked
+
+    async def read_to_the_end(self, home: Group) -> None:
+        """Of that one region's log."""
         if home.name not in self._next_round:
             self._homes.runtime.spawn(self._run_rounds(home), f"catch up with {home.name}")
         outcome = self._next_round.get(home.name) or asyncio.get_running_loop().create_future()
@@ -151,21 +180,27 @@ class Copy:
             cause = outcome.result() if outcome.done() else "it did not answer in time."
             raise Unavailable(f"Cannot bring this site's directory level with {home.name}: {cause}")
 
-    async def await_confirmed(self, home: Group) -> None:
-        """Wait for the feed to confirm all that this copy has now. It asks nobody."""
-        local, clock = self._homes.local, self._homes.runtime.clock
-        reach = log.position(local, home.number).reach
+    async def await_confirmed(self, homed_with: str) -> None:
+        """Wait for the feed to confirm all that this copy has now of that home. It asks nobody."""
+        topology, local, clock = self._homes.topology, self._homes.local, self._homes.runtime.clock
         deadline = deadline_within(clock, CATCH_UP_TIMEOUT_S)
-        while log.position(local, home.number).confirmed < reach:
-            if clock.monotonic() >= deadline:
-                raise Unavailable(_in_doubt(home))
-            await asyncio.sleep(POLL_S)
+        present, slot = home_of(topology, homed_with), topology.slots.slot_of(homed_with)
+        others = filter(None, map(topology.find, sorted(topology.slots.every_home(slot))))
+        # A former home may have made the change. One that has other slots is the last suspect.
+        if log.position(local, present.number).unconfirmed_after is not None:
+            others = filter(lambda region: region not in topology.homes(), others)
+        for home in (present, *others):
+            reach = log.position(local, home.number).reach
+            while log.position(local, home.number).confirmed < reach:
+                if clock.monotonic() >= deadline:
+                    raise Unavailable(_in_doubt(home))
+                await asyncio.sleep(POLL_S)
 
     def require_confirmed(self, reader: Reader, kind: type[R], *key: str) -> None:
         """At the record's home, in a read that would show its last change."""
         origin = self._group.number
         if log.version(reader, origin, kind, key) > log.position(reader, origin).confirmed:
-            raise Lagging(_in_doubt(self._group), partial(self.await_confirmed, self._group))
+            raise Lagging(_in_doubt(self._group), partial(self.await_confirmed, key[0]))
 
     async def note_confirmed(self, home: Group, sequence: int) -> None:
         held = log.position(self._homes.local, home.number)
@@ -174,32 +209,35 @@ class Copy:
             await self._homes.sync(STEP_TIMEOUT_S)
 
     async def _copy_now(self, _: Identity, region: str) -> int:
-        await self.catch_up(home := self._homes.topology.group(region))
+        await self.read_to_the_end(home := self._homes.topology.group(region))
         return log.position(self._homes.local, home.number).settled
 
     async def catch_up_everywhere(self) -> None:
         """Return once the fleet map has every site that joined before the call."""
-        await asyncio.gather(*map(self.catch_up, self._homes.topology.regions()))
+        await asyncio.gather(*map(self.catch_up, self._homes.topology.homes()))
 
     def cursors(self, origins: list[Group], wants_preview: bool = False) -> list[Cursor]:
         local = self._homes.local
-        return [Cursor.at(local, origin.number, wants_preview) for origin in origins]
+        return [
+            Cursor.at(local, origin.number, wants_preview) for origin in unfenced(local, origins)
+        ]
 
-    async def store(self, batches: list[LogBatch]) -> None:
+    async def store(self, batches: list[LogBatch], adopts: bool = False) -> None:
         """The leader is sent no survivors, as one of 0.6.0 would take a page for the whole."""
         pages = [batch for batch in batches if batch.survivors is not None]
         entries = [
             b if b.survivors is None else replace(b, settled=None, survivors=None, span=_BEGUN)
             for b in batches
         ]
-        await self._homes.write(self._group.name, APPLY, entries, STEP_TIMEOUT_S)
+        apply = ADOPT if adopts else APPLY
+        await self._homes.write(self._group.name, apply, entries, STEP_TIMEOUT_S)
         if pages:
-            await self._sweep(pages)
+            await self._sweep(pages, apply)
         self._homes.runtime.counts["directory_changes_copied"] += sum(
             len(batch.entries) for batch in batches
         )
 
-    async def _sweep(self, pages: list[LogBatch]) -> None:
+    async def _sweep(self, pages: list[LogBatch], apply: Procedure[list[LogBatch], None]) -> None:
         homes, group = self._homes, self._group.name
         local = await homes.sync(STEP_TIMEOUT_S)
         pages = [page for page in pages if not log.news(local, page)]
@@ -207,7 +245,7 @@ class Copy:
         for first in range(0, len(gone), DROPS_AT_ONCE):
             await homes.write(group, DROP, gone[first : first + DROPS_AT_ONCE], STEP_TIMEOUT_S)
         swept = [replace(p, entries=[], survivors=None, span=sweeping.span_of(p)) for p in pages]
-        await homes.write(group, APPLY, swept, STEP_TIMEOUT_S)
+        await homes.write(group, apply, swept, STEP_TIMEOUT_S)
 
     async def _run_rounds(self, home: Group) -> None:
         """One read at a time for each home, shared by all who began to wait before it."""
@@ -225,7 +263,8 @@ class Copy:
         homes = self._homes
         homes.runtime.counts["directory_catch_ups"] += 1
         while home.name != self._group.name:
-            cursors = self.cursors([home])
+            if not (cursors := self.cursors([home])):
+                raise Unavailable("it was declared lost, and another region is taking its place.")
             batches = await homes.read(home.name, READ_LOG, cursors, STEP_TIMEOUT_S)
             if not batches:
                 return
@@ -237,12 +276,15 @@ class Copy:
                 raise Unavailable("it is behind a region that this copy has read from.")
         await homes.sync(STEP_TIMEOUT_S)
 
-    def _apply(self, tx: Transaction, batches: list[LogBatch]) -> None:
+    def _apply(self, tx: Transaction, batches: list[LogBatch], adopts: bool = False) -> None:
         is_region = self._group.kind == "region"
+        fenced = [] if adopts else [fence.origin for fence in tx.query(Fence)]
         for batch in batches:
+            if batch.origin in fenced:
+                continue
             if is_region:
                 self.cascades.before(tx, batch)
-            is_own = is_region and batch.origin == self._group.number
+            is_own = is_region and (adopts or batch.origin == self._group.number)
             for entry in log.apply(tx, batch, keep_log=is_region, is_own=is_own):
                 if entry.kind == User.schema.name and entry.body is None:
                     self.cascades.after_deletion(tx, log.entry_key(entry)[0])

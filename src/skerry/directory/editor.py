@@ -30,6 +30,7 @@ from skerry.directory.procedures import (
 )
 from skerry.mapper import Homes, decode_record, encode_record, replace
 from skerry.models.directory import DirectoryRecord
+from skerry.net.slots import Slots
 from skerry.net.topology import Group
 from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import (
@@ -174,13 +175,12 @@ class Editor:
         machine has no copy and waits for none, as it must work before any site does.
         """
         home = self._home(key[0])
-        known = self._positions([home])
+        known, slots = self._positions([home]), self._homes.topology.slots
 
         async def confirm(shows_it: Callable[[R | None], bool]) -> None:
             try:
-                is_lost = not await self._is_copied(home, kind, known) and not shows_it(
-                    (await self.fetch(kind, key))[0]
-                )
+                is_safe = await self._is_copied(key[0], kind, known, slots)
+                is_lost = not is_safe and not shows_it((await self.fetch(kind, key))[0])
             except SkerryError as error:
                 raise OutcomeUnknown(
                     f"{home.name} has stored the change, but cannot confirm it: {error}"
@@ -200,12 +200,12 @@ class Editor:
         as the change did, for the home of the key or of the refusal's `homed_with`. It gives False
         if that home was restored meanwhile, and the question must then be put again.
         """
-        known = self._positions(self._homes.topology.regions())
+        known, slots = self._positions(self._homes.topology.regions()), self._homes.topology.slots
 
         async def stands(refusal: SkerryError) -> bool:
-            home = self._home(refusal.details.get("homed_with", key[0]))
+            home = self._home(homed_with := refusal.details.get("homed_with", key[0]))
             try:
-                return await self._is_copied(home, kind, known)
+                return await self._is_copied(homed_with, kind, known, slots)
             except SkerryError:
                 raise Unavailable(
                     f"{refusal} But this site cannot tell that a restore of {home.name} would find "
@@ -230,8 +230,18 @@ class Editor:
             return {}
         return {home.name: position(self._homes.local, home.number).sequence for home in homes}
 
-    async def _is_copied(self, home: Group, kind: type[R], known: dict[str, int]) -> bool:
-        """Waits for the copies. False if the home was restored since this node's were `known`."""
+    async def _is_copied(
+        self, homed_with: str, kind: type[R], known: dict[str, int], slots: Slots
+    ) -> bool:
+        """Waits for the copies. False if the home was restored or has changed since those."""
+        topology, slot = self._homes.topology, slots.slot_of(homed_with)
+        while True:
+            term = topology.slots.term(slot)
+            is_copied = await self._is_copied_from(self._home(homed_with), kind, known)
+            if topology.slots.term(slot) == term:
+                return is_copied and term == slots.term(slot)
+
+    async def _is_copied_from(self, home: Group, kind: type[R], known: dict[str, int]) -> bool:
         if self._copy is None:
             return True
         copying = asyncio.ensure_future(
@@ -243,7 +253,7 @@ class Editor:
         finally:
             abandon([copying])
         # A restored home logs everything again, so a copy of its log proves nothing.
-        if await self._was_restored(home, known[home.name]):
+        if await self._was_restored(home, known.get(home.name, 0)):
             return False
         await self._copy.note_confirmed(home, copied)
         return True
@@ -265,20 +275,30 @@ class Editor:
         after: R | None,
         basis: int | None,
     ) -> R | None:
-        homes, home, label = self._homes, self._home(key[0]), kind.schema.name
+        homes, label = self._homes, kind.schema.name
         body = None if after is None else encode_record(after)
         name = None if after is None else after.unique_name
         is_renamed = name is not None and (before is None or before.unique_name != name)
         if name is not None and is_renamed:
             await self._require_no_known_holder(kind, key, name)
 
-        async def attempt(lapsed: Holder | None) -> bytes | None:
-            if name is not None and is_renamed and self._home(name) is not home:
+        async def attempt(lapsed: Holder | None, name_home: str | None = None) -> bytes | None:
+            """`name_home` is where the record's home says that the name has moved to."""
+            is_first, home = name_home is None, self._home(key[0]).name
+            name_home = name_home or self._home(name or key[0]).name
+            if name is not None and is_renamed and not (is_first and name_home == home):
                 claim = Claim(token, label, name, Holder(key[0], basis or 0), lapsed)
                 with _harmless():
-                    await homes.write(self._home(name).name, CLAIM, claim)
-            change = Change(token, Address(label, key), body, basis, lapsed)
-            return await homes.write(home.name, CHANGE, change)
+                    await homes.write(name_home, CLAIM, claim)
+            else:
+                name_home = ""
+            change = Change(token, Address(label, key), body, basis, lapsed, name_home)
+            try:
+                return await homes.write(home, CHANGE, change)
+            except Unavailable as refusal:
+                if not (is_first and "name_home" in refusal.details):
+                    raise
+                return await attempt(lapsed, refusal.details["name_home"])
 
         try:
             stored = await attempt(None)

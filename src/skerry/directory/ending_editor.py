@@ -17,6 +17,7 @@ from skerry.mapper.large_tables import resumable
 from skerry.models.directory import DirectoryRecord, Revocation
 from skerry.models.endings import Ending
 from skerry.net.topology import Group
+from skerry.recovery import tenure
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import (
     Conflict,
@@ -122,7 +123,7 @@ class EndingEditor(Editor):
     def _stand_ins(self, ending: Ending) -> list[Group]:
         """None while a node of 0.6.0 runs, which would not store the record."""
         topology, home = self._homes.topology, self._home(ending.subject_id)
-        others = (region for region in topology.regions() if region.founding and region is not home)
+        others = (region for region in topology.homes() if region is not home)
         count = REGIONS_TO_TRY * ticks.has_begun(self._homes.local)
         return topology.nearest(self._homes.group, others)[:count]
 
@@ -149,4 +150,4 @@ def carry_out_endings(homes: Homes) -> None:
             await asyncio.sleep(RETRY_S)
 
     homes.watch(Ending, lambda _: has_changed.set())
-    homes.while_leading(run)
+    homes.while_leading(tenure.after_each_move(homes, run))

@@ -22,12 +22,14 @@ from functools import partial
 from skerry.directory import log, sweeping
 from skerry.directory.copy import Copy
 from skerry.directory.log import Cursor, LogBatch
-from skerry.directory.nearby import first_answer, first_region, other_regions
+from skerry.directory.nearby import first_answer, first_region, other_regions, unfenced
 from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition
+from skerry.models.moves import Fence
 from skerry.net.rpc import Method, any_node, regions
 from skerry.net.topology import Group, Identity
+from skerry.recovery.chores import restarting
 from skerry.runtime.errors import Elsewhere, SkerryError
 
 HOLD_S = 2.0
@@ -111,14 +113,21 @@ class FeedReader:
         self._homes, self._copy = homes, copy
         self._subscriptions: list[_Subscription] = []
         self._unheard: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
-        homes.while_leading(self._follow_all)
+        may_differ = asyncio.Event()
+        homes.topology.watch(lambda _: may_differ.set())
+        homes.watch(Fence, lambda _: may_differ.set())
+        homes.while_leading(partial(restarting, homes, self._follow_all, may_differ, self._origins))
         homes.rpc.receive(_UNHEARD, lambda _, region: self._unheard[region].set(), regions)
         homes.rpc.serve(_READ_FOR_LEADER, self._read_for_leader, homes.rpc.own_group)
         homes.runtime.gauges["directory_feed_silence_seconds"] = self._silence_s
 
+    def _origins(self) -> list[str]:
+        homes = self._homes
+        return [region.name for region in unfenced(homes.local, homes.topology.possible_homes())]
+
     async def _follow_all(self) -> None:
+        origins = [*map(self._homes.topology.group, self._origins())]
         homes, topology = self._homes, self._homes.topology
-        origins = [r for r in topology.regions() if r.founding] or topology.regions()
         now = homes.runtime.clock.monotonic()
         is_site = topology.group(homes.group).kind == "site"
         at_home = [_Subscription([o], o.name, now) for o in origins if o.name != homes.group]

@@ -13,6 +13,7 @@ import msgspec
 
 from skerry.directory import log, passed_over, sweeping
 from skerry.directory.log import Cursor, LogBatch
+from skerry.directory.placement import origin_of
 from skerry.mapper import Homes, Lagging, Reader, replace
 from skerry.models.directory import LogEntry, LogPosition
 
@@ -67,7 +68,7 @@ class CopyAsLog:
         steps = (
             (record.sequence, record.schema.name, log.key_of(record))
             if after < record.sequence <= held.sequence
-            and sweeping.origin_of(homes.topology, record) == held.origin
+            and origin_of(homes.topology, record) == held.origin
             else None
             for record in sweeping.records_in(homes.local, sweeping.everything())
         )

@@ -30,13 +30,15 @@ from skerry.directory.taking_back import unheard_name_holders
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, Membership, NameClaim
+from skerry.models.moves import Fence, Handover
 from skerry.models.plans import NetworkNames
+from skerry.recovery import tenure
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
 
 class DirectoryHome:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
-        self._topology, self._tokens = homes.topology, tokens
+        self._homes, self._topology, self._tokens = homes, homes.topology, tokens
         self._origin = homes.topology.group(homes.group).number
         self._right_of_way = RightOfWay(homes.runtime.clock.monotonic)
         homes.serve_read(FETCH, self._fetch, may_read)
@@ -53,19 +55,20 @@ class DirectoryHome:
 
     def _fetch(self, reader: Reader, address: Address) -> Stored:
         require_restored(reader)
-        kind = self._kind_homed_here(address)
+        kind = self._kind_homed_here(reader, address)
         record = reader.get(kind, *address.key)
         body = None if record is None else encode_record(record)
         return Stored(body, log.version(reader, self._origin, kind, address.key))
 
     def _claimant(self, reader: Reader, name: Address) -> str | None:
         require_restored(reader)
+        tenure.require_home(self._homes, reader, "".join(name.key))
         claim = reader.get(NameClaim, name.kind, *name.key)
         return claim.owner_id if claim else None
 
     def _change(self, tx: Transaction, change: Change) -> bytes | None:
         context = self._context(tx, change.token)
-        kind, key = self._kind_homed_here(change.address), change.address.key
+        kind, key = self._kind_homed_here(tx, change.address), change.address.key
         if kind is NetworkNames:
             raise Forbidden("These names follow their project's plan. Change that.")
         before = tx.get(kind, *key)
@@ -85,23 +88,22 @@ class DirectoryHome:
 
         old_name, new_name = (r.unique_name if r else None for r in (before, after))
         if new_name != old_name:
-            if old_name is not None and self._is_home(old_name):
+            if old_name is not None and tenure.holds(self._homes, tx, old_name):
                 tx.delete(NameClaim(kind=kind.schema.name, name=old_name, owner_id="", basis=0))
-            if new_name is not None and self._is_home(new_name):
+            if new_name is not None and self._must_claim(tx, new_name, change):
                 self._require_every_name(tx, kind.schema.name)
                 holder = Holder(key[0], context.sequence)
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
         key = log.key_of(after) if after else key  # A revocation may have joined a share.
         body = log.append(tx, self._origin, kind, key, after)
         for record in rules.casualties(context, before, after)[: rules.MAX_CASUALTIES]:
-            if self._is_home(log.key_of(record)[0]):
+            if tenure.holds(self._homes, tx, log.key_of(record)[0]):
                 log.append(tx, self._origin, type(record), log.key_of(record), None)
         return body
 
     def _claim(self, tx: Transaction, claim: Claim) -> None:
         self._context(tx, claim.token).require("admin")
-        if not self._is_home(claim.name):
-            raise Invalid("This region does not settle that name.")
+        tenure.require_home(self._homes, tx, claim.name)
         self._require_every_name(tx, claim.kind)
         _take(tx, claim)
 
@@ -118,7 +120,7 @@ class DirectoryHome:
         """Refuse if the claim's owner has the name; otherwise see to it that it never will."""
         self._context(tx, claim.token).require("admin")
         key = (claim.holder.owner_id,)
-        kind = self._kind_homed_here(Address(claim.kind, key))
+        kind = self._kind_homed_here(tx, Address(claim.kind, key))
         owner = tx.get(kind, *key)
         if owner is not None and owner.unique_name == claim.name:
             raise name_taken(kind, claim.name, key[0])
@@ -133,15 +135,26 @@ class DirectoryHome:
         sequence = log.next_sequence(tx, self._origin)
         return rules.Context(tx, self._topology, caller, sequence)
 
-    def _is_home(self, id_or_name: str) -> bool:
-        return home_of(self._topology, id_or_name).number == self._origin
+    def _must_claim(self, reader: Reader, name: str, change: Change) -> bool:
+        """False if the editor has claimed it at another region, whose word still counts."""
+        home = home_of(self._topology, name)
+        if home.number == self._origin:
+            tenure.require_home(self._homes, reader, name)
+            return True
+        problem = "The home of that name is moving. Nothing was done. Try again."
+        if reader.row(Fence, home.name):
+            raise Unavailable(problem)
+        if change.name_home not in (None, home.name):
+            raise Unavailable(problem, name_home=home.name)
+        return False
 
-    def _kind_homed_here(self, address: Address) -> type[DirectoryRecord]:
+    def _kind_homed_here(self, reader: Reader, address: Address) -> type[DirectoryRecord]:
         kind = log.KINDS.get(address.kind)
         if kind is None or len(address.key) != len(kind.schema.primary.fields):
             raise Invalid(f"This region knows no such record as {address.kind[:50]!r}.")
-        if not self._is_home(address.key[0]):
-            raise Invalid(f"This region is not the home of that {_noun(kind)}.")
+        if kind is Handover:
+            raise Forbidden("Only a move changes a slot's home.")
+        tenure.require_home(self._homes, reader, address.key[0])
         return kind
 
 

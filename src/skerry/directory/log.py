@@ -34,6 +34,7 @@ from skerry.models.directory import (
     Republication,
 )
 from skerry.models.endings import Ending
+from skerry.models.moves import Handover, SlotTerms
 from skerry.models.plans import NetworkNames
 from skerry.runtime.batches import until_full
 
@@ -46,6 +47,8 @@ PREVIEW_BYTES_A_TENANT, PREVIEW_BYTES_ALL_TENANTS = 2 << 10, 8 << 10
 PURGE = "purge"
 """The kind of an entry that ends a restore. What that undid counts as a trimmed deletion."""
 
+TERM_BITS = 52
+"""A sequence is a time, below the term of the latest move that gave its region slots."""
 END, LAST_KEY = 2**63 - 1, b"\xff"
 
 Key = tuple[str, ...]
@@ -67,6 +70,7 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         models.QuotaClass,
         Ending,
         NetworkNames,
+        Handover,
     )
 }
 _URGENT = {
@@ -235,7 +239,34 @@ def next_sequence(tx: Transaction, origin: int) -> int:
     # An entry would take the log's end past whatever a mistaken vouch has lost.
     # A restored region must be ahead of its readers, even if its clock was. A restore's revision
     # is: it counts over a million a second, and is past that of any earlier restore.
-    return max(position(tx, origin).sequence + 1, tx.now_ms * 1000, tx.restored_at)
+    last = position(tx, origin).sequence
+    return max(
+        last + 1,
+        (term_of(last) << TERM_BITS) + max(tx.now_ms * 1000, tx.restored_at) % (1 << TERM_BITS),
+    )
+
+
+def term_of(sequence: int) -> int:
+    return sequence >> TERM_BITS
+
+
+def enter_term(tx: Transaction, origin: int, term: int) -> None:
+    """From now on this log's sequences follow all that a slot's former homes have or will use."""
+    held, first = position(tx, origin), term << TERM_BITS
+    if held.sequence < first:
+        tx.put(replace(held, sequence=first, settled=first))
+
+
+def is_outdated(reader: Reader, entry: LogEntry | EarlyEntry) -> bool:
+    """It is a former home's, and the next home's word on its record or its slot has come."""
+    kind = KINDS.get(entry.kind)
+    if kind is None or kind is Handover:
+        return False
+    key, term = entry_key(entry), term_of(entry.sequence)
+    if (moved := reader.get(SlotTerms, 0)) and term < moved.term_of(key[0]):
+        return True
+    known = (reader.get(kind, *key), reader.get(EarlyEntry, entry.kind, entry.key))
+    return any(each and term < term_of(each.sequence) for each in known)
 
 
 def append(
@@ -378,7 +409,7 @@ def news(reader: Reader, batch: LogBatch, is_own: bool = False) -> list[LogEntry
 
     def is_new(entry: LogEntry | EarlyEntry) -> bool:
         early = reader.get(EarlyEntry, entry.kind, entry.key) if has_early else None
-        return early is None or entry.sequence > early.sequence
+        return (early is None or entry.sequence > early.sequence) and not is_outdated(reader, entry)
 
     ahead = (entry for entry in batch.early if entry.sequence > held.sequence)
     entries: list[LogEntry | EarlyEntry] = [*_lacked(reader, batch, is_own), *ahead]
@@ -442,7 +473,8 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
             _store(tx, kind, key, entry.body)
         if isinstance(entry, EarlyEntry):
             tx.put(entry)
-    for entry in fresh if keep_log else ():
+    current = [entry for entry in fresh if not (keep_log and is_outdated(tx, entry))]
+    for entry in current if keep_log else ():
         tx.put(entry)
     # The log may end in a deletion that was trimmed.
     ends = (fresh[-1].sequence if fresh else 0, batch.settled or 0, batch.floor * bool(batch.span))
@@ -460,7 +492,7 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
         tx.put(moved)
         for early in tx.query(EarlyEntry).where(origin=held.origin, sequence__lte=sequence).all():
             tx.delete(early)
-    return fresh
+    return current
 
 
 def _note_trims(tx: Transaction, batch: LogBatch, fresh: list[LogEntry]) -> LogTrim:
@@ -513,8 +545,23 @@ def _log(
     tx.put(confirmed_to(end, END if is_shown else held.confirmed))
 
 
+def store_record(tx: Transaction, entry: LogEntry) -> None:
+    """Out of its turn, and with no change to the log."""
+    _store(tx, KINDS[entry.kind], entry_key(entry), entry.body)
+
+
+def _note_terms(tx: Transaction, handover: Handover) -> None:
+    held, move = tx.get(SlotTerms, 0), handover.move
+    terms = list(held.terms) if held else [0] * handover.slot_count
+    for slot in move.slots if move.is_done else ():
+        terms[slot] = max(terms[slot], move.term)
+    tx.put(SlotTerms(terms=tuple(terms)))
+
+
 def _store(tx: Transaction, kind: type[DirectoryRecord], key: Key, body: bytes | None) -> None:
     if body is not None:
         tx.put_row(kind, body)
+        if kind is Handover:
+            _note_terms(tx, decode_record(Handover, body))
     elif old := tx.get(kind, *key):
         tx.delete(old)

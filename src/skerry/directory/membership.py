@@ -6,6 +6,7 @@ from skerry.directory.editor import Editor
 from skerry.directory.procedures import may_read
 from skerry.mapper import Homes, Procedure, RecordChange
 from skerry.models.directory import Membership
+from skerry.models.moves import Handover
 from skerry.net.topology import Group
 from skerry.runtime.errands import TIMEOUT_S
 
@@ -18,11 +19,16 @@ def keep_topology_current(homes: Homes) -> None:
         opened = {each.name: each.has_opened for each in changed if each}
         homes.topology.put(*(each.group for each in changed if each), has_opened=opened)
 
+    def adopt_moves(_changes: object) -> None:
+        homes.topology.set_moves(each.move for each in homes.local.query(Handover))
+
     homes.serve_read(
         _GROUPS, lambda reader, _: [m.group for m in reader.query(Membership)], may_read
     )
     homes.watch(Membership, adopt)
+    homes.watch(Handover, adopt_moves)
     adopt(None)
+    adopt_moves(None)
 
 
 class Memberships:

@@ -56,7 +56,8 @@ def stranded_sites(topology: Topology, copies: Iterable[Gaps | None]) -> list[st
 def has_outlived_old_endpoints(reader: Reader, topology: Topology, origin: int) -> bool:
     """One of 0.6.0 confirmed a change that only its own site held. Ticks begin after them."""
     ticks = (tick for tick in reader.query(Tick) if home_of(topology, tick.id).number == origin)
-    return any(tick.sequence <= log.position(reader, origin).settled for tick in ticks)
+    settled = log.position(reader, origin).settled
+    return bool(topology.slots.moves) or any(tick.sequence <= settled for tick in ticks)
 
 
 def migrate_region(homes: Homes) -> None:

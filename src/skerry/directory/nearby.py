@@ -7,7 +7,9 @@ from typing import TypeVar
 
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.procedures import READ_LOG
-from skerry.mapper import Homes
+from skerry.mapper import Homes, Reader
+from skerry.models.moves import Fence
+from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError, Unauthenticated, Unavailable
 
 Reply = TypeVar("Reply")
@@ -17,9 +19,15 @@ LOOK_TIMEOUT_S = 2.0
 """For a region to say how far it has got, over a new connection and around a silent member."""
 
 
+def unfenced(reader: Reader, regions: Iterable[Group]) -> list[Group]:
+    """Without those that this group knows to have been declared lost."""
+    return [region for region in regions if not reader.row(Fence, region.name)]
+
+
 def other_regions(homes: Homes, besides: str = "") -> list[str]:
     """The nearest first."""
-    regions = [r for r in homes.topology.regions() if r.name not in (homes.group, besides)]
+    others = (r for r in homes.topology.regions() if r.name not in (homes.group, besides))
+    regions = unfenced(homes.local, others)
     return [region.name for region in homes.topology.nearest(homes.group, regions)]
 
 

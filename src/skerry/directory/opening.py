@@ -13,6 +13,7 @@ from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Membership, Opening
 from skerry.net.topology import Identity, group_of
+from skerry.recovery import tenure
 from skerry.runtime.errors import SkerryError, Unavailable
 
 RETRY_S, MOST_RETRY_S = 0.2, 5.0
@@ -29,7 +30,7 @@ def is_open(homes: Homes) -> bool:
 def serve_openings(homes: Homes) -> None:
     def record(tx: Transaction, _: None) -> None:
         name, topology = group_of(tx.peer.name), homes.topology
-        if log.is_restoring(tx) or home_of(topology, name).name != homes.group:
+        if log.is_restoring(tx) or not tenure.holds(homes, tx, name):
             raise Unavailable(f"{homes.group} cannot record that {name} serves. Try again.")
         known = tx.get(Membership, name) or Membership(name=name, group=topology.group(name))
         if not known.has_opened:
@@ -75,8 +76,8 @@ class Opener:
         homes = self._homes
         await homes.write(home_of(homes.topology, homes.group).name, _OPEN, None)
         if not is_open(homes):
-            founders = [region.name for region in homes.topology.regions() if region.founding]
-            if all(await asyncio.gather(*(homes.read(name, _KNOWS, None) for name in founders))):
+            regions = homes.topology.possible_homes()
+            if all(await asyncio.gather(*(homes.read(r.name, _KNOWS, None) for r in regions))):
                 await homes.write_now(partial(_note_opening, homes.group))
 
 

@@ -14,15 +14,16 @@ from functools import partial
 import msgspec
 
 from skerry.directory import log
-from skerry.directory.nearby import LOOK_TIMEOUT_S, first_answer, other_regions
-from skerry.directory.placement import home_of
+from skerry.directory.nearby import LOOK_TIMEOUT_S, first_answer, other_regions, unfenced
+from skerry.directory.placement import origin_of
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.directory import LogEntry, LogPosition, QuotaClass, Tick
+from skerry.models.moves import Handover
 from skerry.net.rpc import any_node, regions
 from skerry.net.topology import Topology
 from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
 
-KINDS = (Tick, QuotaClass)
+KINDS = (Tick, QuotaClass, Handover)
 """None of their records is ever deleted."""
 RETRY_S = 2.0
 
@@ -53,7 +54,7 @@ async def store(homes: Homes, entries: list[LogEntry]) -> None:
     def put(tx: Transaction) -> None:
         for entry in missing(tx, entries):
             if entry.body is not None:
-                tx.put_row(log.KINDS[entry.kind], entry.body)
+                log.store_record(tx, entry)
             if _is_region(homes):
                 tx.put(entry)
 
@@ -76,7 +77,8 @@ async def _fetch(homes: Homes) -> None:
 async def _latest_entries(homes: Homes) -> list[LogEntry]:
     if _is_region(homes):
         return _logged(homes.local, [])
-    if not (held := homes.local.query(LogPosition).all()):
+    followed = {region.number for region in unfenced(homes.local, homes.topology.regions())}
+    if not (held := [each for each in homes.local.query(LogPosition) if each.origin in followed]):
         return []
     asks = [partial(homes.read, r, _LOGGED, held, LOOK_TIMEOUT_S) for r in other_regions(homes)]
     return await first_answer(asks, LOOK_TIMEOUT_S)
@@ -93,14 +95,14 @@ def _copied(topology: Topology, reader: Reader, origin: int) -> list[LogEntry]:
     return [
         LogEntry(
             kind=kind.schema.name,
-            key=msgspec.msgpack.encode(key),
+            key=msgspec.msgpack.encode(key := log.key_of(record)),
             origin=origin,
             sequence=record.sequence,
             body=reader.row(kind, *key),
         )
         for kind in KINDS
         for record in reader.query(kind)
-        if home_of(topology, (key := log.key_of(record))[0]).number == origin
+        if origin_of(topology, record) == origin
     ]
 
 

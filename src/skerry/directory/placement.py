@@ -1,15 +1,19 @@
 """Which region is a record's home, and ids that name a chosen home.
 
 An id names its home through its hash slot, as a name does. So a client may choose a flavor's id,
-and a generated id is simply drawn until it falls in the wanted region.
+and a generated id is drawn until it falls in its owner's slot, with which it then moves.
 """
 
 import re
 import uuid
-from collections.abc import Callable
+from itertools import count
 
-from skerry.mapper import Homes
+from skerry.directory import log
+from skerry.mapper import Homes, Reader
+from skerry.models.directory import DirectoryRecord, LogPosition
+from skerry.models.moves import Handover
 from skerry.net.topology import Group, Topology
+from skerry.runtime.errors import Unavailable
 
 HEX_ID = re.compile(r"[0-9a-f]{32}")
 UUID_ID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
@@ -23,21 +27,42 @@ def project_region(topology: Topology, project_id: str) -> str:
     return home_of(topology, project_id).name
 
 
+def origin_of(topology: Topology, record: DirectoryRecord) -> int:
+    """The number of the region in whose log it is."""
+    if isinstance(record, Handover):
+        return record.origin
+    return home_of(topology, log.key_of(record)[0]).number
+
+
+def home_position(topology: Topology, reader: Reader, id_or_name: str) -> LogPosition:
+    """How much this copy has of its home's log. That proves nothing while its slot is moving."""
+    origin, slots = home_of(topology, id_or_name).number, topology.slots
+    is_moving = slots.is_moving(slots.slot_of(id_or_name))
+    return LogPosition(origin=origin) if is_moving else log.position(reader, origin)
+
+
 def hex_id_beside(homes: Homes, id_or_name: str) -> str:
-    """A fresh id in Keystone's spelling, with the same home as that id or name."""
-    return hex_id_in(homes, home_of(homes.topology, id_or_name))
+    """A fresh id in Keystone's spelling, in the same slot as that id or name."""
+    return _draw(homes, _fresh(homes).hex, {homes.topology.slots.slot_of(id_or_name)})
 
 
 def hex_id_in(homes: Homes, home: Group) -> str:
-    return _draw(homes, home, lambda drawn: drawn.hex)
+    if not (slots := homes.topology.slots.of(home.name)):
+        raise Unavailable(f"{home.name} is no longer the home of anything.")
+    return _draw(homes, _fresh(homes).hex, set(slots))
 
 
-def uuid_beside(homes: Homes, id_or_name: str) -> str:
-    return _draw(homes, home_of(homes.topology, id_or_name), str)
+def uuid_beside(homes: Homes, id_or_name: str, prefix: str = "") -> str:
+    drawn = prefix + str(_fresh(homes))[len(prefix) :]
+    return _draw(homes, drawn, {homes.topology.slots.slot_of(id_or_name)})
 
 
-def _draw(homes: Homes, home: Group, spell: Callable[[uuid.UUID], str]) -> str:
-    while True:  # As many draws, on average, as there are regions.
-        drawn = spell(uuid.UUID(bytes=homes.runtime.secret_bytes(16), version=4))
-        if home_of(homes.topology, drawn).name == home.name:
-            return drawn
+def _fresh(homes: Homes) -> uuid.UUID:
+    return uuid.UUID(bytes=homes.runtime.secret_bytes(16), version=4)
+
+
+def _draw(homes: Homes, drawn: str, slots: set[int]) -> str:
+    """Count its last eight digits up, until it falls in one of those slots."""
+    head, slot_of = drawn[:-8], homes.topology.slots.slot_of
+    tries = (f"{head}{number % 2**32:08x}" for number in count(int(drawn[-8:], 16)))
+    return next(each for each in tries if slot_of(each) in slots)

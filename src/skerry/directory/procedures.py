@@ -36,6 +36,8 @@ class Change(msgspec.Struct, frozen=True, array_like=True):
     """The version that the change was made from; None if the record must not exist."""
     lapsed: Holder | None = None
     """A claim on the record's new name that was found to be void."""
+    name_home: str | None = None
+    """Where the editor has claimed that name, if anywhere. None from 0.6.0."""
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True):
@@ -62,6 +64,8 @@ READ_LOG = Procedure[list[Cursor], list[LogBatch]](
     "directory.read_log", list[Cursor], list[LogBatch]
 )
 APPLY = Procedure[list[LogBatch], None]("directory.apply", list[LogBatch], None)
+# The same for a lost region's log, which its heir collects as a restored region does its own.
+ADOPT = Procedure[list[LogBatch], None]("directory.adopt", list[LogBatch], None)
 DROP = Procedure[list[Casualty], None]("directory.drop", list[Casualty], None)
 POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
 # It returns once the group's copy has all that the named region had logged, with its end.

@@ -16,6 +16,7 @@ from functools import partial
 from skerry.directory import log, sweeping
 from skerry.directory.copy import Copy
 from skerry.directory.home import require_restored
+from skerry.directory.moves.giving import close_again
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import RESTORED_PAST, may_read
 from skerry.directory.taking_back import RETRY_S, Search, search_of, unheard_name_holders
@@ -78,7 +79,10 @@ class Restorer:
             with suppress(SkerryError):
                 await homes.write_now(lambda tx: _NAMES.note(tx, (each.name for each in unheard)))
                 for region in unheard:
-                    await self._copy.catch_up(region)
+                    if region.name in homes.topology.slots.lost:
+                        await self._copy.catch_up_everywhere()
+                    else:
+                        await self._copy.catch_up(region)
                 await self._claim_names()
                 await homes.write_now(_note_every_name)
             await asyncio.sleep(RETRY_S)
@@ -115,7 +119,7 @@ class Restorer:
         old = tx.query(LogEntry).where(origin=origin, sequence__lte=progress.floor)
         entries = old.limit(RECORDS_A_STEP).all()
         for entry in tx.while_room(entries):
-            if kind := log.KINDS.get(entry.kind):
+            if (kind := log.KINDS.get(entry.kind)) and not log.is_outdated(tx, entry):
                 key = log.entry_key(entry)
                 match record := tx.get(kind, *key):
                     case Project() if not _has_its_ledger(tx, record):
@@ -139,6 +143,7 @@ class Restorer:
         if progress := tx.get(Republication, tx.restored_at):
             log.append_purge(tx, self._region.number, progress.floor)
             tx.put(replace(progress, is_done=True))
+            close_again(self._homes, tx)
 
     def _unrecorded_groups(self, tx: Transaction) -> list[Group]:
         """One with no version has never changed, and is as the map file has it."""
@@ -158,10 +163,10 @@ class Restorer:
         return replace(record, group=group, has_opened=has_opened)
 
     def _may_have_opened(self, tx: Transaction, site: Group) -> bool:
-        """Unknown to the groups that answered. Any founding region would have known."""
+        """Unknown to the groups that answered. Any other home would have known."""
         topology, search = self._homes.topology, search_of(tx)
         unheard = {*search.silent, *search.given_up}
-        founders = {region.name for region in topology.regions() if region.founding}
+        founders = {region.name for region in topology.homes()}
         if not (site.must_open and site.is_enrolled) or founders - unheard - {self._region.name}:
             return False
         witnesses = founders.union(other.name for other in topology.served_sites()) - {site.name}

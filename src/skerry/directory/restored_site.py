@@ -92,4 +92,4 @@ async def carry_directory(homes: Homes, site: str) -> list[str]:
 
 
 def _homes_of_records(topology: Topology) -> list[str]:
-    return [region.name for region in topology.regions() if region.founding]
+    return [region.name for region in topology.homes()]

@@ -41,8 +41,8 @@ def is_revoked(reader: Reader, claims: Claims) -> bool:
 def as_stored(tx: Transaction, topology: Topology, asked: Revocation, sequence: int) -> Revocation:
     """Its own record, or its share. Nodes of 0.6.0 read no shares, so an upgrade has no limit."""
     user_id, credential_id = asked.user_id, asked.credential_id
-    count = ticks.count_of(tx, ticks.tick_id_beside(topology, user_id))
-    own = replace(asked, tick=count, shared_by=(), logins_from=0)
+    count = ticks.count_of(tx, tick_id := ticks.tick_id_beside(topology, user_id))
+    own = replace(asked, tick=count, tick_id=tick_id, shared_by=(), logins_from=0)
     held = tx.query(Revocation).where(user_id=user_id)
     live = held.keep(lambda old: not (old.shared_by or _has_lapsed(tx, old, count)))
     if live.count() < MAX_REVOCATIONS_PER_USER or not ticks.has_begun(tx):
@@ -79,7 +79,8 @@ def spent(tx: Transaction, newest: Revocation) -> list[Revocation]:
 
 def as_ending(tx: Transaction, topology: Topology, asked: Ending) -> Ending:
     """Away from the user's home nothing can be dated, so one too many ends all their tokens."""
-    own = replace(asked, tick=ticks.count_of(tx, ticks.tick_id_beside(topology, asked.id)))
+    tick_id = ticks.tick_id_beside(topology, asked.id)
+    own = replace(asked, tick=ticks.count_of(tx, tick_id), tick_id=tick_id)
     held = _endings_beside(tx, topology, own)
     if sum(not _has_lapsed(tx, old, own.tick) for old in held) < MAX_REVOCATIONS_PER_USER:
         return own
@@ -102,6 +103,7 @@ def _share_id(credential_id: str | None, audit_id: str) -> str:
 
 def _has_lapsed(tx: Transaction, revocation: Revocation | Ending, count: int) -> bool:
     """By both clocks: the count may not have reached a cut site, and the date may be wrong."""
+    count = ticks.count_of(tx, revocation.tick_id) if revocation.tick_id else count
     is_counted_out = count > revocation.tick + ticks.ticks_in(ticks.TOKEN_LIFE_S)
     return is_counted_out and revocation.expires_at + GRACE_MS < tx.now_ms
 

@@ -108,6 +108,10 @@ def vet(
             if isinstance(after, Grant):
                 kept = before.demoted_at if isinstance(before, Grant) and not is_voiding else 0
                 after = replace(after, demoted_at=kept)
+            if isinstance(after, User) and isinstance(before, User):
+                is_disabled = not (before.enabled and after.enabled)
+                disabled_at = context.sequence if is_disabled else before.disabled_at
+                after = replace(after, disabled_at=disabled_at)
             return replace(after, tokens_from=context.sequence if is_voiding else _since(before))
         case Membership():
             _check_group(context.topology, after, before)
@@ -245,8 +249,8 @@ def _check_group(topology: Topology, membership: Membership, before: Any) -> Non
         raise Conflict(f"{known.name} exists, and its kind, number and founding cannot change.")
     elif known.retired and not group.retired:
         raise Conflict(f"{known.name} is retired and cannot return. Add it under a new name.")
-    if group.retired and group.kind == "region" and group.founding:
-        raise Conflict(f"{group.name} is home to directory records. Move its members instead.")
+    if group.retired and group.name in topology.slots.homes():
+        raise Conflict(f"{group.name} is home to directory records. Use `skerry region retire`.")
 
 
 def _key_pair(context: Context, key_pair: KeyPair, is_new: bool) -> None:

@@ -10,6 +10,9 @@ from skerry.directory.feed import FeedReader, FeedSource
 from skerry.directory.home import DirectoryHome
 from skerry.directory.membership import Memberships, keep_topology_current
 from skerry.directory.migration import migrate_region
+from skerry.directory.moves.aftermath import tidy_copy
+from skerry.directory.moves.fencing import serve_fences
+from skerry.directory.moves.heir import serve_standing
 from skerry.directory.opening import Opener, serve_openings
 from skerry.directory.passed_over import fetch_passed_over
 from skerry.directory.passwords import DEFAULT_COST, Passwords
@@ -44,6 +47,9 @@ class Directory:
         FeedReader(homes, copy)
         answer_about_upgrade(homes)
         fetch_passed_over(homes)
+        serve_fences(homes)
+        serve_standing(homes)
+        tidy_copy(homes)
         if homes.rpc.identity.role == "region":
             DirectoryHome(homes, tokens)
             FeedSource(homes)

@@ -185,7 +185,7 @@ class SignIn:
             await self._copy.standing.confirm()
             if confirmed_state(homes).row(User, user_id) == homes.local.row(User, user_id):
                 raise wrong_credentials()
-            await self._copy.await_confirmed(home_of(homes.topology, user_id))
+            await self._copy.await_confirmed(user_id)
 
     async def _judge(self, login: Login) -> Claims:
         now_s = int(self._homes.runtime.clock.wall())
@@ -325,10 +325,13 @@ class SignIn:
                 kind = "trust" if credential.trustee_id else "application credential"
                 raise Unauthenticated(f"The {kind} has expired.")
             claims = _capped(claims, lapses_s)
+        # One from 0.6.0 is not in its user's slot, so a move may have put it in another log.
+        slot_of = self._homes.topology.slots.slot_of
+        is_apart = log.term_of(credential.sequence) and slot_of(credential.id) != slot_of(user.id)
         return replace(
             claims,
             user_id=user.id,
-            user_sequence=max(user.sequence, credential.sequence),
+            user_sequence=max(user.sequence, 0 if is_apart else credential.sequence),
             project_id=credential.project_id,
             project_sequence=credential.project_sequence,
             role=credential.role,

@@ -25,6 +25,7 @@ from skerry.directory.nearby import (
     every_home,
     first_answer,
     other_regions,
+    unfenced,
 )
 from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Reader
@@ -165,9 +166,8 @@ class Standing:
     async def _await_feed(self) -> bool:
         """Wait for all that any region in reach has now. False if more may exist, as in a cut."""
         homes, backlog_at = self._homes, self._now() + BACKLOG_AFTER_S
-        origins = [
-            r.number for r in homes.topology.regions() if r.founding and r.name != homes.group
-        ]
+        regions = unfenced(homes.local, homes.topology.possible_homes())
+        origins = [region.number for region in regions if region.name != homes.group]
         if not origins:
             return True
         ahead, is_sure = await every_home(homes, origins)

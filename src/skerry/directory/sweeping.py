@@ -14,17 +14,18 @@ import msgspec
 
 from skerry.directory import log, passed_over
 from skerry.directory.log import LAST_KEY, Cursor, LogBatch, Span
-from skerry.directory.placement import home_of
+from skerry.directory.placement import origin_of
 from skerry.directory.procedures import Address, Casualty
 from skerry.mapper import Homes, Reader, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import DirectoryRecord
+from skerry.models.moves import Handover
 from skerry.net.topology import Topology
 
 PAGE_RECORDS, PAGES_A_POLL = 1000, 10
 
-_Survivor = tuple[int, int, bytes]
-"""Its origin, its tag and its key in the store."""
+_Survivor = tuple[list[int], int, bytes]
+"""Its origins, its tag and its key in the store."""
 
 
 def read_log(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
@@ -77,7 +78,7 @@ async def lengthened(homes: Homes, batches: list[LogBatch]) -> list[LogBatch]:
 
 def _survivors(topology: Topology, reader: Reader, span: Span) -> Iterator[_Survivor]:
     for record in records_in(reader, span):
-        yield origin_of(topology, record), _tag_of(record), record.schema.key_of(record)
+        yield _origins_of(topology, record), _tag_of(record), record.schema.key_of(record)
 
 
 def _with_more(
@@ -85,8 +86,9 @@ def _with_more(
 ) -> list[LogBatch]:
     """Those that are unfinished come last, as a reader pauses after a last one that is settled."""
     end, tags = found[-1][2] if len(found) == most else LAST_KEY, defaultdict[int, list[int]](list)
-    for origin, tag, _ in found:
-        tags[origin].append(tag)
+    for origins, tag, _ in found:
+        for origin in origins:
+            tags[origin].append(tag)
 
     def extended(batch: LogBatch) -> LogBatch:
         if batch.span is None or batch.survivors is None:
@@ -133,8 +135,13 @@ def records_in(reader: Reader, span: Span) -> Iterator[DirectoryRecord]:
         yield from resumable(reader.query(log.KINDS[name]).stored_in(span.start, span.end))
 
 
-def origin_of(topology: Topology, record: DirectoryRecord) -> int:
-    return home_of(topology, log.key_of(record)[0]).number
+def _origins_of(topology: Topology, record: DirectoryRecord) -> list[int]:
+    """Its former homes too, as the reader may not have heard that it has moved."""
+    slots = topology.slots
+    if not slots.moves or isinstance(record, Handover):
+        return [origin_of(topology, record)]
+    regions = map(topology.find, slots.every_home(slots.slot_of(log.key_of(record)[0])))
+    return [region.number for region in regions if region]
 
 
 def _tag_of(record: DirectoryRecord) -> int:

@@ -9,7 +9,7 @@ keys allow that anyway, or if the operator trusts it. If another site claims mor
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from contextlib import suppress
 from functools import partial
 
@@ -77,7 +77,8 @@ def unheard_name_holders(reader: Reader, topology: Topology) -> list[Group]:
     """Given-up regions, whose records may have names that this one has forgotten settling."""
     search = search_of(reader)
     given_up = () if search.has_every_name else search.given_up
-    return [r for r in topology.regions() if r.name in given_up and r.founding and r.is_enrolled]
+    holders = topology.slots.homes() | topology.slots.lost if given_up else set()
+    return [g for g in map(topology.find, given_up) if g and g.name in holders and g.is_enrolled]
 
 
 def take_word(tx: Transaction, word: Word) -> TakingBack:
@@ -128,9 +129,10 @@ def _believed_sites(topology: Topology, search: TakingBack) -> set[str]:
 class Search:
     """One leader's. The next begins again, and finds that most groups have nothing new."""
 
-    def __init__(self, homes: Homes, copy: Copy) -> None:
+    def __init__(self, homes: Homes, copy: Copy, lost: Group | None = None) -> None:
+        """For this region's own log, or else for that of a lost one."""
         self._homes, self._copy, self._topology = homes, copy, homes.topology
-        self._region = homes.topology.group(homes.group)
+        self._region, self._adopts = lost or homes.topology.group(homes.group), lost is not None
         self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
         self._shares: dict[str, Share] = {}
         self._not_passed_over: dict[str, list[LogEntry]] = {}
@@ -160,6 +162,16 @@ class Search:
                     return
             await asyncio.sleep(RETRY_S)
 
+    async def take_over(self, fenced: list[Group], given_up: Collection[str]) -> set[str]:
+        """One round among those groups. Returns the sites that it cannot do without."""
+        sites = [site for site in self._topology.enrolled_sites() if site.name not in given_up]
+        others = [group for group in fenced if group.kind == "region"]
+        asked = [group for group in fenced if group.kind == "site"]
+        await asyncio.gather(*map(self._take_from_region, others), self._locate_all(asked, None))
+        await self._take_from_sites(asked, TakingBack(restored_at=0))
+        silent = {group.name for group in (*others, *sites)} - self._taken
+        return set() if self._can_spare(silent, sites) else silent
+
     def _stranded(self, search: TakingBack) -> list[str]:
         """Its backup may be older than 0.6.0's restore, so the sites' copies count too."""
         local, origin = self._homes.local, self._region.number
@@ -182,8 +194,6 @@ class Search:
 
     def _asked(self, search: TakingBack) -> tuple[list[Group], list[Group]]:
         others, skipped = self._topology.regions(), {self._region.name, *search.given_up}
-        if not self._region.founding and any(region.founding for region in others):
-            return [], []  # No record is homed here.
         return (
             [region for region in others if region.is_enrolled and region.name not in skipped],
             [site for site in self._topology.enrolled_sites() if site.name not in skipped],
@@ -259,12 +269,16 @@ class Search:
             # Read first, as a group drops a preview once its turn has come.
             previews = [preview async for preview in self._previews(group)]
             await self._take_own_log(group)
-            others = [origin for origin in origins if origin.name != self._region.name]
+            others = [
+                origin
+                for origin in origins
+                if origin.name not in (self._region.name, self._homes.group)
+            ]
             while others and (batches := await self._take_some(group, self._copy.cursors(others))):
                 if batches[-1].settled is not None:
                     break
             for preview in previews:
-                await self._copy.store([preview])
+                await self._copy.store([preview], self._adopts)
             self._taken.add(group)
 
     async def _take_own_log(self, group: str) -> None:
@@ -282,7 +296,9 @@ class Search:
 
     async def _take_some(self, group: str, cursors: list[Cursor]) -> list[LogBatch]:
         if batches := await self._homes.read(group, _TAKE_BACK, cursors, STEP_TIMEOUT_S):
-            await self._copy.store(batches)
+            await self._copy.store(
+                batches, self._adopts and cursors[0].origin == self._region.number
+            )
         return batches
 
 

@@ -1,8 +1,8 @@
 """Counted time, by which a token ends whatever any wall clock shows.
 
-Each founding region counts spans of TICK_S by its monotonic clocks, in a record that every site
-copies. A login names the count at which it ends. The record is homed by its id like any other, so
-it keeps counting if its hash slot gets another home.
+Each region that has slots counts spans of TICK_S by its monotonic clocks, in a record that every
+site copies. A login names the count at which it ends. The record is homed by its id like any other,
+so it keeps counting if its hash slot gets another home.
 
 No region starts to count while a node of 0.6.0 runs, which would not store the record. So the first
 Tick also says that the upgrade has ended, and that every token must carry its user's signature.
@@ -20,6 +20,7 @@ from skerry.directory.upgrade import until_upgraded
 from skerry.mapper import Homes, Reader, RecordChange, replace
 from skerry.models.directory import Tick
 from skerry.net.topology import Topology
+from skerry.recovery import tenure
 from skerry.runtime.errors import SkerryError
 
 TOKEN_LIFE_S = 12 * 3600
@@ -52,9 +53,8 @@ class Ticker:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._editor, self._now = homes, Editor(homes), homes.runtime.clock.monotonic
         self._ticked_at = self._now()
-        if homes.topology.group(homes.group).founding:
-            homes.watch(Tick, self._note)
-            homes.while_leading(self._run)
+        homes.watch(Tick, self._note)
+        homes.while_leading(tenure.after_each_move(homes, self._run))
 
     def _note(self, changes: list[RecordChange[Tick]] | None) -> None:
         if changes is None or any(c.after and self._is_home(c.after.id) for c in changes):
@@ -64,8 +64,9 @@ class Ticker:
         homes = self._homes
         while is_restoring(homes.local):
             await asyncio.sleep(RESTORE_POLL_S)
-        await until_upgraded(homes, lambda: has_begun(homes.local))
-        while True:
+        if homes.group in homes.topology.slots.homes():
+            await until_upgraded(homes, lambda: has_begun(homes.local))
+        while homes.group in homes.topology.slots.homes():
             with suppress(SkerryError):
                 await self._tick_if_due()
             await asyncio.sleep(max(self._ticked_at + TICK_S - self._now(), min(RETRY_S, TICK_S)))

@@ -29,7 +29,7 @@ from skerry.directory.caller import Caller, implied_roles, strongest
 from skerry.directory.claims import Claims, Trustee, Unverified
 from skerry.directory.copy import Copy
 from skerry.directory.nearby import first_region, other_regions
-from skerry.directory.placement import home_of
+from skerry.directory.placement import home_of, home_position
 from skerry.directory.standing import is_rolled_back
 from skerry.directory.unconfirmed import confirmed_state
 from skerry.mapper import Homes, Lagging, Reader
@@ -145,9 +145,8 @@ class Tokens:
             try:
                 return self.check(token, shown_at)
             except NotYetConfirmed as doubt:
-                home = home_of(self._homes.topology, doubt.details["homed_with"])
                 try:
-                    await self.copy.await_confirmed(home)
+                    await self.copy.await_confirmed(doubt.details["homed_with"])
                 except Unavailable:
                     raise Unavailable(doubt.message) from None
                 continue
@@ -222,8 +221,7 @@ class Tokens:
         except Unauthenticated as refusal:
             # A region keeps nothing of what a change has replaced.
             if self._homes.rpc.identity.role == "region" and "homed_with" in refusal.details:
-                home = home_of(self._homes.topology, refusal.details["homed_with"])
-                await self.copy.await_confirmed(home)
+                await self.copy.await_confirmed(refusal.details["homed_with"])
             raise
 
     def _check_afresh(self, entry: _Verified, shown_at: str) -> None:
@@ -285,8 +283,7 @@ class Tokens:
             raise self._unfounded(caller, shown_at, claims.project_id, claims.project_sequence)
 
     def _unfounded(self, caller: Caller, shown_at: str, record_id: str, seen: int) -> Exception:
-        origin = home_of(self._homes.topology, record_id).number
-        if log.position(self._homes.local, origin).settled >= seen:
+        if home_position(self._homes.topology, self._homes.local, record_id).settled >= seen:
             return _badly_signed()
         return NotYetCopied(
             "This node does not know the token's user or role yet. Try again.",
@@ -385,8 +382,8 @@ class Tokens:
                 if not _came_after(claims, endings.applied(local, record)):
                     raise _void("its access was ended", ending.id)
             if record is None or (isinstance(record, User | Project) and not record.enabled):
-                origin = home_of(self._homes.topology, key[0]).number
-                if whole_to(log.position(local, origin)) >= seen:
+                dated_by = user_id if kind is ApplicationCredential else key[0]
+                if whole_to(home_position(self._homes.topology, local, dated_by)) >= seen:
                     return True
             if record is None:
                 return log.was_deleted_early(local, kind, key, version)

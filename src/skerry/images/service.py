@@ -209,9 +209,9 @@ async def current_image(
     """Its data may have come a moment ago, through another site."""
     image = await directory.images.get(caller, image_id)
     if image.awaits_data or image.upload:
-        await copy.catch_up(home := home_of(homes.topology, image_id))
+        await copy.catch_up(home_of(homes.topology, image_id))
         if copy.local.row(Image, image_id) != homes.local.row(Image, image_id):
-            await copy.await_confirmed(home)
+            await copy.await_confirmed(image_id)
         image = await directory.images.get(caller, image_id)
     return image
 

@@ -16,7 +16,8 @@ from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile, Ticket, stem_of
 from skerry.net.topology import Topology
-from skerry.runtime.errors import Conflict, Invalid, PackedError, TooLarge, Unavailable
+from skerry.recovery import tenure
+from skerry.runtime.errors import Conflict, PackedError, TooLarge, Unavailable
 
 # One site may be cut or lost, and the image still boots everywhere else.
 KEEPING_SITES = 2
@@ -112,8 +113,7 @@ def _keep(homes: Homes, tx: Transaction, image_id: str) -> None:
 
 def _own(homes: Homes, tx: Transaction, image_id: str) -> Image | None:
     require_restored(tx)
-    if home_of(homes.topology, image_id).name != homes.group:
-        raise Invalid("This region is not the home of that image.")
+    tenure.require_home(homes, tx, image_id)
     return tx.get(Image, image_id)
 
 

@@ -6,7 +6,7 @@ from skerry.mapper.homes import Homes, Procedure, RecordChange
 from skerry.mapper.query import Page, Query, UnindexedQuery
 from skerry.mapper.schema import Record, carried_over, decode_record, encode_record, model
 from skerry.mapper.transaction import Reader, Transaction
-from skerry.store.founding import REVISIONS_PER_SECOND
+from skerry.store.founding import REVISIONS_PER_SECOND, leap
 from skerry.store.interface import UNCONFIRMED, Lagging, Parked, Postponed, View
 
 __all__ = [
@@ -28,6 +28,7 @@ __all__ = [
     "carried_over",
     "decode_record",
     "encode_record",
+    "leap",
     "model",
     "replace",
 ]

@@ -1,7 +1,7 @@
 """A process's way to every home in the fleet: typed transactions, reads and feeds."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from functools import cached_property, partial
 from typing import Any, Generic, TypeVar
 
@@ -14,8 +14,8 @@ from skerry.mapper.transaction import Reader, Transaction
 from skerry.net.channel import MALFORMED, Method, encode
 from skerry.net.rpc import Allow, Rpc
 from skerry.net.topology import Identity
-from skerry.runtime.errands import TIMEOUT_S, time_left
-from skerry.runtime.errors import Invalid
+from skerry.runtime.errands import TIMEOUT_S, deadline_within, time_left
+from skerry.runtime.errors import Invalid, Unavailable
 from skerry.runtime.timing import spent
 from skerry.store.interface import Change, Hold, LocalReplica, Prepare, Store, View, Writes
 
@@ -24,6 +24,8 @@ Result = TypeVar("Result")
 R = TypeVar("R", bound=Record)
 StoredChange = Change
 
+FIRST_PAUSE_S, LAST_TRY_S = 0.1, 1.0
+"""With less time left, a call could only end in doubt."""
 MAX_ROWS_SCANNED = 10_000
 """By one transaction or read, during which its node answers nobody. It takes about 20 ms."""
 
@@ -121,6 +123,11 @@ class Homes:
             script = self._preparers[name](self.rpc.identity, encoded)
         try:
             result = await self._store.write(group, name, encoded, timeout_s, script)
+        except Unavailable as refusal:
+            if "ask_again_at" not in refusal.details:
+                raise
+            left_s = began_at + timeout_s - now()
+            result = await self._follow(refusal, self._store.write, procedure, argument, left_s)
         finally:
             if times:
                 times.waited_s[group] = times.waited_s.get(group, 0.0) + now() - began_at
@@ -134,8 +141,35 @@ class Homes:
         timeout_s: float = TIMEOUT_S,
     ) -> Result:
         """Run it on that home's linearizable state."""
-        result = await self._store.read(group, procedure.name, encode(argument), timeout_s)
+        try:
+            result = await self._store.read(group, procedure.name, encode(argument), timeout_s)
+        except Unavailable as refusal:
+            if "ask_again_at" not in refusal.details:
+                raise
+            result = await self._follow(refusal, self._store.read, procedure, argument, timeout_s)
         return procedure.decode_reply(result)
+
+    async def _follow(
+        self,
+        refusal: Unavailable,
+        call: Callable[[str, str, bytes, float], Awaitable[bytes]],
+        procedure: Procedure[Argument, Result],
+        argument: Argument,
+        timeout_s: float,
+    ) -> bytes:
+        """Wait out the move of a hash slot, and ask its new home."""
+        clock, pause_s = self.runtime.clock, FIRST_PAUSE_S
+        deadline = deadline_within(clock, timeout_s)
+        while isinstance(region := refusal.details.pop("ask_again_at", None), str):
+            if (left_s := deadline - clock.monotonic() - pause_s) < LAST_TRY_S:
+                break
+            await asyncio.sleep(pause_s)
+            pause_s *= 1.5
+            try:
+                return await call(region, procedure.name, encode(argument), left_s)
+            except Unavailable as again:
+                refusal = again
+        raise refusal
 
     @cached_property
     def replica(self) -> LocalReplica:

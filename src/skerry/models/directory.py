@@ -112,6 +112,8 @@ class User(DirectoryRecord, kw_only=True, frozen=True):
     tokens_from: int = 0
     stamps: Stamps = ()
     endings: tuple[Name, ...] = ()
+    disabled_at: int = 0
+    """The last sequence at which it was disabled, which ended its application credentials."""
 
     @property
     def unique_name(self) -> str:
@@ -180,6 +182,8 @@ class Revocation(DirectoryRecord, kw_only=True, frozen=True):
     """The latest audit ids that it stands for, each with the sequence of its revocation."""
     logins_from: int = 0
     """It also voids every token of its share that logged in before its home reached this."""
+    tick_id: Text = ""
+    """The Tick of that count. After a move, its user's home may count by another."""
 
 
 @model("tick", home="any", key=("id",))
@@ -305,7 +309,7 @@ class Membership(DirectoryRecord, kw_only=True, frozen=True):
 
 @model("opening", home="site", key=("site",))
 class Opening(Record, kw_only=True, frozen=True):
-    """Every founding region knows that this site serves."""
+    """Every region knows that this site serves."""
 
     site: str
 

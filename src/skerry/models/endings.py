@@ -19,3 +19,4 @@ class Ending(DirectoryRecord, kw_only=True, frozen=True):
     # As in a Revocation.
     expires_at: int = 0
     tick: int = 0
+    tick_id: Text = ""

@@ -154,6 +154,8 @@ class Ledger(Record, kw_only=True, frozen=True):
     """When it last came from the trustees: that restore, or any era that it had begun since."""
     awaits_record: bool = False
     """Since then, it has yet to take its limit and reserves from the project's record."""
+    stamp_lead: int = 0
+    """Added to this store's revisions, so that its notices follow those of its former homes."""
 
 
 @model("ledger_account", home="region", key=("project_id", "site"))

@@ -3,15 +3,18 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from functools import partial
 
 from msgspec import Struct
 
 from skerry.compute.site.host_admin import HostAdmin
+from skerry.directory.moves.heir import STANDING, Standing
 from skerry.listing.protocol import SUMMARIES
 from skerry.mapper import Homes, replace
 from skerry.models.quota import NOTHING
 from skerry.monitoring.books import INSPECT, Inspection, Stranded
+from skerry.monitoring.homes import home_troubles
 from skerry.monitoring.overspending import find_overspending
 from skerry.monitoring.reports import Ask, ask_group
 from skerry.monitoring.troubles import Trouble, group_troubles, is_stale, stale_listing
@@ -65,6 +68,7 @@ class _Examination:
         wanted = {group.name for group in serving}
         await self._for_each(regions, partial(self._read_index, wanted), "its listing index")
         self._find_cut_sites()
+        await self._check_homes(regions)
         # Any site may have paid a silent one.
         others = self._homes.topology.sites() if self._silent else []
         payers = {g.name: g for g in (*regions, *others) if g.name not in self._silent}
@@ -81,6 +85,18 @@ class _Examination:
         troubles.sort(key=lambda t: (t.severity, t.subject, t.kind, t.message))
         counts = (len(self._groups), self._replicas, self._hosts, self._cross_checked)
         return Diagnosis(*counts, troubles, stranded)
+
+    async def _check_homes(self, regions: list[Group]) -> None:
+        homes, standings = self._homes, dict[str, Standing]()
+
+        async def ask(region: Group) -> None:
+            with suppress(SkerryError):  # Its other checks say why, unless it runs 0.6.0.
+                standings[region.name] = await homes.read(region.name, STANDING, None, TIMEOUT_S)
+
+        await self._for_each(regions, ask, "its slots")
+        wanted = {group.name for group in self._groups}
+        found = home_troubles(homes.topology, standings, self._silent)
+        self._troubles += [trouble for trouble in found if trouble.subject in wanted]
 
     def _find_cut_sites(self) -> None:
         """An operator may have a way into a site, such as its LAN, that the fleet does not."""

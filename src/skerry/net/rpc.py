@@ -122,7 +122,7 @@ class Rpc(Server):
             self.serve(DELIVER, self._deliver, self._own_region)
         elif self.identity.role == "region":
             self.serve(RELAY, self._relay, lambda peer: peer.role == "site")
-            self.serve(SEND_FAR, self._send_far, self._in_region)
+            self.serve(SEND_FAR, self._send_far, self._may_be_in_region)
             self.serve(DELIVER_IN_REGION, self._deliver, self.own_group)
             self.serve(FROM_AFAR, self._take_from_afar, regions)
 
@@ -394,6 +394,8 @@ class Rpc(Server):
 
     async def _send_far(self, peer: Identity, call: Relayed) -> Raw:
         """Only over a link that is sound, so that the caller can soon try another way."""
+        if self._region_of(peer.name) != self.group:
+            raise self._misplaced(peer, f"{peer.name} is not in {self.group}.")
         door = self._routes.region_doors_to(call.target)[1]
         if call.target in self.topology.names_in(group_of(door)) and self.is_connected(call.target):
             door = call.target
@@ -405,7 +407,9 @@ class Rpc(Server):
     async def _take_from_afar(self, door: Identity, carried: FromAfar) -> Any:
         origin, call = self._admitted(carried[0]), carried[1]
         if self._region_of(origin.name) != group_of(door.name) or not any_node(origin):
-            raise Forbidden("A region's door may speak only for nodes of that region.")
+            raise self._misplaced(
+                origin, "A region's door may speak only for nodes of that region."
+            )
         if call.target == self.name:
             return await self._answer(origin, call.method, call.body)
         if self._region_of(call.target) != self.group:
@@ -416,8 +420,14 @@ class Rpc(Server):
         group = self.topology.find(group_of(member))
         return group.region if group else ""
 
-    def _in_region(self, peer: Identity) -> bool:
-        return any_node(peer) and self._region_of(peer.name) == self.group
+    def _may_be_in_region(self, peer: Identity) -> bool:
+        is_known_to_be = self._region_of(peer.name) == self.group
+        return any_node(peer) and (is_known_to_be or bool(self.topology.slots.moves))
+
+    def _misplaced(self, origin: Identity, problem: str) -> SkerryError:
+        """When a region retires, its sites join others, and not every node hears that at once."""
+        may_have_moved = any_node(origin) and self.topology.slots.moves
+        return Unavailable(problem) if may_have_moved else Forbidden(problem)
 
     def _pass_on(self, neighbour: Identity, call: Relayed) -> asyncio.Future[Raw]:
         """Only over a link of this node's own, so that no call can go in circles."""
@@ -432,7 +442,9 @@ class Rpc(Server):
         is_far = any_node(origin) and self._routes.region_doors_to(origin.name)[0]
         is_between_sites = origin.role == self.identity.role == "site" and origin.site != self.site
         if not (is_far or is_between_sites):
-            raise Forbidden("A region may only pass on a call from another site, or a far region.")
+            raise self._misplaced(
+                origin, "A region may only pass on a call from another site, or a far region."
+            )
         return await self._answer(self._admitted(origin), call.method, call.body)
 
     async def _carry_call_around(self, peer: Identity, call: Relayed) -> Raw:

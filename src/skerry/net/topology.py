@@ -1,7 +1,6 @@
 """The fleet map: each site and region, its members, and where they listen."""
 
 import math
-import zlib
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import chain
 from operator import attrgetter
@@ -10,6 +9,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec.structs import replace
 
+from skerry.net.slots import Move, Slots
 from skerry.runtime.errors import Unavailable
 
 Role = Literal["site", "region", "agent", "operator"]
@@ -53,7 +53,7 @@ class Group(msgspec.Struct, frozen=True):
     number: int
     region: str
     members: tuple[Member, ...]
-    # Founding regions own the hash slots of unique names, so adding a region moves none.
+    # The founding regions are the hash slots' first homes (`slots.py`).
     founding: bool = False
     # A point such that the distance between two groups is about their round trip in ms.
     position: tuple[float, ...] = ()
@@ -125,6 +125,7 @@ class Topology:
         self._listeners: list[Callable[[Any], None]] = []
         self._has_opened: dict[str, bool] = {}
         self._regions_around: dict[str, list[str]] = {}
+        self.slots = Slots(())
         self._reindex()
 
     def put(self, *groups: Group, has_opened: Mapping[str, bool] | None = None) -> None:
@@ -217,8 +218,21 @@ class Topology:
         return None
 
     def region_for_name(self, text: str) -> Group:
-        """The region that settles who has this unique name."""
-        return self._founders[zlib.crc32(text.encode()) % len(self._founders)]
+        """The home of that name or id."""
+        return self.group(self.slots.home(self.slots.slot_of(text)))
+
+    def set_moves(self, moves: Iterable[Move]) -> None:
+        self.slots = Slots(self.slots.founders, moves)
+
+    def homes(self) -> list[Group]:
+        """The regions that have slots, or all that may, while some slot's home is not known."""
+        names = self.slots.homes()
+        known = [region for region in self._regions if region.name in names]
+        return known if len(known) == len(names) else self.possible_homes()
+
+    def possible_homes(self) -> list[Group]:
+        """Any of these may have been given slots since this node last heard."""
+        return [r for r in self._regions if r.is_enrolled or r.name in self.slots.founders]
 
     def distance_ms(self, one: str, other: str) -> float:
         a, b = self.group(one), self.group(other)
@@ -269,4 +283,6 @@ class Topology:
         kept = {parts[r.name] for r in filter(None, map(self.find, parts)) if r.is_enrolled}
         self._index_parts = parts if len(kept) == INDEX_PARTS else {}
         self._around: dict[str, list[str]] = {}
-        self._founders = [g for g in groups if g.kind == "region" and g.founding] or self._regions
+        founders = [g for g in groups if g.kind == "region" and g.founding] or self._regions
+        if (names := [region.name for region in founders]) != self.slots.founders:
+            self.slots = Slots(names, self.slots.moves)

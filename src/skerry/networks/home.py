@@ -35,8 +35,8 @@ from skerry.networks.blocks.grants import Grants
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
 from skerry.networks.recovery import PLANS, digest_of, digests_in, plan_in, recover_plans
 from skerry.networks.shares import names_in
-from skerry.recovery import DEPOSITS, Deposits
-from skerry.runtime.errors import Elsewhere, Forbidden, Invalid, SkerryError, Unavailable
+from skerry.recovery import DEPOSITS, Deposits, tenure
+from skerry.runtime.errors import Elsewhere, Forbidden, SkerryError, Unavailable
 
 # Longer than any request, so that its endpoint has given the deletion up.
 REOPEN_AFTER_S = 12.0
@@ -67,7 +67,7 @@ class PlanHome:
         deposits.serve_write(protocol.STATE, self._state, lambda peer: peer.role == "site")
         recover_plans(homes, deposits)
         homes.watch(StoredPlan, lambda _: self._has_news.set())
-        homes.while_leading(self._tidy)
+        homes.while_leading(tenure.after_each_move(homes, self._tidy))
 
     async def _read_plan(self, _: Identity, asked: tuple[str, str]) -> Plan:
         """It shows no change that a restore could undo."""
@@ -173,8 +173,7 @@ class PlanHome:
         )
 
     def _require_home(self, reader: Reader, project_id: str) -> None:
-        if project_region(self._homes.topology, project_id) != self._homes.group:
-            raise Invalid("This region is not the home of that project.")
+        tenure.require_counted(self._homes, reader, project_id)
         require_restored(reader)
         DEPOSITS.require(reader)
         PLANS.require(reader)
@@ -213,17 +212,17 @@ class PlanHome:
         )
 
     async def _tidy(self) -> None:
-        """Mend what a restore has parted, and reopen what a deletion that died has left closing."""
+        """Mend what a restore or a move has parted, and reopen what a dead deletion has closed."""
         homes, due = self._homes, dict[str, int]()
-        if homes.local.restored_at:
+        if homes.local.restored_at or homes.topology.slots.moves:
             while log.is_restoring(homes.local) or PLANS.is_pending(homes.local):
                 await asyncio.sleep(RETRY_S)
             for kind in (StoredPlan, NetworkNames, FoundPlan):
                 rows = resumable(homes.local.query(kind))
                 found = (row.project_id for row in rows)  # type: ignore[attr-defined]
                 due |= dict.fromkeys(await homes.runtime.long_work.collect("", found), 0)
-            due = {p: 0 for p in due if project_region(homes.topology, p) == homes.group}
         while True:
+            due = {p: due[p] for p in due if project_region(homes.topology, p) == homes.group}
             for project_id, through in list(due.items()):
                 with suppress(SkerryError):
                     await homes.write_now(partial(self._mend, project_id, through))

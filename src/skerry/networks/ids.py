@@ -3,7 +3,7 @@
 import hashlib
 import uuid
 
-from skerry.directory.placement import home_of
+from skerry.directory.placement import uuid_beside
 from skerry.mapper import Homes
 from skerry.models.hosts import NUMBERS_PER_SITE, uuid_of_number
 
@@ -18,11 +18,7 @@ def prefix_of(project_id: str) -> str:
 
 def new_item_id(homes: Homes, project_id: str) -> str:
     """It begins with its project's prefix, and has the same home."""
-    prefix, home = prefix_of(project_id), home_of(homes.topology, project_id)
-    while True:
-        drawn = str(uuid.UUID(bytes=homes.runtime.secret_bytes(16), version=4))
-        if home_of(homes.topology, item_id := prefix + drawn[PREFIX_LENGTH:]) is home:
-            return item_id
+    return uuid_beside(homes, project_id, prefix_of(project_id))
 
 
 def site_network_id(site_number: int) -> str:

@@ -37,6 +37,7 @@ class Operator:
         self.register, self._even_if_old = register, even_if_old
         self.runtime = real_runtime()
         self.topology = Topology(register.groups())
+        self.topology.set_moves(register.moves())
         self.rpc = Rpc(self.runtime, open_network(register.tls), self.topology)
         self.homes = Homes(self.rpc, client_store(self.runtime, self.rpc))
         self._memberships = Memberships(self.homes)
@@ -67,8 +68,9 @@ class Operator:
         published: list[Group] = []
         # Machines may enrol while a round is under way.
         while changed := self.register.groups(unpublished=True):
-            for group in changed:
-                self.topology.put(group)
+            # Another command may have moved homes, perhaps to a new region.
+            self.topology.put(*self.register.groups())
+            self.topology.set_moves(self.register.moves())
             # Regions first, so that no node hears of a site in a region that it does not know.
             for kind in ("region", "site"):
                 published += await _all(self._publish(g.name) for g in changed if g.kind == kind)

@@ -24,6 +24,7 @@ from skerry.compute.site.outlines import serve_outlines
 from skerry.compute.site.settings import SERVERS, awaited_host, unheard_host
 from skerry.compute.usage.users import serve_site_users
 from skerry.directory import Directory, Tokens, ticks
+from skerry.directory.moves.heir import serve_moves
 from skerry.directory.taking_back import serve_taking_back
 from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
@@ -85,6 +86,7 @@ async def start_node(
     before_leading: Callable[[Homes, Transaction], None] | None = None,
     on_revoked: Callable[[], None] = lambda: None,
     shelf: Shelf | None = None,
+    awaits_all: bool = True,
 ) -> SiteNode | RegionNode:
     """Start the member that the network's certificate names, listening on its `lan` address.
 
@@ -95,7 +97,7 @@ async def start_node(
     if member is None:
         raise Invalid(f"{network.identity.name} is not a member in the fleet map.")
     rpc = Rpc(runtime, network, topology)
-    store = await open_store(runtime, rpc, disk, boot_memory)
+    store = await open_store(runtime, rpc, disk, boot_memory, awaits_all)
     homes = Homes(rpc, store)
     if withdrawn:
         homes.replica.withdraw(withdrawn)
@@ -115,6 +117,7 @@ async def start_node(
             NoticeBoard(rpc)
         serve_second_opinions(rpc)
         deposits = Deposits(homes, is_fleet_upgraded=ticks.has_begun)
+        serve_moves(homes, tokens.copy, deposits)
         serve_pins(homes, tokens, deposits)
         serve_region_room(homes)
         serve_knocks(homes)

@@ -10,6 +10,7 @@ from functools import partial
 
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.models.quota import Account, Ledger
+from skerry.models.recovery import Deposit
 from skerry.quota.ledger import read_ledger
 from skerry.quota.rights import last_restore
 from skerry.recovery import DEPOSITS, Deposits, Found, Taking
@@ -30,6 +31,28 @@ def take_back(tx: Transaction, ledger: Ledger, accounts: list[Account], epoch: i
     tx.put(replace(ledger, incarnation=tx.restored_at, taken_back_at=latest, awaits_record=True))
 
 
+def inherit(tx: Transaction, ledger: Ledger, accounts: list[Account], head: Deposit) -> None:
+    """From another region. One that did not know what was out is left behind, and recounted."""
+    if ledger.incarnation >= head.epoch:
+        for account in accounts:
+            tx.put(account)
+        lead = max(ledger.stamp_lead + head.through + 1 - tx.revision, 0)
+        tx.put(replace(ledger, incarnation=tx.restored_at, awaits_record=True, stamp_lead=lead))
+
+
+def _take_back(tx: Transaction, ledger: Ledger, accounts: list[Account], head: Deposit) -> None:
+    take_back(tx, ledger, accounts, head.epoch)
+
+
+def _merge(take: Callable[..., None], _: Reader, found: Found) -> Iterator[Taking]:
+    accounts = defaultdict(list)
+    for account in found.records(Account):
+        accounts[account.project_id].append(account)
+        yield None
+    for ledger in found.records(Ledger):
+        yield partial(take, ledger=ledger, accounts=accounts[ledger.project_id], head=found.head)
+
+
 def _has_decided(reader: Reader, ledger: Ledger) -> bool:
     """In this epoch. Until then its notes only ask the sites to count."""
     return max(ledger.incarnation, ledger.counted_era) >= reader.restored_at
@@ -40,7 +63,9 @@ class DepositedLedgers:
         self._homes, self._deposits, self._wake = homes, deposits, wake
         self._changed_at: dict[str, int] = {}
         self._watched_from = homes.local.revision
-        deposits.add(Ledger, Account, merge=self._merge)
+        deposits.add(
+            Ledger, Account, merge=partial(_merge, _take_back), inherit=partial(_merge, inherit)
+        )
         homes.watch(Ledger, self._note)
         homes.watch(Account, self._note)
 
@@ -62,15 +87,6 @@ class DepositedLedgers:
                 self._changed_at[row.project_id] = change.revision
                 if isinstance(row, Ledger) and row.awaits_record and self._homes.is_leader:
                     self._wake(row.project_id)
-
-    def _merge(self, _: Reader, found: Found) -> Iterator[Taking]:
-        accounts = defaultdict(list)
-        for account in found.records(Account):
-            accounts[account.project_id].append(account)
-            yield None
-        for ledger in found.records(Ledger):
-            own = accounts[ledger.project_id]
-            yield partial(take_back, ledger=ledger, accounts=own, epoch=found.head.epoch)
 
 
 def _could_be_undone(reader: Reader, project_id: str) -> bool:

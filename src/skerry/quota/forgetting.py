@@ -6,6 +6,7 @@ A restore may undo the deletion. That ledger's old totals would then pass for ne
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 
 from skerry.directory import project_region
@@ -13,7 +14,7 @@ from skerry.directory.home import require_restored
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.models.directory import Project
 from skerry.models.quota import Ledger, Rights
-from skerry.recovery import Deposits
+from skerry.recovery import Deposits, tenure
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import SkerryError
 
@@ -24,14 +25,14 @@ FIRST_RETRY_S, LAST_RETRY_S = 0.2, 10.0
 _ENDED = Procedure[list[str], list[str]]("quota.ended_projects", list[str], list[str])
 
 
-def serve_ended_projects(deposits: Deposits) -> None:
+def serve_ended_projects(homes: Homes, deposits: Deposits) -> None:
     """For region nodes."""
-    deposits.serve_write(_ENDED, _ended, lambda peer: peer.role == "site")
+    deposits.serve_write(_ENDED, partial(_ended, homes), lambda peer: peer.role == "site")
 
 
-def _ended(tx: Transaction, project_ids: list[str]) -> list[str]:
+def _ended(homes: Homes, tx: Transaction, project_ids: list[str]) -> list[str]:
     require_restored(tx)
-    asked = project_ids[:PROJECTS_AT_ONCE]
+    asked = filter(partial(tenure.holds, homes, tx), project_ids[:PROJECTS_AT_ONCE])
     return [each for each in asked if not (tx.row(Project, each) or tx.row(Ledger, each))]
 
 

@@ -9,6 +9,8 @@ Reserves are filled from here alone, before anything else is minted. While one l
 ledger has, the sites burn what is idle, so that no launch elsewhere can take it.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import astuple
 
 from skerry.directory.log import is_restoring
@@ -47,6 +49,8 @@ from skerry.quota.waiting import MAX_SITES_NAMED
 # enough that totals last.
 MOST_OUT = Size(instances=2**31, cores=2**31, ram_mb=2**38)
 NO_LIMIT = Size(UNLIMITED, UNLIMITED, UNLIMITED)
+# The incarnation of a ledger that was lost. It is before that of a store that never went back.
+NEVER_COUNTED = -1
 REMIND_S = 1.0
 # For reserves, and a recount that no limit waits for. A centre that misses rights asks for itself.
 IDLE_REMIND_S = 30.0
@@ -59,10 +63,11 @@ def read_ledger(reader: Reader, project_id: str) -> Ledger:
         is_new = not last_restore(reader, project_id)
         project = reader.get(Project, project_id)
         limit = project.limit if project and project.limit is not None else DEFAULT_LIMIT
-        incarnation = restored_at if is_new else 0
+        incarnation = restored_at if is_new else NEVER_COUNTED
         ledger = Ledger(project_id=project_id, limit=limit, enforced=limit, incarnation=incarnation)
     if ledger.incarnation < restored_at:
-        ledger = _as_recorded(reader, ledger) if ledger.era.number < restored_at else ledger
+        if ledger.era.number < max(restored_at, last_restore(reader, project_id)):
+            ledger = _as_recorded(reader, ledger)
         # A higher limit may have been lost, and rights minted up to it.
         return replace(ledger, enforced=NO_LIMIT, awaits_record=False)
     if ledger.awaits_record and not is_restoring(reader):
@@ -102,12 +107,15 @@ def uncounted_sites(reader: Reader, ledger: Ledger) -> list[str]:
 
 
 class Ledgers:
-    def __init__(self, name: str, atlas: Atlas) -> None:
-        self._name, self._atlas = name, atlas
+    def __init__(
+        self, name: str, atlas: Atlas, holds: Callable[[Reader, str], bool] | None = None
+    ) -> None:
+        self._atlas = atlas
+        self._holds = holds or (lambda _, project_id: atlas.ledger_of(project_id) == name)
 
     def receive(self, step: Step, sender: str, envelope: Envelope) -> None:
         project_id = envelope.project_id
-        is_homed_here = self._atlas.ledger_of(project_id) == self._name
+        is_homed_here = self._holds(step.tx, project_id)
         is_known = (
             is_homed_here and step.tx.row(Project, project_id) and is_open(step.tx, project_id)
         )
@@ -118,7 +126,7 @@ class Ledgers:
             books.close()
 
     def wake(self, step: Step, project_id: str) -> None:
-        if not is_open(step.tx, project_id):
+        if not (self._holds(step.tx, project_id) and is_open(step.tx, project_id)):
             return
         books = Books(step, self._atlas, project_id)
         if step.tx.row(Project, project_id):
@@ -141,8 +149,9 @@ class Books:
         self._for_centre: list[Note] = []
         self._census: dict[str, int] = {}
         self._is_reminding = False
-        self._last_restore = last_restore(step.tx, project_id) if step.tx.restored_at else 0
-        if self._has_forgotten and self.ledger.era.number < step.tx.restored_at:
+        self._last_restore = last_restore(step.tx, project_id)
+        self._forgot_at = max(step.tx.restored_at, self._last_restore)
+        if self._has_forgotten and self.ledger.era.number < self._forgot_at:
             # A site may have dropped its totals with the project, so only its own word counts.
             for old in self._accounts():
                 step.tx.put(
@@ -405,7 +414,7 @@ class Books:
         ledger, sites = self.ledger, [account.site for account in self._accounts()]
         asks_everybody |= ledger.asks_everybody or any(map(self._atlas.is_retired, sites))
         # The revision outruns whatever a restore has made it forget.
-        number = max(ledger.era.number + 1, after + 1, self._tx.revision)
+        number = max(ledger.era.number + 1, after + 1, self._tx.revision, self._last_restore)
         era = Era(number, ledger.era.keeps if keeps is None else keeps, self._atlas.retired())
         self.ledger = replace(ledger, era=era, is_counting=True, asks_everybody=asks_everybody)
         for site in sites:
@@ -433,7 +442,7 @@ class Books:
             return
         if ledger.asks_everybody and self._open_accounts(self._everybody()):
             return
-        if self._has_forgotten and ledger.counted_era < self._tx.restored_at:
+        if self._has_forgotten and ledger.counted_era < self._forgot_at:
             # A site that dropped the project forgot whom it paid, who may have been counted first.
             self.ledger = replace(ledger, counted_era=era.number)
             return self._begin_era()
@@ -516,7 +525,7 @@ class Books:
         is_counted = is_in_count or not ledger.is_counting or account is None
         account = account or self._account(site)
         return Notice(
-            self._tx.revision,
+            self._tx.revision + ledger.stamp_lead,
             account.incarnation,
             account.minted,
             account.burnt,

@@ -59,7 +59,7 @@ class Entry:
 class Picture:
     def __init__(self, site: Site, project_id: str) -> None:
         self.project_id, self.centre = project_id, site.name
-        self.ledger = site.atlas.ledger_of(project_id)
+        self._ledger = site.atlas.ledger_of(project_id)
         self.atlas, self.policy, self.runtime = site.atlas, site.policy, site.runtime
         self.lag_s = site.lag_s
         self.entries: dict[str, Entry] = {}
@@ -79,6 +79,15 @@ class Picture:
         self.orders = 0
         self._draws_seen = 0
         self._first_order = site.runtime.random.getrandbits(30) + 1
+
+    @property
+    def ledger(self) -> str:
+        """The project's home. One that it has left has no rights to offer."""
+        if (name := self.atlas.ledger_of(self.project_id)) != self._ledger:
+            self.note_silence([self._ledger])
+            del self.entries[self._ledger]
+            self._ledger = name
+        return name
 
     def entry(self, name: str) -> Entry:
         return self.entries.get(name) or self.entries.setdefault(name, Entry(name))

@@ -36,7 +36,7 @@ from skerry.quota.usage import (
     ledger_view,
     require,
 )
-from skerry.recovery import DEPOSITS, Deposits
+from skerry.recovery import DEPOSITS, Deposits, tenure
 from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 
 MAX_LIMIT = 2**31 - 1
@@ -92,9 +92,11 @@ class RegionQuota:
         self._atlas = atlas = Atlas(homes.topology, partial(project_region, homes.topology))
         deposited = DepositedLedgers(homes, deposits, lambda each: self._runner.wake_by(each))
         self._runner: Runner[Ledgers] = Runner(
-            homes, lambda: Ledgers(homes.group, atlas), hold=deposited.hold
+            homes,
+            lambda: Ledgers(homes.group, atlas, partial(tenure.holds, homes)),
+            hold=deposited.hold,
         )
-        serve_ended_projects(deposits)
+        serve_ended_projects(homes, deposits)
         homes.watch(Project, self._open_ledgers)
         homes.serve_write(SET_LIMITS, self._set_limits, any_node)
         homes.serve_write(SET_RESERVE, self._set_reserve, nodes_and_operators)
@@ -102,7 +104,9 @@ class RegionQuota:
         homes.hold_results(AWAIT_DEPOSIT, self._hold_change)
         homes.serve_read(READ_LEDGER, self._read_ledger, nodes_and_operators)
         homes.before_leading(upgrade.convert_region)
-        homes.while_leading(partial(self._runner.lead, self._take_up))
+        homes.while_leading(
+            partial(self._runner.lead, tenure.after_each_move(homes, self._take_up))
+        )
         homes.while_leading(self._publish_missing_limits)
         homes.while_leading(partial(show_recount, homes, self._is_homed_here))
 
@@ -131,7 +135,7 @@ class RegionQuota:
             await asyncio.sleep(CHECK_EVERY_S)
 
     def _is_unpublished(self, reader: Reader, project: Project) -> bool:
-        if not self._is_homed_here(project.id):
+        if not tenure.holds(self._homes, reader, project.id):
             return False
         ledger = read_ledger(reader, project.id)
         return (ledger.limit, ledger.reserves) != (project.limit, dict(project.reserves))
@@ -223,5 +227,6 @@ class RegionQuota:
     def _require_project(self, reader: Reader, project_id: str) -> None:
         if not is_open(reader, project_id):
             require_restored(reader)
-        if not self._is_homed_here(project_id) or reader.get(Project, project_id) is None:
+        tenure.require_home(self._homes, reader, project_id)
+        if reader.get(Project, project_id) is None:
             raise NotFound(f"There is no project {project_id[:100]!r}.")

@@ -89,7 +89,7 @@ class Line:
         for waiter in self.waiters:
             if now >= waiter.gives_up_at:
                 waiter.refusal = Unavailable(
-                    f"{site} is new, and takes no server until every founding region has heard "
+                    f"{site} is new, and takes no server until every region has heard "
                     "that it serves. Nothing was done. `skerry doctor` says which is out of reach."
                 )
         return any(waiter.refusal for waiter in self.waiters)

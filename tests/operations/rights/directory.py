@@ -4,8 +4,15 @@ RIGHTS = {
     # Repairs and keys.
     "directory.give_word": OPERATOR,
     "directory.carry": OPERATOR,
+    # Moving homes.
+    "moves.inherit": OPERATOR,
+    "moves.standing": OPERATOR,
+    "moves.close": REGIONS,
+    "moves.rows": REGIONS,
+    "moves.fence": REGIONS,
     # Inside one group.
     "directory.apply": PEER,
+    "directory.adopt": PEER,
     "directory.drop": PEER,
     "directory.read_for_leader": PEER,
     "directory.host_heard_ago": PEER,

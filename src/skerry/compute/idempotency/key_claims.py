@@ -17,7 +17,7 @@ from skerry.directory.placement import project_region
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.servers import KeyClaim, LaunchKey
 from skerry.net.topology import Identity
-from skerry.recovery import Deposits
+from skerry.recovery import Deposits, tenure
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
 
 CLAIM_TIMEOUT_S, FIND_TIMEOUT_S, WITHDRAW_TIMEOUT_S = 5.0, 2.0, 1.5
@@ -44,9 +44,9 @@ WITHDRAW: Procedure[KeyClaim, bool] = Procedure("compute.withdraw_key", KeyClaim
 
 def serve_key_claims(homes: Homes, deposits: Deposits) -> None:
     """For region nodes."""
-    deposits.serve_write(CLAIM, _claim, _is_site)
-    homes.serve_write(RELEASE, _release, _is_site)
-    homes.serve_read(FIND, lambda reader, request: reader.get(KeyClaim, *request), _is_site)
+    deposits.serve_write(CLAIM, partial(_claim, homes), _is_site)
+    homes.serve_write(RELEASE, partial(_release, homes), _is_site)
+    homes.serve_read(FIND, partial(_find, homes), _is_site)
     recover_claims(homes, deposits)
 
 
@@ -54,8 +54,13 @@ def _is_site(peer: Identity) -> bool:
     return peer.role == "site"
 
 
-def _held(reader: Reader, like: KeyClaim) -> KeyClaim | None:
-    return reader.get(KeyClaim, like.project_id, like.key, like.fingerprint)
+def _find(homes: Homes, reader: Reader, request: Request) -> KeyClaim | None:
+    tenure.require_counted(homes, reader, request[0])
+    return reader.get(KeyClaim, *request)
+
+
+def _held(homes: Homes, reader: Reader, like: KeyClaim) -> KeyClaim | None:
+    return _find(homes, reader, (like.project_id, like.key, like.fingerprint))
 
 
 def _leads_to(held: KeyClaim, later: KeyClaim) -> bool:
@@ -64,17 +69,17 @@ def _leads_to(held: KeyClaim, later: KeyClaim) -> bool:
     return held.entry == later.entry and (is_same or held.attempt < later.attempt)
 
 
-def _claim(tx: Transaction, ask: Claiming) -> KeyClaim | None:
+def _claim(homes: Homes, tx: Transaction, ask: Claiming) -> KeyClaim | None:
     CLAIMS.require(tx)
-    held = _held(tx, ask.wanted)
+    held = _held(homes, tx, ask.wanted)
     if held and held.revision != ask.ended and not _leads_to(held, ask.wanted):
         return held
     tx.put(ask.wanted)
     return None
 
 
-def _release(tx: Transaction, ended: KeyClaim) -> None:
-    if (held := _held(tx, ended)) and _leads_to(held, ended):
+def _release(homes: Homes, tx: Transaction, ended: KeyClaim) -> None:
+    if (held := _held(homes, tx, ended)) and _leads_to(held, ended):
         tx.delete(held)
 
 

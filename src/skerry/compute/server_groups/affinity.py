@@ -27,7 +27,7 @@ from skerry.models.directory import ServerGroup
 from skerry.models.hosts import Claim
 from skerry.models.servers import AffinityExit, AffinityPin, GroupRule
 from skerry.net.rpc import any_node
-from skerry.recovery import Deposits
+from skerry.recovery import Deposits, tenure
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import (
     Invalid,
@@ -81,6 +81,7 @@ def serve_pins(homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
     """For region nodes."""
 
     def move(tx: Transaction, ask: Pin) -> tuple[str, int]:
+        tenure.require_counted(homes, tx, ask.group_id)
         group = tx.get(ServerGroup, ask.group_id)
         if group is None or not tokens.check(ask.token).has("member", group.project_id):
             raise Invalid(f"Server group {ask.group_id} could not be found.")

@@ -10,8 +10,7 @@ from functools import partial
 from skerry.compute.idempotency.claim_recovery import QUIET_S, every_site
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.models.servers import AffinityPin
-from skerry.net.topology import Topology
-from skerry.recovery import DEPOSITS, Deposits, Resource, recover
+from skerry.recovery import DEPOSITS, Deposits, Resource, recover, tenure
 
 PINS = Resource(
     "affinity pins",
@@ -38,7 +37,7 @@ def recover_pins(homes: Homes, deposits: Deposits) -> None:
 
     deposits.add(AffinityPin, settles=PINS)
     recover(homes, PINS, partial(every_site, topology), collect, _store, QUIET_S, DEPOSITS)
-    deposits.serve_write(CONFIRM, partial(_confirm, topology), lambda peer: peer.role == "site")
+    deposits.serve_write(CONFIRM, partial(_confirm, homes), lambda peer: peer.role == "site")
 
 
 def _store(tx: Transaction, _site: str, proof: tuple[AffinityPin, bool]) -> None:
@@ -48,13 +47,14 @@ def _store(tx: Transaction, _site: str, proof: tuple[AffinityPin, bool]) -> None
         tx.put(pin)
 
 
-def _confirm(topology: Topology, tx: Transaction, pin: AffinityPin) -> bool:
+def _confirm(homes: Homes, tx: Transaction, pin: AffinityPin) -> bool:
+    tenure.require_counted(homes, tx, pin.group_id)
     PINS.require(tx)
     turn, held = pin.turn, tx.get(AffinityPin, pin.group_id)
     if held is not None and held.site == tx.peer.site:
         turn = max(turn, held.turn)
     elif held is not None:
-        if not ((other := topology.find(held.site)) and other.retired):
+        if not ((other := homes.topology.find(held.site)) and other.retired):
             return False
         turn = max(turn, held.turn + 1)
     tx.put(AffinityPin(group_id=pin.group_id, site=tx.peer.site, turn=turn))

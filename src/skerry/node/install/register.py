@@ -8,7 +8,7 @@ import contextlib
 import secrets
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from skerry.net.certificates import Authority, key_from_pem, key_to_pem
+from skerry.net.slots import Move
 from skerry.net.topology import Group, Identity
 from skerry.node.care import keyring
 from skerry.node.config import Tls
@@ -38,6 +39,7 @@ PRAGMA user_version = {FORMAT_VERSION};
 # Made on first use, as registers from earlier releases lack it and a copy may be read-only.
 _FORMER = "CREATE TABLE IF NOT EXISTS former (name TEXT, version INT, PRIMARY KEY (name, version))"
 _FOUNDERS = "CREATE TABLE IF NOT EXISTS founders (name TEXT PRIMARY KEY, members BLOB NOT NULL)"
+_MOVES = "CREATE TABLE IF NOT EXISTS moves (body BLOB PRIMARY KEY)"
 _NETWORKS = "CREATE TABLE IF NOT EXISTS networks (cidr TEXT PRIMARY KEY)"
 
 
@@ -155,6 +157,20 @@ class Register:
         with self.transaction():
             self.db.execute(_NETWORKS)
             self.db.execute("INSERT OR IGNORE INTO networks VALUES (?)", (cidr,))
+
+    def note_moves(self, moves: Iterable[Move]) -> None:
+        """So that commands find each home with no look-up, once its founding region is gone."""
+        with self.transaction():
+            self.db.execute(_MOVES)
+            rows = [(msgspec.json.encode(move),) for move in moves]
+            self.db.execute("DELETE FROM moves")
+            self.db.executemany("INSERT OR IGNORE INTO moves VALUES (?)", rows)
+
+    def moves(self) -> list[Move]:
+        if not self.db.execute("SELECT 1 FROM sqlite_master WHERE name = 'moves'").fetchone():
+            return []
+        rows = self.db.execute("SELECT body FROM moves")
+        return [msgspec.json.decode(body, type=Move) for (body,) in rows]
 
     def groups(self, *, unpublished: bool = False) -> list[Group]:
         rows = self.db.execute(

@@ -104,7 +104,7 @@ async def _publish_what_differs(crew: Crew, region: Group) -> None:
 
 async def publish_with_losses(crew: Crew) -> list[Group]:
     """The register's changes, and those that a region which went back in time has lost."""
-    homes = [region for region in crew.operator.topology.regions() if region.founding]
+    homes = crew.operator.topology.homes()
 
     async def compare(region: Group) -> None:
         with suppress(Unavailable, OutcomeUnknown):

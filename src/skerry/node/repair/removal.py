@@ -88,7 +88,7 @@ def _sole_agents(crew: Crew, host: str) -> list[Machine]:
 async def retire(crew: Crew, name: str) -> None:
     site = crew.register.group(name)
     if site.kind != "site":
-        raise Invalid(f"{name} is a region, and only a site can be retired.")
+        raise Invalid(f"{name} is a region, and this needs a site. See `skerry region retire`.")
     if not site.retired:
         statuses = await crew.statuses(name)
         with crew.register.transaction():

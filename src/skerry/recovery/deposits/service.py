@@ -10,8 +10,10 @@ from typing import TypeVar
 
 from skerry.mapper import Homes, Procedure, Reader, Record, RecordChange, Transaction
 from skerry.mapper.ages import some_of
+from skerry.models.moves import Closure, Uncounted
 from skerry.models.recovery import Trustees
 from skerry.net.rpc import Allow, Method, regions
+from skerry.recovery.deposits.estate import Estate, as_they_are
 from skerry.recovery.deposits.quorums import MOST_TRUSTEES, Sites, candidates, is_retired, to_store
 from skerry.recovery.deposits.sender import Sender, clear_copy
 from skerry.recovery.deposits.taking_back import DEPOSITS, Merge, TakingBack, newer_wins
@@ -50,6 +52,8 @@ class Deposits:
         homes.rpc.serve(_CAN_DEPOSIT, _know_the_question, regions)
         homes.topology.watch(lambda _: self._news.set())
         homes.while_leading(self._lead)
+        self.estate = Estate(doubts=[Uncounted])
+        self._deposit((Closure, Uncounted))
 
     def add(
         self,
@@ -57,15 +61,28 @@ class Deposits:
         merge: Merge | None = None,
         settles: Resource | None = None,
         salvage: Merge | None = None,
+        inherit: Merge | None = None,
     ) -> None:
         """Deposit these tables. `settles` is how they are recovered if the copies are lost.
 
         `salvage` is then given the best copy that is left, which may be outdated or empty.
+
+        Their rows move with the hash slot of their key's first field, and `inherit` takes those of
+        another region. But a row whose key is its region stays, and says that others are missing.
         """
+        staying = [kind for kind in kinds if kind.schema.primary.fields[0] == "region"]
+        moving, estate = [kind for kind in kinds if kind not in staying], self.estate
+        estate.doubts += staying
+        estate.kinds += moving
+        estate.merges += [inherit] if inherit else [partial(as_they_are, kind) for kind in moving]
+        estate.resources += [settles] if settles else []
+        self._settled += [settles] if settles else []
         self._salvages += [salvage] if salvage else []
+        self._deposit(kinds, merge)
+
+    def _deposit(self, kinds: tuple[type[Record], ...], merge: Merge | None = None) -> None:
         self._kinds += kinds
         self._merges += [merge] if merge else [partial(newer_wins, kind) for kind in kinds]
-        self._settled += [settles] if settles else []
         self._note_changes(None)
         for kind in kinds:
             self._homes.watch(kind, self._note_changes)

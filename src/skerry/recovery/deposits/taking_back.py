@@ -10,10 +10,12 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 from typing import TypeVar
 
 from skerry.mapper import Homes, Reader, Record, Transaction, decode_record, replace
 from skerry.models.directory import Republication
+from skerry.models.moves import Uncounted
 from skerry.models.recovery import Deposit, Trustees
 from skerry.recovery.asking import HOLDERS_AT_ONCE, ITEMS_AT_ONCE
 from skerry.recovery.deposits.quorums import fullest_copy, is_retired, to_show
@@ -58,6 +60,11 @@ def is_first_try(reader: Reader) -> bool:
     return DEPOSITS.is_pending(reader) and DEPOSITS.state(reader) is None
 
 
+def _must_count(reader: Reader) -> bool:
+    """Some slots came from a lost region, and no copy had what that gave out."""
+    return any(row.epoch is not None for row in reader.query(Uncounted))
+
+
 def _knows_every_site(reader: Reader) -> bool:
     """Its fleet map may have gone back too, and returns with the directory's changes."""
     has_searched = reader.row(Republication, reader.restored_at) is not None
@@ -95,11 +102,22 @@ async def read_copy(homes: Homes, site: str, head: Deposit) -> Found | None:
     """None unless its rows are exactly those that its region sealed."""
     if (sealed := sealed_digest(homes.rpc.network, head.region, head)) is None:
         return None
-    place, rows, digest = Place(head.generation, head.through, b""), list[Row](), Digest()
+    place, rows, digest = (
+        Place(head.generation, head.through, b"", head.region),
+        list[Row](),
+        Digest(),
+    )
     while digest.size <= sealed.size and (page := await homes.read(site, READ, place, TIMEOUT_S)):
         rows += page
         place, digest = replace(place, after=page[-1][0]), digest.after(page)
     return Found(head, in_tables(rows)) if digest.has_same_rows(sealed) else None
+
+
+async def run_steps(homes: Homes, takings: Callable[[Reader], Iterable[Taking]]) -> None:
+    reader = Reader(homes.replica.view.frozen(), homes.rpc.identity)
+    steps = await homes.runtime.long_work.collect(DEPOSITS.name, takings(reader))
+    for first in range(0, len(steps), ITEMS_AT_ONCE):
+        await asyncio.gather(*map(homes.write_now, steps[first : first + ITEMS_AT_ONCE]))
 
 
 class TakingBack:
@@ -157,6 +175,8 @@ class TakingBack:
             if not (found := await self._read(source)):
                 return
             await self._take(self._merges, found)
+            if _must_count(homes.local):
+                await self._take(self._salvages, NO_COPY)
             await homes.write_now(partial(self._finish, credible[source]))
         elif has_heard_all:
             left = [(held.through, site) for site, held in credible.items() if held.trustees]
@@ -198,15 +218,12 @@ class TakingBack:
         return found
 
     async def _take(self, merges: list[Merge], found: Found) -> None:
-        homes = self._homes
-        for merge in merges:
-            reader = Reader(homes.replica.view.frozen(), homes.rpc.identity)
-            steps = await homes.runtime.long_work.collect(DEPOSITS.name, merge(reader, found))
-            for first in range(0, len(steps), ITEMS_AT_ONCE):
-                await asyncio.gather(*map(homes.write_now, steps[first : first + ITEMS_AT_ONCE]))
+        await run_steps(
+            self._homes, lambda reader: chain(*(each(reader, found) for each in merges))
+        )
 
     def _finish(self, head: Deposit | None, tx: Transaction) -> None:
         trustees = Trustees(region=self._homes.group, sites=head.trustees if head else ())
         tx.put(trustees) if head else tx.delete(trustees)
-        for resource in (DEPOSITS, *(self._settled if head else ())):
+        for resource in (DEPOSITS, *(self._settled if head and not _must_count(tx) else ())):
             resource.note(tx, ())

@@ -7,6 +7,7 @@ from typing import TypeVar
 from msgspec import Struct
 
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.moves import Fence
 from skerry.models.recovery import Deposit, DepositedRow
 from skerry.net.rpc import regions
 from skerry.net.topology import group_of
@@ -37,6 +38,8 @@ class Place(Struct, frozen=True, array_like=True):
     generation: int
     through: int
     after: bytes
+    # A fenced one, if not the caller's own.
+    region: str = ""
 
 
 # Takes the region's epoch, and shuts out all earlier leaders. One that is fenced gets no stamp.
@@ -63,7 +66,12 @@ def _doubt_after_blackout(homes: Homes, tx: Transaction) -> None:
 
 
 def _held(reader: Reader) -> Deposit:
-    region = group_of(reader.peer.name)
+    if reader.row(Fence, region := group_of(reader.peer.name)):
+        raise Conflict(f"{region} was declared lost, and another region has its projects.")
+    return held_for(reader, region)
+
+
+def held_for(reader: Reader, region: str) -> Deposit:
     held = reader.get(Deposit, region) or Deposit(region=region)
     return held if held.revision > reader.restored_at else Deposit(region=region, fence=held.fence)
 
@@ -96,7 +104,7 @@ def _store(tx: Transaction, batch: Batch) -> tuple[Deposit, bool]:
 
 
 def _read(reader: Reader, place: Place) -> list[Row]:
-    held = _held(reader)
+    held = held_for(reader, place.region) if reader.row(Fence, place.region) else _held(reader)
     if (held.generation, held.through) != (place.generation, place.through):
         raise Conflict("The deposit has changed while it was being read.")
     rows = reader.query(DepositedRow).where(

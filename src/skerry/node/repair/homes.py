@@ -1,0 +1,204 @@
+"""Moving homes between regions. Each step is safe to repeat, and goes on if the command stops."""
+
+import asyncio
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from skerry.directory.moves.heir import INHERIT, STANDING, Order, Standing
+from skerry.directory.taking_back import GIVE_WORD, Word
+from skerry.net.slots import Slots
+from skerry.net.topology import Group, IndexPart
+from skerry.node.operator import MAP_TIMEOUT_S
+from skerry.node.repair.crew import Crew, listed
+from skerry.runtime.errors import Conflict, Invalid, SkerryError, Unavailable
+
+# Each heir is one move, in which every site checks its copy of the directory.
+MOST_HEIRS = 8
+
+
+async def survey(crew: Crew) -> dict[str, Standing]:
+    """Ask the regions where the slots are. Returns the answers of those that have a leader."""
+    operator, found = crew.operator, dict[str, Standing]()
+
+    async def ask(region: Group) -> None:
+        with suppress(SkerryError):
+            found[region.name] = await operator.homes.read(
+                region.name, STANDING, None, MAP_TIMEOUT_S
+            )
+
+    await asyncio.gather(*map(ask, regions := operator.topology.possible_homes()))
+    _learn(crew, found.values(), is_everybody=len(found) == len(regions))
+    return dict(sorted(found.items()))
+
+
+async def balance(crew: Crew, leaving: str = "") -> int:
+    """Even out the slots, or deal out those of one region. Returns how many have moved."""
+    topology, found = crew.operator.topology, await survey(crew)
+    regions = [region.name for region in topology.possible_homes()]
+    if fenced := {name for each in found.values() for name in each.fenced}.intersection(regions):
+        raise Conflict(
+            f"{listed(fenced)} was declared lost. Nothing was moved. Finish that first, with "
+            f"`skerry region rehome {' '.join(sorted(fenced))}`."
+        )
+    if silent := {*regions} - found.keys():
+        raise Unavailable(
+            f"{listed(silent)} has no leader that answers, or is not upgraded. Nothing was moved. "
+            "Repair it, or if it is lost, run `skerry region rehome`."
+        )
+    moved = 0
+    for heir, slots in topology.slots.leaving(*regions).items():
+        moved += await _move(crew, heir if heir in regions else regions[0], slots)
+    staying = [name for name in regions if name != leaving]
+    if leaving:
+        staying = sorted(staying, key=lambda name: len(topology.slots.of(name)))[:MOST_HEIRS]
+    for heir, slots in even_shares(topology.slots, staying, leaving).items():
+        moved += await _move(crew, heir, slots)
+    return moved
+
+
+def even_shares(table: Slots, regions: Sequence[str], leaving: str = "") -> dict[str, list[int]]:
+    """The slots that each region must take. With `leaving`, they come only from that one."""
+    held = {name: table.of(name) for name in regions}
+    spare, taken = table.of(leaving), dict[str, list[int]]()
+    while True:
+        least, most = (pick(regions, key=lambda name: len(held[name])) for pick in (min, max))
+        if not spare and (leaving or len(held[most]) - len(held[least]) <= 1):
+            return taken
+        held[least].append(slot := (spare or held[most]).pop())
+        taken.setdefault(least, []).append(slot)
+
+
+async def retire(crew: Crew, name: str) -> None:
+    if not (region := _region(crew, name)).retired:
+        others = [r for r in crew.operator.topology.possible_homes() if r.name != name]
+        if not others:
+            raise Conflict(f"{name} is the only region. Nothing was changed. Add another first.")
+        if _index_parts(crew, [region]) - _index_parts(crew, others):
+            raise Conflict(
+                f"Only {name} keeps the listing index, or its part of that. Nothing was changed. "
+                "First give another region an index node, with `skerry group add --index`."
+            )
+        await balance(crew, leaving=name)
+    await _strike_off(crew, [name])
+
+
+async def rehome(
+    crew: Crew, names: Sequence[str], heir: str | None, given_up: Sequence[str]
+) -> None:
+    topology = crew.operator.topology
+    lost = tuple(sorted({name for name in names if not _region(crew, name).retired}))
+    for name in given_up:
+        crew.site(name)
+    if heir and (_region(crew, heir).retired or heir in lost):
+        raise Invalid(f"{heir} cannot take the projects, as it is lost or retired. Name another.")
+    if lost:
+        found = await survey(crew)
+        fenced = {name for each in found.values() for name in each.fenced}
+        if alive := (found.keys() & lost) - fenced:
+            raise Conflict(
+                f"{listed(alive)} is not lost: its leader answered. Nothing was changed. To empty "
+                "a region that works, use `skerry region retire`."
+            )
+        able = [topology.group(name) for name in found if name not in {*lost, *fenced}]
+        if not able or (heir and heir not in found):
+            raise Unavailable(
+                f"{f'{heir} does not answer' if heir else 'No other region answers'}. Nothing was "
+                "changed. A fleet's only region comes back with `skerry group restore`."
+            )
+        begun = [r for r in able if (coming := found[r.name].coming) and coming.lost]
+        heir = heir or topology.nearest(lost[0], begun or able)[0].name
+        crew.tell(f"{heir} takes the {len(topology.slots.of(*lost))} slots of {listed(lost)}")
+        await _inherit(crew, heir, Order(lost=lost, given_up=tuple(given_up)))
+    # Slots that were on their way to a lost region are closed until some region takes them.
+    for region in topology.homes():
+        for former, slots in topology.slots.leaving(region.name).items():
+            if former in topology.slots.lost:
+                await _move(crew, region.name, slots)
+    await _strike_off(crew, names)
+    if {*topology.index_parts()} - _index_parts(crew, topology.possible_homes()):
+        crew.tell("some listings now have no index node: see `skerry group add --index`")
+
+
+async def _move(crew: Crew, heir: str, slots: list[int]) -> int:
+    givers = {*map(crew.operator.topology.slots.home, slots)}
+    crew.tell(f"{heir} takes {len(slots)} slots from {listed(givers)}")
+    await _inherit(crew, heir, Order(slots=tuple(sorted(slots))))
+    return len(slots)
+
+
+async def _inherit(crew: Crew, heir: str, order: Order) -> None:
+    homes, topology, last = crew.operator.homes, crew.operator.topology, ""
+
+    async def stop_waiting(region: str) -> None:
+        """One that has itself gone back in time would wait for the lost ones."""
+        with suppress(SkerryError):
+            await homes.write(region, GIVE_WORD, Word(order.lost + order.given_up), MAP_TIMEOUT_S)
+
+    async def obstacle() -> str | None:
+        nonlocal last
+        if order.lost:
+            await asyncio.gather(
+                *(
+                    stop_waiting(r.name)
+                    for r in topology.possible_homes()
+                    if r.name not in order.lost
+                )
+            )
+        standing = await homes.read(heir, STANDING, None)
+        _learn(crew, [standing])
+        table, coming = topology.slots, standing.coming
+        if coming and (
+            coming.is_logged or Order(coming.slots, coming.lost, coming.given_up) == order
+        ):
+            return (last := standing.obstacle) or "It is copying their records."
+        has_come = (table.home(slot) == heir and not table.is_moving(slot) for slot in order.slots)
+        if all(has_come) and table.lost.issuperset(order.lost):
+            return None
+        if last:
+            raise Conflict(f"The move to {heir} has stopped. {last} Run the command again.")
+        await homes.write(heir, INHERIT, order)
+        return "It has just begun."
+
+    await crew.until(f"the move to {heir}", obstacle)
+
+
+def _learn(crew: Crew, standings: Collection[Standing], is_everybody: bool = False) -> None:
+    """Only all the regions together can say that a restore has undone the last move."""
+    known = [] if is_everybody else crew.register.moves()
+    moves = dict.fromkeys([*known, *(move for each in standings for move in each.moves)])
+    if moves.keys() != {*crew.register.moves()}:
+        crew.register.note_moves(moves)
+    crew.operator.topology.set_moves(moves)
+
+
+async def _strike_off(crew: Crew, names: Sequence[str]) -> None:
+    """Retire those regions, which have no slots. Each of their sites joins the nearest other."""
+    topology = crew.operator.topology
+    others = [region for region in topology.possible_homes() if region.name not in names]
+    orphans = [group for group in crew.groups() if group.kind == "site" and group.region in names]
+    if still := topology.slots.homes().intersection(names):
+        raise Conflict(f"{listed(still)} has been given slots meanwhile. Run the command again.")
+    with crew.register.transaction():
+        for site in orphans:
+            crew.save(replace(site, region=topology.nearest(site.name, others)[0].name))
+        for name in names:
+            if not (region := crew.register.group(name)).retired:
+                crew.save(replace(region, retired=True))
+                for member in region.members:
+                    crew.register.remove_machine(member.name)
+    await crew.publish()
+    if orphans:
+        await crew.brief(*(site.name for site in orphans), whole_map=True)
+
+
+def _region(crew: Crew, name: str) -> Group:
+    if (group := crew.register.group(name)).kind != "region":
+        raise Invalid(f"{name} is a site, and this needs a region. See `skerry region list`.")
+    return group
+
+
+def _index_parts(crew: Crew, regions: list[Group]) -> set[IndexPart]:
+    keepers = (member for region in regions for member in region.members if member.keeps_index)
+    return {crew.operator.topology.index_part_at(member.name) for member in keepers}

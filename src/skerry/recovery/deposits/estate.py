@@ -1,0 +1,55 @@
+"""The rows that go with a hash slot: those whose key begins with an id or a name in it."""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+
+from skerry.mapper import Reader, Record, Transaction
+from skerry.mapper.large_tables import resumable
+from skerry.recovery.deposits.taking_back import DEPOSITS, Found, Merge, Taking
+from skerry.recovery.resources import Resource
+
+
+def owner_of(row: Record) -> str:
+    return str(row.schema.primary.values(row)[0])
+
+
+def as_they_are(kind: type[Record], _: Reader, found: Found) -> Iterator[Taking]:
+    return (partial(_put, row) for row in found.records(kind))
+
+
+@dataclass
+class Estate:
+    kinds: list[type[Record]] = field(default_factory=list)
+    merges: list[Merge] = field(default_factory=list)
+    # A row of one of these says that the region has yet to learn all that it gave out.
+    doubts: list[type[Record]] = field(default_factory=list)
+    resources: list[Resource] = field(default_factory=lambda: [DEPOSITS])
+
+    def is_recovered(self, reader: Reader) -> bool:
+        return not any(resource.is_pending(reader) for resource in self.resources)
+
+    def is_whole(self, reader: Reader) -> bool:
+        return self.is_recovered(reader) and not any(reader.query(k).first() for k in self.doubts)
+
+    def is_whole_in(self, found: Found) -> bool:
+        return not any(found.tables.get(kind.schema.primary.prefix) for kind in self.doubts)
+
+    def takings(self, found: Found, reader: Reader) -> Iterator[Taking]:
+        for merge in self.merges:
+            yield from merge(reader, found)
+
+    def clearings(
+        self, is_unwanted: Callable[[Reader, str], bool], reader: Reader
+    ) -> Iterator[Taking]:
+        def clear(row: Record, tx: Transaction) -> None:
+            if is_unwanted(tx, owner_of(row)):
+                tx.delete(row)
+
+        for kind in self.kinds:
+            for row in resumable(reader.query(kind)):
+                yield partial(clear, row) if is_unwanted(reader, owner_of(row)) else None
+
+
+def _put(row: Record, tx: Transaction) -> None:
+    tx.put(row)
