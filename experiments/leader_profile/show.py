@@ -19,7 +19,11 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 # A stack names its innermost function first, and belongs to the first job that matches it.
 JOBS = {
+    "rehearsals": r"Preparer\.",
+    "replay": r"^replay ",
+    "scripts' rest": r"finish_write|finish_report",
     "bodies": r"Homes._bounded",
+    "receipts": r"Receipts\.",
     "snapshots, trims": r"Compaction\.",
     "listings": r"Mirror\.|Publisher\.|Feed\._run|Transfers\.|SiteListing\.",
     "own clients": r"Gateway\.|_Connection\.",
@@ -29,7 +33,7 @@ JOBS = {
     "TLS: in": r"^(FrameReader.feed )?TlsLink._read",
     "workers: pipes": r"^SocketPipe\.|Line\.flush",
     "workers: lending": r"Seat\._lend|Seat\._follow|Lender\.|Herald\.",
-    "agents' sessions": r"Sessions\.|Homes.watch|Feed\._release",
+    "agents' sessions": r"Sessions\.|Homes.watch|Feed\._release|Reports\.",
     "applying": r"Replica._apply",
     "transactions' frame": r"Transactions\.",
     "workers: writes, calls": r"Seat\.",
@@ -40,6 +44,7 @@ JOBS = {
 }
 WORKERS_JOBS = {
     "following": r"Borrower\.",
+    "rehearsals": r"Preparer\.",
     "gzip": r"^compress",
     "pages: mirror": r"Mirror.catch_up",
     "pages: search": r"Searcher\.",

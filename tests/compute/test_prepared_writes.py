@@ -106,7 +106,9 @@ def compared(monkeypatch):
 
         return rehearse(preparer, with_luck, peer, argument)
 
-    def compare_write(store, finish, script, run, writes, caller, argument):
+    def compare_write(store, request, caller, script, writes):
+        run, argument = store._writes[request.name].run, request.argument
+
         def directly(trial):
             trial.random = random.Random(argument)
             rows = (row for key, row in replayed[1].items() if key.startswith(b"claim\0"))
@@ -115,11 +117,12 @@ def compared(monkeypatch):
                 patch.setattr(Scheduler, "choose", choose)
                 return run(trial, caller, argument)
 
-        if not writes.was_postponed:
+        if script and not writes.was_postponed:
+            finish = store._finishers[request.name]
             replayed = tried(writes, lambda trial: finish(trial, caller, script))
             if replayed[0] is not None:
                 seen["same" if tried(writes, directly) == replayed else "different"] += 1
-        return finish_or_run(store, finish, script, run, writes, caller, argument)
+        return finish_or_run(store, request, caller, script, writes)
 
     def note_report(preparer, report):
         reported[script := prepare_report(preparer, report)] = report

@@ -84,13 +84,15 @@ class Outcomes:
     def find(self, request_id: bytes) -> Outcome | None:
         return self._current.get(request_id) or self._older.get(request_id)
 
+    def is_timely(self, stamp_ms: int, wall_ms: int) -> bool:
+        return self.floor_ms < stamp_ms <= max(wall_ms, self.highest_ms + 1) + MAX_STAMP_AHEAD_MS
+
     def check_stamp(self, stamp_ms: int, wall_ms: int) -> None:
-        present_ms = max(wall_ms, self.highest_ms + 1)
-        if not self.floor_ms < stamp_ms <= present_ms + MAX_STAMP_AHEAD_MS:
+        if not self.is_timely(stamp_ms, wall_ms):
             raise Overloaded(
                 "The request is too old for its home to run, or the two clocks disagree."
                 " It was not run this time.",
-                stamp_ms=present_ms,
+                stamp_ms=max(wall_ms, self.highest_ms + 1),
             )
 
     def record(self, request_id: bytes, stamp_ms: int, outcome: Outcome, now: float) -> None:

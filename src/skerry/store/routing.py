@@ -45,11 +45,10 @@ from skerry.store.requests import (
     Answers,
     Batched,
     ReadRequest,
-    Unanswered,
     WriteRequest,
 )
 from skerry.store.tables import Transaction
-from skerry.store.transactions import Transactions
+from skerry.store.transactions import Submitted, Transactions
 from skerry.store.waiting import fail
 
 MAX_STAMPS = 3
@@ -98,12 +97,9 @@ def _held(committed: asyncio.Future[Outcome], hold: Hold) -> asyncio.Future[Outc
     return held
 
 
-def _so_far(outcome: asyncio.Future[Outcome] | None) -> TimedOutcome | Unanswered:
-    if outcome is None:
-        return Unanswered.NOT_TAKEN
-    if not outcome.done() or outcome.exception():
-        return Unanswered.TAKEN
-    return cast(TimedOutcome, outcome.result())
+def _receipt_for(request: WriteRequest, caller: Identity) -> Receipt | None:
+    asker = request.asker
+    return Receipt(request.origin, asker, caller.name, request.name) if asker else None
 
 
 class RoutingStore:
@@ -256,25 +252,28 @@ class RoutingStore:
         return self._submit(self._as_leader(), caller, request, deadline)
 
     def _serve_batch(self, follower: Identity, batch: list[Batched]) -> asyncio.Future[Answers]:
-        """A write that is parked or held does not keep the others waiting."""
         transactions, last = self._as_leader(), deadline_within(self._clock, MAX_TIMEOUT_S)
         now, paced = self._now(), self._runtime.charges.paced
+        within: Callable[..., bytes] = copy_context().run
 
-        def take(write: Batched) -> asyncio.Future[Outcome] | None:
-            deadline, payer = last - write.sooner_s, write.payer
-            if deadline <= now or (payer and payer[0] in paced):
+        def take(write: Batched) -> Submitted | None:
+            request, caller, payer = write.request, write.caller or follower, write.payer
+            deadline, procedure = last - write.sooner_s, self._writes.get(request.name)
+            if deadline <= now or (payer and payer[0] in paced) or request.name in self._holds:
                 return None
-            errand.set(Errand(deadline))
-            ticket.set(payer and Ticket(payer[0], payer[1], now))
-            try:
-                return self._submit(
-                    transactions, write.caller or follower, write.request, deadline, write.script
-                )
-            except Refused:
+            if procedure is None or not procedure.allow(caller):
                 return None
+            body = partial(within, self._run_batched, write, caller, deadline, now)
+            return body, deadline, request.id, request.stamp_ms, _receipt_for(request, caller)
 
-        outcomes = copy_context().run(lambda: [take(write) for write in batch])
-        return transactions.after_those_begun(lambda: [_so_far(each) for each in outcomes])
+        return transactions.submit_batch(list(map(take, batch)))
+
+    def _run_batched(
+        self, write: Batched, caller: Identity, deadline: float, came_at: float, tx: Writes
+    ) -> bytes:
+        errand.set(Errand(deadline))
+        ticket.set((payer := write.payer) and Ticket(payer[0], payer[1], came_at))
+        return self._finish_or_run(write.request, caller, write.script, tx)
 
     def _as_leader(self) -> Transactions:
         if self.replica and (transactions := self.replica.transactions):
@@ -345,37 +344,26 @@ class RoutingStore:
         deadline: float,
         script: bytes | None = None,
     ) -> asyncio.Future[Outcome]:
+        self._find(self._writes, request.name, caller)
         # It may run later, from a timer, and is still charged to its own project.
-        run, within = self._find(self._writes, request.name, caller), copy_context().run
-        if script and (finish := self._finishers.get(request.name)):
-            run = partial(self._finish_or_run, finish, script, run)
-        asker = request.asker
-        outcome = transactions.submit(
-            lambda tx: within(run, tx, caller, request.argument),
-            deadline,
-            request.id,
-            request.stamp_ms,
-            Receipt(request.origin, asker, caller.name, request.name) if asker else None,
-        )
+        within: Callable[..., bytes] = copy_context().run
+        body = partial(within, self._finish_or_run, request, caller, script)
+        receipt = _receipt_for(request, caller)
+        outcome = transactions.submit(body, deadline, request.id, request.stamp_ms, receipt)
         return _held(outcome, hold) if (hold := self._holds.get(request.name)) else outcome
 
     def _finish_or_run(
-        self,
-        finish: Finish,
-        script: bytes,
-        run: Callable[[Writes, Identity, bytes], bytes],
-        tx: Writes,
-        caller: Identity,
-        argument: bytes,
+        self, request: WriteRequest, caller: Identity, script: bytes | None, tx: Writes
     ) -> bytes:
-        if tx.was_postponed or tx.has_long_turn:
-            return run(tx, caller, argument)  # A rehearsal takes itself for a first run.
-        if (result := finish(tx, caller, script)) is not None:
-            self._runtime.counts["store_prepared_writes"] += 1
-            return result
-        self._runtime.counts["store_doubted_writes"] += 1
-        cast(Transaction, tx).abort()
-        return run(tx, caller, argument)
+        finish = self._finishers.get(request.name) if script else None
+        # A rehearsal takes itself for a first run.
+        if script and finish and not (tx.was_postponed or tx.has_long_turn):
+            if (result := finish(tx, caller, script)) is not None:
+                self._runtime.counts["store_prepared_writes"] += 1
+                return result
+            self._runtime.counts["store_doubted_writes"] += 1
+            cast(Transaction, tx).abort()
+        return self._writes[request.name].run(tx, caller, request.argument)
 
     async def _pause(self, replica: Replica, until: float) -> None:
         """Sleep, but no longer than until the leader changes."""

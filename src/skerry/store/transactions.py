@@ -12,7 +12,7 @@ import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -33,10 +33,12 @@ from skerry.store.machine import NO_EFFECT, Effect, Machine, encode_effect
 from skerry.store.messages import Entry
 from skerry.store.outcomes import Outcome, Receipt, TimedOutcome
 from skerry.store.raft import Raft
+from skerry.store.requests import Answers, Unanswered
 from skerry.store.tables import Transaction
 from skerry.store.waiting import TIMER_STEP_S, Alarm, fail
 
-T = TypeVar("T")
+# The arguments of `submit`.
+Submitted = tuple[Callable[[Writes], bytes], float, bytes, int, Receipt | None]
 
 MAX_IN_FLIGHT = 8192
 MAX_IN_FLIGHT_BYTES = 64 << 20
@@ -83,6 +85,7 @@ class Request(msgspec.Struct, eq=False):
     timer: asyncio.TimerHandle | None = None
     overdue: Refused | None = None
     waiters: list[asyncio.Future[Any]] = []
+    heard: TimedOutcome | Unanswered = Unanswered.TAKEN
 
     def is_late(self, now: float) -> bool:
         return now >= self.deadline
@@ -162,18 +165,59 @@ class Transactions:
                 request.waiters = [waiter for waiter in request.waiters if not waiter.done()]
             return request.wait()
         outcomes.check_stamp(stamp_ms, int(self._wall() * 1000))
-        now = self._now()
-        patience_s = max(deadline - now - LAST_WORD_S, (deadline - now) / 2)
-        request = Request(self, body, patience_s, request_id, stamp_ms, deadline, now, receipt)
-        return self.start(request, PACE_S if self._is_gathering else self._pace_s())
+        request = self._request(self._now(), body, deadline, request_id, stamp_ms, receipt)
+        return self.start(request, self._pace_s())
 
-    def after_those_begun(self, report: Callable[[], T]) -> asyncio.Future[T]:
-        """Calls `report` once each request so far has ended or is parked."""
-        reported: asyncio.Future[T] = self.loop.create_future()
-        self._after_riders.append(lambda: reported.set_result(report()))
-        if not (self._is_gathering and self._riders):
+    def submit_batch(self, batch: list[Submitted | None]) -> asyncio.Future[Answers]:
+        """Like `submit` for each, with one answer. A parked write does not hold that up."""
+        outcomes, now, wall_ms = self._machine.outcomes, self._now(), int(self._wall() * 1000)
+        room, by_id, riders = self._room(), self._by_id, self._riders
+        taken: list[Request | TimedOutcome | Unanswered] = []
+        for each in batch:
+            if each is None:
+                taken.append(Unanswered.NOT_TAKEN)
+                continue
+            _, _, request_id, stamp_ms, _ = each
+            if outcome := outcomes.find(request_id):
+                taken.append(self._as_heard(outcome, now))
+            elif request_id in by_id:
+                taken.append(by_id[request_id])
+            elif room > 0 and outcomes.is_timely(stamp_ms, wall_ms):
+                by_id[request_id] = request = self._request(now, *each)
+                riders.append(request)
+                taken.append(request)
+                room -= 1
+            else:
+                taken.append(Unanswered.NOT_TAKEN)
+        answers: asyncio.Future[Answers] = self.loop.create_future()
+        self._after_riders.append(
+            lambda: answers.set_result([t.heard if isinstance(t, Request) else t for t in taken])
+        )
+        if not riders:
             self._await_last_entry()
-        return reported
+        elif within_s := self._pace_s():
+            self._run_riders_within(within_s)
+        else:
+            self._run_riders()
+        return answers
+
+    def _request(
+        self,
+        now: float,
+        body: Callable[[Writes], bytes],
+        deadline: float,
+        request_id: bytes,
+        stamp_ms: int,
+        receipt: Receipt | None,
+    ) -> Request:
+        left_s = deadline - now
+        patience_s = left_s - LAST_WORD_S if left_s > 2 * LAST_WORD_S else left_s / 2
+        return Request(self, body, patience_s, request_id, stamp_ms, deadline, now, receipt)
+
+    def _room(self) -> int:
+        """For how many more requests. Committed entries may still wait for this replica's disk."""
+        backlog = max(len(self._in_flight), self._log.last - self._log.durable) + len(self._riders)
+        return MAX_IN_FLIGHT - backlog if self._in_flight_bytes <= MAX_IN_FLIGHT_BYTES else 0
 
     def _await_last_entry(self) -> None:
         waiting, self._after_riders = self._after_riders, []
@@ -185,28 +229,30 @@ class Transactions:
 
     def _pace_s(self) -> float:
         """How long a request should wait for company. Those of one turn share a commit anyway."""
+        if self._is_gathering:
+            return PACE_S
         self._is_gathering = not (self.leadership.needs_flush or self._unpaced.take())
         # A timer rings up to a step after it is due.
         return PACE_S - TIMER_STEP_S if self._is_gathering else 0.0
 
     def start(self, request: Request, within_s: float = 0.0) -> asyncio.Future[Any]:
         """With `within_s` it may wait that long for another, to share its messages and syncs."""
-        riders = self._riders
-        # Entries that a quorum has committed may still wait for this replica's own disk.
-        backlog = max(len(self._in_flight), self._log.last - self._log.durable) + len(riders)
-        if backlog >= MAX_IN_FLIGHT or self._in_flight_bytes > MAX_IN_FLIGHT_BYTES:
+        if self._room() <= 0:
             self._runtime.counts["store_overloaded"] += 1
             raise Overloaded("Too many writes are waiting for the disks. Try again shortly.")
         request.waiters.append(future := self.loop.create_future())
         if request.id:
             self._by_id[request.id] = request
-        if not within_s:
+        if within_s:
+            self._riders.append(request)
+            self._run_riders_within(within_s)
+        else:
             self._run_riders(request)
-            return future
-        riders.append(request)
+        return future
+
+    def _run_riders_within(self, within_s: float) -> None:
         if (now := self._now()) + within_s < self._riders_alarm.due:
             self._riders_alarm.set(now + within_s, now)
-        return future
 
     def _ring_for_riders(self) -> None:
         """Not during a hand-over, as a successor whose log lacks an entry is not elected."""
@@ -275,6 +321,7 @@ class Transactions:
     def committed(self, after: int, entries: list[Entry]) -> list[Effect]:
         """Release this term's outcomes, and return their effects for the caller to apply now."""
         effects, term, now = [], self.leadership.term, self._now()
+        unbroken_s = self._machine.unbroken_s(now)
         for index, entry in enumerate(entries, after + 1):
             if entry.term != term:
                 break
@@ -288,20 +335,20 @@ class Transactions:
                 del self._by_id[request.id]
                 parked_s = request.parked_s
                 commit_s = now - request.began_at - parked_s
-                result = self._as_heard(outcome, now, parked_s, commit_s)
+                request.heard = result = TimedOutcome(
+                    outcome.result, outcome.refusal, parked_s, commit_s, unbroken_s
+                )
                 error = None
-            request.settle(result, error)
+            if request.waiters:
+                request.settle(result, error)
             effects.append(effect)
         self._runtime.counts["store_transactions"] += len(effects)
         while self._after_commits and self._after_commits[0][0] <= after + len(effects):
             self._after_commits.popleft()[1]()
         return effects
 
-    def _as_heard(
-        self, outcome: Outcome, now: float, parked_s: float = 0.0, commit_s: float = 0.0
-    ) -> TimedOutcome:
-        unbroken_s = self._machine.unbroken_s(now)
-        return TimedOutcome(outcome.result, outcome.refusal, parked_s, commit_s, unbroken_s)
+    def _as_heard(self, outcome: Outcome, now: float) -> TimedOutcome:
+        return TimedOutcome(outcome.result, outcome.refusal, 0, 0, self._machine.unbroken_s(now))
 
     def abandon(self) -> None:
         """Leadership has ended. What was proposed may yet be committed by the next leader."""
