@@ -1,4 +1,6 @@
-PYTHON ?= python3
+# Python 3.13 and later are faster, so one of those is used if it is there and can make a venv.
+PYTHON ?= $(shell for name in python3.13 python3.14 python3.15 python3; do \
+	$$name -c 'import ensurepip' 2>/dev/null && break; done; echo $$name)
 BIN := .venv/bin
 # pytest's own count includes cores that this process may not use.
 CORES := $(shell nproc)
@@ -13,7 +15,7 @@ setup: .venv/installed
 
 .venv/installed: requirements.txt pyproject.toml setup.py $(wildcard src/native/*)
 	$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Skerry needs Python 3.11 or later. Try: make PYTHON=python3.11")'
-	$(PYTHON) -m venv .venv
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --disable-pip-version-check -r requirements.txt
 	$(BIN)/pip install --quiet --disable-pip-version-check --no-deps --editable .
 	touch $@

@@ -449,7 +449,7 @@ class Sources:
 
 
 def _dated(copy: Copy, wall: float, at: float) -> Copy:
-    return replace(copy, wall=wall, asked_at=at)
+    return copy if wall == math.inf else replace(copy, wall=wall, asked_at=at)
 
 
 def _hides_a_site(copy: Copy, known: int) -> bool:
