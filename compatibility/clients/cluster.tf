@@ -53,6 +53,7 @@ resource "openstack_networking_port_v2" "node" {
   network_id         = openstack_networking_network_v2.cluster.id
   security_group_ids = [openstack_networking_secgroup_v2.nodes.id]
   tags               = ["cluster"]
+  value_specs        = count.index == 2 ? { availability_zone_hints = "site-003" } : {}
 
   fixed_ip { subnet_id = openstack_networking_subnet_v2.nodes.id }
   allowed_address_pairs { ip_address = "10.233.64.0/18" }
@@ -75,3 +76,4 @@ resource "openstack_networking_floatingip_v2" "door" {
 
 output "id" { value = openstack_compute_instance_v2.node[0].id }
 output "address" { value = openstack_networking_floatingip_v2.door.address }
+output "far_zone" { value = openstack_compute_instance_v2.node[2].availability_zone }

@@ -188,5 +188,9 @@ def test_one_network_takes_servers_at_two_sites(openstack):
     ports = openstack("port list --network wide -f json")
     assert {port["Fixed IP Addresses"][0]["ip_address"] for port in ports} == addresses
     assert len(addresses) == 2 and all(each.startswith("192.168.7.") for each in addresses)
+    where = "--extra-property name=availability_zone_hints,value=site-003"
+    openstack(f"port create --network wide {where} second")
+    openstack("server add port at-site-003 second")
+    openstack("port delete second")
     openstack("server delete --wait at-site-002 at-site-003")
     openstack("network delete wide")

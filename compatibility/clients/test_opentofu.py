@@ -66,7 +66,7 @@ def test_a_cluster_on_its_own_network_is_applied_and_destroyed_with_no_drift(
     server = cloud.compute.get_server(state["id"])
     fixed, floating = server.addresses["cluster"]
     assert fixed["addr"].startswith("192.168.10.") and floating["addr"] == state["address"]
-    assert server.availability_zone == "site-002"
+    assert (server.availability_zone, state["far_zone"]) == ("site-002", "site-003")
     run("destroy", "-auto-approve")
     assert cloud.network.find_network("cluster") is None and not list(cloud.network.ips())
 

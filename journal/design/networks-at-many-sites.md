@@ -63,6 +63,8 @@ A lossy hint makes that prompt, and a reading every 5 to 10 s renews it. One rea
 
 A stale way is harmless, as a VXLAN id never passes to another project at its site. A stale membership admits too much. So ways last through any silence, and memberships lapse after 30 s.
 
+At first a lapse was only a write. But a site whose disks were full went on answering its hosts from its old rows, and so admitted a former member for ever. Its leader now renews one row every 8 s, and a replica that sees no renewal names no far member.
+
 Members on sites' own networks still count at their own site only. Across a routed WAN nothing but the IP address identifies them, and that can pass to another project's server at once. Resting each freed address
 for longer than the lapse would mend that, but would add a row to every plain delete.
 

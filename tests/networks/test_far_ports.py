@@ -117,6 +117,19 @@ def test_far_members_follow_their_groups_and_lapse_in_a_cut(fleet, boot, neutron
     assert east.admits(other) and other.admits(east)
 
 
+def test_a_site_that_can_store_nothing_confirms_no_stale_member(fleet, boot, neutron):
+    network = neutron.network()
+    east, west = boot(EAST, network), boot(WEST, network)
+    assert east.admits(west)
+    for node in fleet.nodes(EAST):
+        node.drive.full = True
+    neutron.put("port", *neutron.ports_of(west.id), security_groups=[]).expect(200)
+    fleet.world.run_for(MEMBERS_LAST_S)
+    assert not east.admits(west)
+    for node in fleet.nodes(EAST):
+        node.drive.full = False
+
+
 def test_a_leaders_death_drops_no_far_member(fleet, boot, neutron):
     network = neutron.network()
     east, west = boot(EAST, network), boot(WEST, network)

@@ -39,6 +39,14 @@ class FarSite(Record, kw_only=True, frozen=True):
     is_heard: bool = False
 
 
+@model("far_beat", home="site", key=("site",))
+class FarBeat(Record, kw_only=True, frozen=True):
+    """The leader renews it, which shows that it could also store a far site's news or silence."""
+
+    site: str
+    at_ms: int
+
+
 @model("far_page", home="site", key=("project_id", "site", "name"))
 class FarPage(Record, kw_only=True, frozen=True):
     """One from before this site's latest restore counts for nothing."""

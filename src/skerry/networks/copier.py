@@ -78,6 +78,7 @@ class Copier:
         # The latest round, until `KEEP_S` after its end.
         self._awaited: dict[tuple[str, Allowed | Lack | None], _Round] = {}
         self._is_watching, self._has_news = False, asyncio.Event()
+        self._new_uses: list[RecordChange[Use]] = []
         # Projects that may need something done, in order.
         self._noted: dict[str, None] = {}
         self._busy, self._first_tries = set[str](), asyncio.Semaphore(PROJECTS_AT_ONCE)
@@ -264,8 +265,9 @@ class Copier:
         homes = self._homes
         if not self._is_watching:
             self._is_watching = True
-            for kind in (Share, NetworkNames, ChangedItem, Project, Use):
+            for kind in (Share, NetworkNames, ChangedItem, Project):
                 homes.watch(kind, self._note)
+            homes.watch(Use, self._note_uses)
         self._noted = {"": None}
         while True:
             self._has_news.clear()
@@ -283,6 +285,19 @@ class Copier:
             keys = [row.schema.primary.values(row)[0] for row in rows]
             self._noted |= dict.fromkeys([""] if changes is None else keys)
             self._has_news.set()
+
+    def _note_uses(self, changes: list[RecordChange[Use]] | None) -> None:
+        """Blocks may be running low. A burst of launches shares one look at them."""
+
+        async def note_soon() -> None:
+            await asyncio.sleep(PAUSE_S / 2)
+            noted, self._new_uses = self._new_uses, []
+            self._note(noted)
+
+        if changes and self._homes.is_leader:
+            if not self._new_uses:
+                self._homes.runtime.spawn(note_soon(), "look at a project's blocks")
+            self._new_uses += changes
 
     async def _every_project(self) -> list[str]:
         local, collect = self._homes.local, partial(self._homes.runtime.long_work.collect, "")

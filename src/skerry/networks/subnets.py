@@ -1,5 +1,6 @@
 """What makes a subnet sound, and which of its addresses are given out."""
 
+from functools import lru_cache
 from ipaddress import IPv4Address, IPv4Network
 from itertools import pairwise
 
@@ -10,6 +11,7 @@ SHORTEST_PREFIX, LONGEST_PREFIX = 8, 30
 _UNUSABLE = tuple(map(IPv4Network, ("0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/3")))
 
 
+@lru_cache(maxsize=4096)
 def parse_address(text: str) -> IPv4Address:
     try:
         return IPv4Address(text)

@@ -36,8 +36,8 @@ class _Pair(Fields):
 
 class _Port(New):
     network_id: Key | None = None
-    # Neutron's ports have no such field.
-    availability_zone_hints: Annotated[tuple[Key, ...], Meta(max_length=1)] = ()
+    # Neutron's ports have no such field. Terraform's `value_specs` can send only text.
+    availability_zone_hints: Key | Annotated[tuple[Key, ...], Meta(max_length=1)] = ()
     admin_state_up: bool | UnsetType = UNSET
     fixed_ips: Annotated[tuple[FixedIp, ...], Meta(max_length=16)] | UnsetType = UNSET
     security_groups: Annotated[tuple[Key, ...], Meta(max_length=MAX_GROUPS)] | UnsetType | None = (
@@ -66,7 +66,8 @@ async def create(services: Services, request: Request) -> Response:
     owned = request.caller.is_admin and await networks.plan_with(request.caller, body.network_id)
     project_id = requests.owner_of(request, body, otherwise=owned[0] if owned else "")
     fields = _fields(services, project_id, body)
-    hinted = await known_hints(services, body.availability_zone_hints)
+    hints = body.availability_zone_hints
+    hinted = await known_hints(services, (hints,) if isinstance(hints, str) else hints)
     try:
         site = await sites.site_for(services, project_id, [nic], next(iter(hinted), None))
     except NotFound:

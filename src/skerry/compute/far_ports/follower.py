@@ -9,8 +9,9 @@ from functools import partial
 
 from skerry.compute.far_ports import protocol
 from skerry.compute.far_ports.protocol import Digests, Interest, Pages
+from skerry.compute.filters.beats import BEAT_EVERY_S
 from skerry.mapper import Homes, Reader, RecordChange, Transaction
-from skerry.models.far_ports import FarPage, FarSite, ports_in
+from skerry.models.far_ports import FarBeat, FarPage, FarSite, ports_in
 from skerry.models.plans import PlanCopy
 from skerry.net.channel import MALFORMED, PATIENCE_S
 from skerry.net.topology import Identity
@@ -29,15 +30,26 @@ class Follower:
         self._homes = homes
         # For each site that is followed: whether it has something new.
         self._news: dict[str, asyncio.Event] = {}
+        self._has_sites = asyncio.Event()
         homes.rpc.receive(protocol.CHANGED, self._take_hint, protocol.sites)
         homes.watch(FarSite, self._note_sites)
         homes.watch(PlanCopy, self._note_plans)
-        homes.while_leading(self._begin)
+        homes.while_leading(self._lead)
 
-    async def _begin(self) -> None:
+    async def _lead(self) -> None:
         site = ""
         while first := self._homes.local.query(FarSite).where(site__gt=site).first():
             self._wake(site := first.site)
+        while True:
+            if not self._news:
+                self._has_sites.clear()
+                await self._has_sites.wait()
+            with suppress(SkerryError):
+                await self._homes.write_now(self._beat)
+            await asyncio.sleep(BEAT_EVERY_S)
+
+    def _beat(self, tx: Transaction) -> None:
+        tx.put(FarBeat(site=self._homes.site, at_ms=tx.now_ms))
 
     def _take_hint(self, peer: Identity, site: str) -> None:
         homes = self._homes
@@ -62,13 +74,14 @@ class Follower:
             self._news[site].set()
         elif self._homes.is_leader:
             self._news[site] = asyncio.Event()
+            self._has_sites.set()
             self._homes.runtime.spawn(self._follow(site), "follow a site's ports")
 
     async def _follow(self, site: str) -> None:
         homes, now, news = self._homes, self._homes.runtime.clock.monotonic, self._news[site]
         # It cannot know when an earlier leader last heard, so it allows itself only one retry.
         at_first, last_until = now() + 2 * STEP_S, dict[str, float]()
-        backoff = None
+        retry_s = protocol.LEAST_GAP_S
         while homes.is_leader and (asked := _interests(homes.local, site)) is not None:
             news.clear()
             began_at, heard = now(), set[str]()
@@ -81,11 +94,10 @@ class Follower:
                 with suppress(SkerryError):
                     await homes.write_now(partial(_judge, site, heard, lasting))
             await asyncio.sleep(protocol.LEAST_GAP_S)
-            wait_s = READ_EVERY_S
-            if heard != asked.keys():
-                wait_s = backoff = min(2 * (backoff or protocol.LEAST_GAP_S), LONGEST_RETRY_S)
+            if heard == asked.keys():
+                wait_s, retry_s = READ_EVERY_S, protocol.LEAST_GAP_S
             else:
-                backoff = None
+                wait_s = retry_s = min(2 * retry_s, LONGEST_RETRY_S)
             with suppress(TimeoutError):
                 await asyncio.wait_for(news.wait(), wait_s * homes.runtime.random.uniform(0.5, 1))
         del self._news[site]

@@ -17,6 +17,7 @@ from skerry.compute.attachments import addresses
 from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.claims import is_unheard
 from skerry.compute.filters import outlets
+from skerry.compute.filters.beats import Beats
 from skerry.compute.filters.machine import MachineFilters
 from skerry.compute.filters.project import ProjectFilters, Wiring, wiring_of
 from skerry.compute.site.settings import settings_of
@@ -64,7 +65,7 @@ class _Draft(msgspec.Struct):
 
 class FilterFeed:
     def __init__(self, homes: Homes) -> None:
-        self._homes = homes
+        self._homes, self._beats = homes, Beats(homes)
         # Each project's servers that have ports, as of `_revision`.
         self._servers: defaultdict[str, dict[str, Wiring]] = defaultdict(dict)
         # Each with what it was worked out from beside those.
@@ -152,10 +153,11 @@ class FilterFeed:
         # A restored site may have forgotten that the project has edited its default group.
         if plan is None and awaits(reader, project_region(self._homes.topology, project_id)):
             unknown.add(DEFAULT_GROUP)
-        basis, kept = (plan and plan.version, unknown), self._projects.get(project_id)
+        is_live = self._beats.are_recent()
+        basis, kept = (plan and plan.version, unknown, is_live), self._projects.get(project_id)
         if kept is None or kept[0] != basis:
             servers = self._servers[project_id]
-            kept = basis, ProjectFilters(reader, project_id, servers, plan, unknown)
+            kept = basis, ProjectFilters(reader, project_id, servers, plan, unknown, is_live)
             self._projects[project_id] = kept
         return kept[1]
 

@@ -71,12 +71,14 @@ class ProjectFilters:
         servers: dict[str, Wiring],
         plan: Plan | None,
         unknown_groups: set[str],
+        has_far_members: bool,
     ) -> None:
         """`unknown_groups` may have rules that the site has yet to hear of."""
         self.project_id, self.servers, self.plan = project_id, servers, plan or Plan()
         self._has_plan, self._unknown = plan is not None, unknown_groups
         self._ports = [port for _, each in sorted(servers.items()) for port in each.ports.values()]
         self._block = tunnel_block(reader, project_id, self._ports)
+        self._has_far_members = has_far_members and self._block is not None
         self._far = _far_ports(reader, project_id, self.plan, self._ports)
         self._rules = self._rules_by_group()
         self._remote = {rule.remote_group for listed in self._rules.values() for rule in listed}
@@ -177,7 +179,7 @@ class ProjectFilters:
         return tuple(
             (self.domain(network), prefix)
             for network in self.plan.all(Network)
-            if key in self._remote and self._block is not None
+            if key in self._remote and self._has_far_members
             for port in self._far[network.id]
             if key in port.groups
             for prefix in port.prefixes
