@@ -95,7 +95,8 @@ def test_first_launch_at_a_new_site_borrows_inside_its_region(fleet):
 
 def test_large_tenant_does_not_wait_at_a_new_site(fleet):
     tenant = fleet.new_tenant("giant", instances=-1, cores=-1, ram=-1)
-    tenant.at(NEAR).boot(1, NEAR)
+    for site in (NEAR, HUB):
+        tenant.at(site).boot(2, site)
     fleet.world.run_for(SETTLE_S)
     tenant.at(FAR).launch(16, FAR).expect(202)
     assert count(fleet, FAR, "quota_waits") == 0

@@ -13,6 +13,7 @@ from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.quota import placement
 from skerry.quota.census import Census, Send
+from skerry.quota.exposure import Exposure
 from skerry.quota.habits import generous
 from skerry.quota.hints import fresh_hints
 from skerry.quota.notes import Appoint, Ask, Counted, Hints, Recount, Report, Standing, Verdict
@@ -47,9 +48,9 @@ class Centre:
         self._atlas, self._policy = site.atlas, site.policy
         self._is_changed, self._launches_a_deal = False, 1
         self._rebalance_at = self._deal_at = self._move_at = -math.inf
-        self._shed_at = math.inf
-        self._dealt_spare = self._largest_need = NOTHING
-        self._recount_after = ORDERS_AN_ERA
+        self._shed_at, self._has_tried_to_spread = math.inf, False
+        self._dealt, self._largest_need = (NOTHING, NOTHING), NOTHING
+        self._recount_after, self._unwanted = ORDERS_AN_ERA, NOTHING
         self._dealing: Iterator[int] | None = None
         self._to_greet: list[str] = []
         self._to_hint: dict[str, None] = {}
@@ -89,6 +90,7 @@ class Centre:
                 if has_lost_hints := bool(entry.hints and not note.has_hints):
                     entry.hints = []
                 is_news = not was_known or spare != entry.spare or note.draws
+                self._has_tried_to_spread &= not is_news
                 if is_news or was_called or has_lost_hints:
                     self._is_changed, self._to_hint[note.site] = True, None
                 if not was_known:
@@ -187,7 +189,7 @@ class Centre:
     def _plan(self, spare: Size, now: float) -> Iterator[int]:
         picture = self._picture
         self._launches_a_deal, picture.launches = max(1, picture.launches), 0
-        yield from placement.deal(picture, spare, now)
+        self._unwanted = yield from placement.deal(picture, spare, now)
         hubs = list(map(picture.hub_of, self._atlas.regions))
         holders = (e.name for e in picture.entries.values() if e.share and not e.is_known)
         users = sorted((e for e in picture.known() if e.demand), key=lambda e: e.demand)
@@ -196,13 +198,19 @@ class Centre:
         yield len(picture.entries)
 
     def _rebalance(self, now: float, send: Send) -> None:
-        picture, policy, dealt = self._picture, self._policy, self._dealt_spare
+        picture, policy = self._picture, self._policy
         spare, dealing, self._dealing = picture.spare.at_least(NOTHING), self._dealing, None
         is_busy = dealing or self._to_greet
-        has_shifted = max(spare.share_of(dealt), dealt.share_of(spare)) > policy.deal_on_shift
+        exposure = Exposure(picture, spare)
+        sizes = spare, exposure.wanted
+        has_shifted = any(
+            max(size.share_of(dealt), dealt.share_of(size)) > policy.deal_on_shift
+            for size, dealt in zip(sizes, self._dealt, strict=True)
+        )
         if picture.draws and (now >= self._deal_at or has_shifted) and not is_busy:
-            dealing, self._dealt_spare = self._plan(spare, now), spare
+            dealing, self._dealt = self._plan(spare, now), sizes
             self._deal_at = now + policy.deal_every_s
+            self._has_tried_to_spread = bool(exposure.overfull_regions())
         if dealing and any(work > WORK_A_STEP for work in accumulate(dealing)):
             self._dealing = dealing
         self.greet(self._to_greet[-NOTES_A_STEP:], now, send)
@@ -216,7 +224,7 @@ class Centre:
             self._move_at = now + MOVE_EVERY_S
             send(picture.ledger, Appoint(better), False)
         orders = picture.orders
-        for payer, payee, amount in placement.transfers(picture):
+        for payer, payee, amount in placement.transfers(picture, self._unwanted):
             if payer.name != picture.centre or now < payee.heard_at + IN_TOUCH_S:
                 ask = picture.book(payer.name, Ask(payee.name, payee.incarnation, amount), now)
                 send(payer.name, ask, False)
@@ -224,9 +232,11 @@ class Centre:
                 # This site may be cut off, and would then pay away all that it has to live on.
                 self._called[payee.name] = now
                 send(payee.name, Hints([], wants_report=True), False)
-        if placement.holds_too_much(picture, picture.entry(picture.centre)):
+        if exposure.holds_too_much(picture.entry(picture.centre)):
             # It may be cut off, and nobody will tell it when the others can be paid again.
             self._shed_at = now + SHED_AGAIN_S
+        elif not self._has_tried_to_spread and exposure.overfull_regions():
+            self._shed_at = max(self._deal_at, self._rebalance_at)
         if picture.orders - orders >= placement.MAX_PAYEES // 2:
             self._is_changed, self._rebalance_at = True, now + REBALANCE_S
         for _ in range(min(len(self._to_hint), NOTES_A_STEP)):

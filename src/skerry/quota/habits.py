@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING, UNLIMITED, Rights
 from skerry.models.size import Size
+from skerry.quota.exposure import UNREPORTED_FALL, UNREPORTED_GROWTH
 from skerry.quota.notes import Ask, Report
 from skerry.quota.picture import ONE_OF_EACH
 from skerry.quota.policy import Policy
@@ -47,6 +48,7 @@ class Habits:
     asked_at: float = -math.inf
     believed: Size = NOTHING
     """The spare rights that the centre takes this site to have."""
+    reported_use: Size = NOTHING
     is_believed_used: bool = False
     has_said_empty: bool = False
     orders: list[int] = field(default_factory=list)
@@ -94,17 +96,22 @@ class Habits:
         is_heard = self.has_said_empty and is_in_reach
         self.has_said_empty = is_emptied and not is_heard
         self.is_believed_used = bool(report.used) or self.has_said_empty
-        self.believed, self.orders = report.spare, []
+        self.believed, self.reported_use, self.orders = report.spare, report.used, []
         self.has_missed, self.report_at = False, math.inf
 
     def patience_s(self, rights: Rights, policy: Policy) -> float:
         """How long the centre may go on believing what it does."""
         believed, used, spare = self.believed, rights.used, rights.idle - rights.idle_reserve
         low, alarming = believed.part(policy.band), believed.part(policy.alarm)
+        low = low.at_least(believed.at_most(ONE_OF_EACH))  # Rounding would hide its last right.
         self.least_used = (used + spare - believed.part(1 / policy.band)).at_least(
             ONE_OF_EACH if used else NOTHING
         )
         self.most_used = used + spare - (low if spare.covers(low) else alarming)
+        least, most = self.reported_use.part(UNREPORTED_FALL), self.reported_use * UNREPORTED_GROWTH
+        if is_use_known := most.covers(used) and used.covers(least):
+            self.least_used = self.least_used.at_least(least)
+            self.most_used = self.most_used.at_most(most)
         if not spare.covers(low):
             return policy.low_patience_s if spare.covers(alarming) else policy.alarm_patience_s
         # A census reads only the sites that the centre believes to hold something.
@@ -112,7 +119,8 @@ class Habits:
         if self.has_missed or is_overlooked or not believed.covers(spare.part(policy.band)):
             return policy.high_patience_s
         # A site with no server must not be left with most of the spare.
-        return policy.low_patience_s if self.is_believed_used and not used else math.inf
+        is_emptied = self.is_believed_used and not used
+        return policy.low_patience_s if is_emptied or not is_use_known else math.inf
 
     def pass_over(self, silent: Iterable[str], now: float) -> None:
         """The next ask goes to others."""

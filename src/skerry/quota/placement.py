@@ -7,7 +7,7 @@ the spare until they become targets. Long work yields its cost, so that it can b
 
 import heapq
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from functools import partial
 from itertools import filterfalse
 
@@ -15,16 +15,15 @@ from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.quota.atlas import pick
 from skerry.quota.auction import Cover, Pools, auction
+from skerry.quota.exposure import Exposure
 from skerry.quota.picture import ONE_OF_EACH, Entry, Picture
 from skerry.quota.policy import Policy
 
-# So that cutting off a site with no server leaves the rest of the fleet over half of the spare.
-# The others may have spent all but `Policy.band` of their part, and not have said so.
-MOST_WITHOUT_SERVERS = 0.4
-assert (1 - MOST_WITHOUT_SERVERS) * Policy().band > MOST_WITHOUT_SERVERS
 # A transfer that fills less of a target than this is not worth its messages.
 CRUMB = 0.05
 MAX_PAYERS, MAX_PAYEES = 8, 16
+# A project gets a share at every site only if it uses one in so many.
+SITES_A_USER = 8
 MOST_LOTS, LOTS_A_SITE = 48, 4
 # Hints are judged by the draws at these quantiles, times a factor, which stand for these shares.
 LADDER = ((0.3, 1, 0.5), (0.7, 1, 0.3), (0.92, 1, 0.15), (1.0, 1, 0.04), (1.0, 4, 0.01))
@@ -35,8 +34,8 @@ def _weight(entry: Entry, now: float, policy: Policy) -> float:
     return entry.demand_at(now, policy) + policy.resident * float(servers**0.75)
 
 
-def deal(picture: Picture, spare: Size, now: float) -> Iterator[int]:
-    """Set each entry's target."""
+def deal(picture: Picture, spare: Size, now: float) -> Generator[int, None, Size]:
+    """Set each entry's target. Returns what no site has a use for, which stays with the ledger."""
     atlas, policy = picture.atlas, picture.policy
     regions, fleet, cover = atlas.regions, atlas.sites(), Cover(picture.draws, spare, policy)
     sites: dict[str, dict[str, float]] = {region: {} for region in regions}
@@ -53,7 +52,8 @@ def deal(picture: Picture, spare: Size, now: float) -> Iterator[int]:
 
     # With rights to spare many times over, every site can have some, and keep them in a cut.
     everywhere, largest = 1 / (4 * len(fleet)), cover.draws[-1]
-    shares = dict.fromkeys(fleet, everywhere) if 4 * largest < everywhere else {}
+    is_wide = len(fleet) <= SITES_A_USER * len(users)
+    shares = dict.fromkeys(fleet, everywhere) if is_wide and 4 * largest < everywhere else {}
     only = users[0] if len(users) == 1 and users[0].used else None
     if only:
         # It may well double where it is. The rest is for a new start, should that site be lost.
@@ -79,7 +79,7 @@ def deal(picture: Picture, spare: Size, now: float) -> Iterator[int]:
         before = {name: picture.entry(name).share for name in near}
         won = yield from auction(part, LOTS_A_SITE * len(near), bids, before, cover, policy)
         shares |= {name: shares.get(name, 0.0) + share for name, share in won.items() if share}
-    yield from _set_targets(picture, shares, spare, cover)
+    return (yield from _set_targets(picture, shares, spare, cover))
 
 
 def _pools(picture: Picture, known: dict[str, float], strays: dict[str, float]) -> Pools:
@@ -94,33 +94,52 @@ def _pools(picture: Picture, known: dict[str, float], strays: dict[str, float]) 
     return pools
 
 
-def _set_targets(
-    picture: Picture, shares: dict[str, float], spare: Size, cover: Cover
-) -> Iterator[int]:
+def _amounts(
+    picture: Picture, shares: dict[str, float], spare: Size, exposure: Exposure
+) -> Generator[int, None, dict[str, Size]]:
     """What the shares leave goes to the centre, or a site with servers, or back to the ledger."""
-    most, left, reached = spare.part(MOST_WITHOUT_SERVERS), spare, 1e-9
-    awaited = before = NOTHING
-    for entry in picture.entries.values():
-        entry.share, entry.planned, entry.target, entry.low = 0.0, 0.0, NOTHING, NOTHING
+    amounts, left, before, reached = {}, spare, NOTHING, 1e-9
     for name, share in shares.items():
         entry, reached = picture.entry(name), reached + share
-        entry.share, target = share, spare.part(reached) - before
+        amount = spare.part(reached) - before
         # Whatever is too little for a launch goes to the next holder.
-        if target.covers(ONE_OF_EACH) and not picture.is_provided_for(entry):
-            before, target = before + target, target if entry.used else target.at_most(most)
+        if amount.covers(ONE_OF_EACH) and not picture.is_provided_for(entry):
+            before, amounts[name] = before + amount, amount.at_most(exposure.safe_part(entry))
+            left -= amounts[name]
+        yield 4
+    busiest = max(picture.known(), key=lambda entry: entry.used.instances)
+    for entry in filterfalse(picture.is_provided_for, (picture.entry(picture.centre), busiest)):
+        had = amounts.get(entry.name, NOTHING)
+        more = left.at_least(NOTHING).at_most(exposure.safe_part(entry).beyond(had))
+        amounts[entry.name], left = had + more, left - more
+    amounts[picture.ledger] = left.at_least(NOTHING) + exposure.trim(amounts)
+    exposure.spread(amounts)
+    return amounts
+
+
+def _set_targets(
+    picture: Picture, shares: dict[str, float], spare: Size, cover: Cover
+) -> Generator[int, None, Size]:
+    exposure, awaited = Exposure(picture, spare), NOTHING
+    amounts = yield from _amounts(picture, shares, spare, exposure)
+    unwanted, overfull = amounts.pop(picture.ledger), exposure.overfull_regions()
+    mainstays = picture.centre, max(picture.known(), key=lambda entry: entry.used.instances).name
+    for entry in picture.entries.values():
+        entry.share, entry.planned, entry.target, entry.low = 0.0, 0.0, NOTHING, NOTHING
+    for name, target in amounts.items():
+        entry = picture.entry(name)
+        entry.share = share = shares.get(name) or target.share_of(spare)
+        if not entry.is_known:
+            awaited += target
+        elif target:
             enough = cover(share) - picture.policy.tolerance / share
             slack = next((s for s in (0.7, 0.5) if cover(share * (1 - s)) > enough), 0.3)
             slack = 0.1 if share >= 0.5 and entry.used else slack
-            if entry.is_known:
-                entry.target, entry.low = target, target - target.part(slack)
-            left, awaited = left - target, awaited + target - entry.target
-        yield 10
-    busiest = max(picture.known(), key=lambda entry: entry.used.instances)
-    for entry in filterfalse(picture.is_provided_for, (picture.entry(picture.centre), busiest)):
-        more = left if entry.used else left.at_most(most.beyond(entry.target))
-        entry.target, left = entry.target + more.at_least(NOTHING), left.beyond(more)
-        entry.low = entry.low.at_least(entry.target.part(0.5))
-    picture.entry(picture.ledger).target = left + awaited
+            slack = min(slack, 0.5) if name in mainstays else slack
+            slack = 0.0 if overfull and picture.atlas.region_of(name) not in overfull else slack
+            entry.target, entry.low = target, target - target.part(slack)
+        yield 6
+    picture.entry(picture.ledger).target = awaited
     picture.holders.clear()
     draws, least = cover.draws, min(picture.draws, key=lambda draw: draw.share_of(spare))
     picture.ladder = [
@@ -129,21 +148,16 @@ def _set_targets(
     for entry in sorted((e for e in picture.known() if e.target), key=lambda e: -e.target.cores):
         entry.planned = 1 / (least.share_of(entry.target) or 1)
         picture.holders[picture.atlas.region_of(entry.name)].append(entry)
+    return unwanted
 
 
-def holds_too_much(picture: Picture, entry: Entry) -> bool:
-    """With no server. Half would leave no margin for launches that the centre has not heard of."""
-    most = picture.spare.part(MOST_WITHOUT_SERVERS).at_least(NOTHING)
-    return not (entry.used or most.covers(entry.spare))
-
-
-def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
+def transfers(picture: Picture, unwanted: Size) -> Iterator[tuple[Entry, Entry, Size]]:
     """Who should pay whom. Each is booked, or dropped, before the next is asked for."""
     atlas, ledger, spare = picture.atlas, picture.entry(picture.ledger), picture.spare
-    most = spare.part(MOST_WITHOUT_SERVERS).at_least(NOTHING)
+    exposure = Exposure(picture, spare)
     entries = [e for e in (*picture.known(), ledger) if not atlas.is_out_of_reach(e.name)]
     for entry in entries:
-        if not (entry.used or entry is ledger):
+        if entry is not ledger and not (most := exposure.most_at(entry)).covers(entry.target):
             entry.target, entry.low = entry.target.at_most(most), entry.low.at_most(most)
     rich = [entry for entry in entries if not entry.target.covers(entry.spare)]
     rich = heapq.nlargest(MAX_PAYERS, rich, lambda e: (e.spare - e.target).share_of(spare))
@@ -151,7 +165,7 @@ def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
     for payee in heapq.nlargest(MAX_PAYEES, poor, lambda entry: entry.share):
         before = None
         while payee.spare is not before and not payee.spare.covers(payee.low):
-            before, best, choice = payee.spare, CRUMB, None
+            before, best, choice = payee.spare, CRUMB * (payee.low != payee.target), None
             for payer in rich:
                 part = payee.target.beyond(before).at_most(payer.spare.beyond(payer.target))
                 # The centre's own payment needs no order.
@@ -163,13 +177,22 @@ def transfers(picture: Picture) -> Iterator[tuple[Entry, Entry, Size]]:
     homes = filterfalse(picture.is_provided_for, entries)
     home = max(homes, key=lambda entry: (entry.used.instances, entry is ledger), default=ledger)
     for payer in rich:
-        # A launch that needed the ledger's would wait for a region's commit.
-        is_astray = (
-            any(picture.holders.values()) if payer is ledger else holds_too_much(picture, payer)
-        )
-        is_astray |= picture.is_provided_for(payer)
-        if is_astray and payer is not home and (excess := payer.spare.beyond(payer.target)):
-            yield payer, home, excess
+        excess = payer.spare.beyond(payer.target)
+        if payer is ledger:
+            # A launch that needed the ledger's would wait for a region's commit.
+            is_astray = any(picture.holders.values()) and not unwanted.covers(ONE_OF_EACH)
+            excess = excess.beyond(unwanted)
+        else:
+            is_astray = exposure.holds_too_much(payer) or picture.is_provided_for(payer)
+        if not is_astray:
+            continue
+        if payer is not home is not ledger:
+            wanted = excess.beyond(unwanted.beyond(ledger.spare))
+            if part := wanted.at_most(exposure.most_at(home).beyond(home.spare)):
+                yield payer, home, part
+            excess -= part
+        if excess and payer is not ledger and not atlas.is_out_of_reach(ledger.name):
+            yield payer, ledger, excess
 
 
 def _filled(part: Size, target: Size) -> float:
