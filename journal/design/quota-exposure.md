@@ -1,0 +1,42 @@
+# A site holds rights by demand, and no region holds them all
+
+**Decision.** Each site's idle rights have a ceiling that follows the project's use and its largest draw, and the rest stays at the ledger. The lesser of the use and half of the
+spare rests outside any one region (`quota/exposure.py`). Both are advice, so the protocol is unchanged.
+
+**Result.** On real processes, six projects that lost their region each rebuilt all 30 of their servers, and a limit was lowered past a cut site without stopping the project.
+
+## The problem
+
+Placement dealt out the whole spare, by where launches were likely. A project's rights so gathered in its own region, and were lost with it. And a project of three servers
+kept hundreds of rights at a neighbour. With that neighbour cut, a lower limit could not be met, so every other site burnt what it had and the project stopped.
+
+## Options
+
+These are the mean of `mixed`, `tight` and `drift` in the event model, at 300 sites on seed 1, before the last fixes below.
+
+| Variant | p99, ms | Notes a launch |
+|---|---|---|
+| Before | 85 | 3.25 |
+| Ceilings alone | 86 | 3.26 |
+| With targets outside the region, which are filled with the usual slack | 85 | 3.61 |
+| **Those filled exactly, whenever a region is found to hold too much** | 85 | 3.88 |
+
+The slack lets a holder fall to 30% of its target, so the third row does not keep the rule. I had expected the rule to cost the p99 much more. It falls on small projects,
+which make few of the launches: those of one-site tenants that took over 50 ms rose from 0.3% to 1.1%. My first version filled every holder exactly, inside the region too. At 60 sites
+that doubled the notes of `mixed`, and took its p99 from 43 to 51.
+
+Sites could instead go on spending under a pending limit, up to the new limit less the use that is known. That changes the eras' rules, and was not built. So a limit that is
+lowered below what a cut site holds still stops the project.
+
+## What went wrong
+
+- What a ceiling cut off a neighbour's share went to the project's own site, which made the loss of that site worse. It now goes to the hubs and the ledger.
+- A site with plenty never reported its growth or its deletes, since its spare hardly changed. It now reports when its use has doubled, or fallen to a quarter.
+- A site that paid away its last instance said nothing, as 68% of one rounds to none.
+- A centre that kept dealing while a region held too much never fell silent on 1,000 sites. It now tries once for each piece of news.
+
+## What is left
+
+- The centre can have a cut site topped up once before it learns of the cut.
+- If the ledger and the centre are lost together, nobody can appoint a centre, and a site finds only its hubs' and its hinted holders' rights. In a simulated fleet of five regions,
+  one region rebuilt all 30 servers and the others 5 to 7. Giving the project a new home would mend that.
