@@ -11,6 +11,8 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import astuple
+
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
@@ -61,6 +63,11 @@ class _Round:
 def _may_fit(want: Size, room: Size | None) -> bool:
     """A project that is over its limit in one unit may still resize into the others."""
     return room is None or room.at_least(NOTHING).covers(want)
+
+
+def _in_scarce_units(recall: Size, pool: Size) -> Size:
+    units = zip(astuple(recall), astuple(pool), strict=True)
+    return Size(*(wanted if wanted > held else 0 for wanted, held in units))
 
 
 class Census:
@@ -133,7 +140,7 @@ class Census:
         while self._rounds and self._is_over(self._rounds[0], now):
             self._conclude(self._rounds.pop(0), now, send)
         if self._uncounted and len(self._rounds) < MAX_OPEN and now >= self._next_at:
-            self._begin(now, send)
+            self._begin(now, send, NOTHING if self._picture.centre in self._askers else pool)
         if not self._askers:
             self._undecided.clear()
 
@@ -142,7 +149,7 @@ class Census:
         tally.reserves = {site: size for site, size in reserves if not self._atlas.is_retired(site)}
         tally.limit, round_.uncounted = standing.limit, standing.uncounted
 
-    def _begin(self, now: float, send: Send) -> None:
+    def _begin(self, now: float, send: Send, pool: Size = NOTHING) -> None:
         picture = self._picture
         is_wide = self._failures >= WIDE_AFTER and now >= self._wide_at
         if is_wide:
@@ -175,7 +182,9 @@ class Census:
             # A lone asker would pay in each round what the last one had just brought it, and one
             # that is being paid would lose the part of a launch that it has.
             keeps = group in self._askers and (len(self._askers) == 1 or self._coming(group))
-            count = Count(self._number, incarnation, NOTHING if keeps else recall, is_wide)
+            # A ledger that mints any unit answers only once its trustees have stored that.
+            amount = _in_scarce_units(recall, pool) if group == picture.ledger else recall
+            count = Count(self._number, incarnation, NOTHING if keeps else amount, is_wide)
             send(group, count, True)
 
     def _coming(self, site: str) -> Size:

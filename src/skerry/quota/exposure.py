@@ -80,15 +80,17 @@ class Exposure:
         return unwanted
 
     def spread(self, targets: dict[str, Size]) -> None:
-        """Move each region's excess to the nearest sites outside it. The ledger is in a region."""
+        """Move each region's excess, its ledger's included, to sites nearby: first those in use."""
         picture, atlas = self._picture, self._picture.atlas
+        users = {entry.name for entry in picture.known() if entry.used}
         for region, excess in self._excesses(targets.items()).items():
             inside = [picture.entry(name) for name in targets if atlas.region_of(name) == region]
             busiest = max(inside, key=lambda entry: (entry.used.instances, entry.name)).name
             others = islice(atlas.regions_near(region), 1, 1 + REFUGE_REGIONS)
             refuges = (site for other in others for site in atlas.regions[other])
             moved = NOTHING
-            for name in sorted(refuges, key=partial(atlas.round_trip_ms, busiest)):
+            nearest = sorted(refuges, key=partial(atlas.round_trip_ms, busiest))
+            for name in sorted(nearest, key=lambda site: site not in users):
                 if moved == excess:
                     break
                 if not (
