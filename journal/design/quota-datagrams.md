@@ -4,6 +4,7 @@
 derive from their certificates' keys, which the fleet map now has (`net/datagrams.py`).
 
 **Result.** In the event model at 1,000 sites, the family's mean p99 fell from 141 ms to 114 with this change alone. That is one seed, 811, on a quarter of each load.
+At 300 sites it fell from 88 to 87, which is within the noise.
 
 ## The problem
 
@@ -14,6 +15,13 @@ The event model hid that, as it joined every pair. It now takes each way from th
 and the leader's time for a launch. With `--free` it printed the old model's figures to the last digit. The times that it uses were measured on a few real sites:
 1.9 ms of hops for a post, 0.5 for a datagram from leader to leader, and 0.3 to 0.7 of the leader for a launch in a burst. It takes 1.0 for a datagram, which is an estimate
 that allows for a follower passing it on.
+
+## On real processes
+
+Two labs of four sites ran side by side on a busy machine, once, with the mesh patched to join no sites of different regions. Projects with a limit of one launched at two far sites in turn.
+Of 32 waits for rights in each, the shortest was 171 ms without datagrams and 152 with them, and the lower quartile 174 and 155. The medians, 312 and 254, also depend on where each project's ledger fell.
+
+In a hot loop with no socket, sealing 200 bytes took 3.3 µs, opening them 3.5, refusing a forgery 2.9, and deriving a pair's secrets 49.
 
 ## Which key
 

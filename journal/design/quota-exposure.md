@@ -4,6 +4,8 @@
 spare rests outside any one region (`quota/exposure.py`). Both are advice, so the protocol is unchanged.
 
 **Result.** On real processes, six projects that lost their region each rebuilt all 30 of their servers, and a limit was lowered past a cut site without stopping the project.
+In the event model at 300 sites, on the unseen seed 811, the family's mean p99 went from 87 ms to 86, and its notes a launch from 3.57 to 4.40. Launches of one-site tenants that
+take over 50 ms rose from 0.03% to 0.73%, which misses the target of 0.5%.
 
 ## The problem
 
@@ -34,6 +36,8 @@ lowered below what a cut site holds still stops the project.
 - A site with plenty never reported its growth or its deletes, since its spare hardly changed. It now reports when its use has doubled, or fallen to a quarter.
 - A site that paid away its last instance said nothing, as 68% of one rounds to none.
 - A centre that kept dealing while a region held too much never fell silent on 1,000 sites. It now tries once for each piece of news.
+- With spare RAM now at the ledger, each round of a census minted some and waited for a deposit. Healing a lost payment took 8 round trips in place of 6. A census now
+  asks the ledger only for the units that the centre lacks. Subtracting the centre's rights from every unit, as I first did, left a large launch unpaid.
 
 ## What is left
 
