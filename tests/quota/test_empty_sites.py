@@ -20,7 +20,7 @@ def left_at_empty_site(held: int, target: int, elsewhere: int) -> Size:
     empty = picture.hear(Report("c", 0, ONE * held, NOTHING, 0.0, [], []), 0.0)
     empty.target = ONE * target
     picture.hear(Report("a", 0, ONE * elsewhere, ONE, 0.0, [], []), 0.0)
-    for payer, payee, amount in placement.transfers(picture):
+    for payer, payee, amount in placement.transfers(picture, NOTHING):
         picture.book(payer.name, Ask(payee.name, 0, amount), 0.0)
     return empty.spare
 
