@@ -38,6 +38,8 @@ lowered below what a cut site holds still stops the project.
 - A centre that kept dealing while a region held too much never fell silent on 1,000 sites. It now tries once for each piece of news.
 - With spare RAM now at the ledger, each round of a census minted some and waited for a deposit. Healing a lost payment took 8 round trips in place of 6. A census now
   asks the ledger only for the units that the centre lacks. Subtracting the centre's rights from every unit, as I first did, left a large launch unpaid.
+- With rights spread wider, a lost payment is seldom the centre's own, so its repeat came half a round trip later, after 6.6. A census allows half a second for rights in flight,
+  and the round after that now counts from when it read the holders, and not from when it began. Beginning the half second sooner also worked, but broke that allowance.
 
 ## What is left
 

@@ -32,6 +32,7 @@ STRETCH = 4
 # again. That heals a lost payment. Only if all answer and rights are still missing does it recount.
 WIDE_AFTER, WIDE_EVERY_S = 2, 5.0
 # Rights that the first such round misses may only be on their way, so the next counts after this.
+# A round reads its holders about halfway through.
 IN_FLIGHT_S = 0.5
 LOG_EVERY_S = 60.0
 log = logging.getLogger(__name__)
@@ -243,7 +244,7 @@ class Census:
             self._undecided.append(round_)
         if round_.has_paid or not is_short:
             self._failures, self._wide_at, self._healed_at = 0, -math.inf, math.inf
-        elif is_away and round_.began >= self._failed_at:
+        elif is_away and (round_.began + now) / 2 >= self._failed_at:
             self._failed_at = now if self._failures else now + IN_FLIGHT_S
             self._failures += 1
         if self._failures and is_searched and not (silent or self._unreached):
