@@ -30,6 +30,10 @@ def kill_as_it_is_paid(fleet, tenant, site, kind, monkeypatch):
         patch.setattr(Runner, "_hear", lose)
         tenant.at(leader).begin_launch(1, site, min_count=10, max_count=10)
         fleet.world.run_until(lambda: lost, what="a payment")
+        # The rights may lie at several sites, and some may have to be gathered first.
+        for _ in range(3):
+            if usage(tenant, OTHER).unaccounted.cores == 10:
+                break
         leader.kill()
         fleet.world.run_for(2)
     leader.start()
