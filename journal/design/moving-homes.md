@@ -50,6 +50,8 @@ it when taken away. A larger size did not finish in ten minutes. The model's fir
 
 `python -m simulation --scenario homes` and `tests/directory/test_moves.py` run the real commands. They found these:
 
+- **A project got 17 servers under a limit of 9.** A region gave slots away and was lost before it had cleared their rows. Its heir took the whole copy, and so overwrote a ledger that had
+  since minted. The model has one slot, and could not show that. The heir now takes only the rows of the slots that it takes.
 - A site followed a move to the heir, and then waited for the *old* home to confirm the record. It answered 404 for a confirmed key pair.
 - A closure had one row for each slot, and a repeat rewrote them all. A rebooted giver then never finished filling its trustees' copies. It is now one row.
 - A region that rebooted during a takeover waited for the lost region, which waited for it. The command now tells every region to give the lost one up.

@@ -18,6 +18,7 @@ from skerry.models.quota import Ledger, Rights
 from skerry.models.size import Size
 from skerry.monitoring.doctor import diagnose
 from skerry.node.repair import homes, removal
+from skerry.quota import usage
 from skerry.quota.region import SET_RESERVE, ReserveChange
 from skerry.runtime.errors import Conflict, OutcomeUnknown
 from tests.compute.test_groups import boot_member, site_of
@@ -209,6 +210,29 @@ def test_two_lost_regions_are_named_together(make_fleet):
         each.check(limit=4)
 
 
+def test_a_limit_that_is_passed_on_to_the_new_home_is_confirmed_there(make_fleet, monkeypatch):
+    fleet, awaited, await_copy = make_fleet(), [], usage.await_copy
+    tenant, operator = tenant_homed_in(fleet, ONE, "web"), fleet.operator.program
+    monkeypatch.setattr(usage, "await_copy", lambda h, at: awaited.append(at) or await_copy(h, at))
+    order = Order((operator.topology.slots.slot_of(tenant.project_id),))
+    fleet.operator.run(operator.write(TWO, INHERIT, order))
+    fleet.world.run_until(lambda: store_of(fleet, ONE).query(Closure).first())
+    fleet.admin.set_limits(tenant.project_id, instances=2).expect(200)
+    assert awaited == [TWO]
+
+
+@pytest.mark.parametrize("is_cut_first", [False, True])
+def test_a_site_that_joins_another_region_hides_no_aggregate(make_fleet, is_cut_first):
+    fleet, url = make_fleet(sites=9), "/compute/v2.1/os-aggregates"
+    body = {"aggregate": {"name": "rack", "availability_zone": "site-009"}}
+    fleet.admin.post(url, body).expect(200)
+    fleet.cut(*["site-009"] * is_cut_first)
+    by_retiring(fleet, THREE)
+    fleet.cut("site-009")
+    listed = fleet.admin.get(url).expect(503 if is_cut_first else 200)
+    assert is_cut_first or [each["name"] for each in listed.json["aggregates"]] == ["rack"]
+
+
 def test_a_region_that_answers_is_not_declared_lost(make_fleet):
     fleet = make_fleet()
     with pytest.raises(Conflict, match="is not lost"):
@@ -226,6 +250,20 @@ def test_either_end_is_lost_in_the_middle_of_a_move(make_fleet, lost):
     each_node(fleet, [lost], "kill")
     run(fleet, homes.rehome, [lost], THREE, ())
     held.check(limit=5)
+
+
+def test_a_lost_regions_copy_of_a_ledger_that_it_gave_away_is_left_alone(make_fleet):
+    fleet = make_fleet()
+    tenant, operator = tenant_homed_in(fleet, ONE, "web", instances=4), fleet.operator.program
+    order = Order((operator.topology.slots.slot_of(tenant.project_id),))
+    fleet.operator.run(operator.write(TWO, INHERIT, order))
+    fleet.world.run_until(lambda: store_of(fleet, TWO).row(Ledger, tenant.project_id))
+    each_node(fleet, [ONE], "kill")
+    fleet.world.run_for(8)
+    assert len(fill(tenant, "site-003")) == 4
+    run(fleet, homes.rehome, [ONE], TWO, ())
+    assert store_of(fleet, TWO).get(Ledger, tenant.project_id).out.instances == 4
+    assert fill(tenant, "site-005") == []
 
 
 @pytest.mark.parametrize("region", [ONE, TWO])

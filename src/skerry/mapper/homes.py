@@ -124,7 +124,7 @@ class Homes:
         try:
             result = await self._store.write(group, name, encoded, timeout_s, script)
         except Unavailable as refusal:
-            if "ask_again_at" not in refusal.details:
+            if not ("ask_again_at" in refusal.details and self._is_region(group)):
                 raise
             left_s = began_at + timeout_s - now()
             result = await self._follow(refusal, self._store.write, procedure, argument, left_s)
@@ -144,10 +144,15 @@ class Homes:
         try:
             result = await self._store.read(group, procedure.name, encode(argument), timeout_s)
         except Unavailable as refusal:
-            if "ask_again_at" not in refusal.details:
+            if not ("ask_again_at" in refusal.details and self._is_region(group)):
                 raise
             result = await self._follow(refusal, self._store.read, procedure, argument, timeout_s)
         return procedure.decode_reply(result)
+
+    def _is_region(self, name: str) -> bool:
+        """A stolen site must not be able to send a call, with its token, to another group."""
+        group = self.topology.find(name)
+        return group is not None and group.kind == "region"
 
     async def _follow(
         self,
@@ -160,7 +165,7 @@ class Homes:
         """Wait out the move of a hash slot, and ask its new home."""
         clock, pause_s = self.runtime.clock, FIRST_PAUSE_S
         deadline = deadline_within(clock, timeout_s)
-        while isinstance(region := refusal.details.pop("ask_again_at", None), str):
+        while self._is_region(region := str(refusal.details.pop("ask_again_at", ""))):
             if (left_s := deadline - clock.monotonic() - pause_s) < LAST_TRY_S:
                 break
             await asyncio.sleep(pause_s)

@@ -33,6 +33,8 @@ class Closure(Record, kw_only=True, frozen=True):
 
     region: str
     moves: tuple[Move, ...]
+    ordered_at: int = 0
+    """The heir's, for the last. Each order thus asks the trustees, who refuse a fenced region."""
 
 
 @model("inheritance", home="region", key=("region",))

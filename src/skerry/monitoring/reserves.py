@@ -60,7 +60,7 @@ class Reserves:
     async def delete(self, site: str) -> None:
         ledger = await self._ledger_with(site)
         await self._write(site, NOTHING)
-        await self._inquirer.await_copy(ledger.limits.restored_at)
+        await self._inquirer.await_copy(ledger.limits)
 
     async def set(self, site: str, size: Size) -> Reserve:
         """Return once the site holds that much, and keeps it."""
@@ -70,7 +70,7 @@ class Reserves:
         if not ledger.reserves.get(site, NOTHING).covers(size):
             await self._check_room(ledger, site, size)
         await self._write(site, size)
-        await self._inquirer.await_copy(ledger.limits.restored_at)
+        await self._inquirer.await_copy(ledger.limits)
         readings = 0
 
         async def read() -> Reserve:

@@ -39,6 +39,7 @@ class Slots:
                 self._begun[slot] = move
                 if move.is_done:
                     self._done.setdefault(slot, []).append(self._begun.pop(slot))
+        self._homes = frozenset(map(self.home, range(self.count)) if self._done else founders)
 
     def slot_of(self, text: str) -> int:
         return slot_among(self.count, text)
@@ -59,8 +60,8 @@ class Slots:
     def of(self, *regions: str) -> list[int]:
         return [slot for slot in range(self.count) if self.home(slot) in regions]
 
-    def homes(self) -> set[str]:
-        return {*map(self.home, range(self.count))} if self._done else {*self.founders}
+    def homes(self) -> frozenset[str]:
+        return self._homes
 
     def is_moving(self, slot: int) -> bool:
         return slot in self._begun

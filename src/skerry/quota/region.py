@@ -182,7 +182,8 @@ class RegionQuota:
             asked = change.applied_to(books.ledger.limit)
             books.set_limit(logged_limit(tx) if change.takes_default else asked)
 
-        return Limits.of(tx, self._change(tx, change.project_id, edit))
+        limits = Limits.of(tx, self._change(tx, change.project_id, edit))
+        return replace(limits, home=self._homes.group)
 
     def _set_reserve(self, tx: Transaction, change: ReserveChange) -> None:
         require(self._tokens, tx, change.token, "admin")
@@ -222,7 +223,8 @@ class RegionQuota:
         if inquiry.is_shown and self._is_homed_here(inquiry.project_id):
             self._tokens.copy.require_confirmed(reader, Project, inquiry.project_id)
         self._require_project(reader, inquiry.project_id)
-        return ledger_view(reader, inquiry.project_id)
+        view = ledger_view(reader, inquiry.project_id)
+        return replace(view, limits=replace(view.limits, home=self._homes.group))
 
     def _require_project(self, reader: Reader, project_id: str) -> None:
         if not is_open(reader, project_id):

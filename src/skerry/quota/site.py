@@ -159,7 +159,7 @@ class SiteQuota:
         inquirer = self.inquirer(caller, project_id)
         recorded = await self._homes.write(inquirer.region, SET_LIMITS, change)
         # Side by side, as a silent site may use up nearly all of the time.
-        copying = asyncio.ensure_future(inquirer.await_copy(recorded.restored_at))
+        copying = asyncio.ensure_future(inquirer.await_copy(recorded))
         try:
             limits = await self._await_enforced(inquirer, project_id, recorded)
             await copying
@@ -184,7 +184,7 @@ class SiteQuota:
 
         if limits.is_pending:
             limits = await watch(clock, read, lambda found: not found.is_pending) or limits
-        if limits.restored_at != recorded.restored_at and limits.requested != recorded.requested:
+        if not limits.follows(recorded) and limits.requested != recorded.requested:
             raise OutcomeUnknown(
                 f"{region} was restored while the new limits of project {project_id} were pending, "
                 "and has other ones now. Set them again.",

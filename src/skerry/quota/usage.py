@@ -44,6 +44,13 @@ class Limits(msgspec.Struct, frozen=True):
     """Of the ledger's region."""
     is_recounting: bool = False
     """The ledger was restored, and cannot say what it enforces until every site has answered."""
+    home: str = ""
+    """The region that answered, which a call may have been passed on to. Empty from 0.6.0."""
+
+    def follows(self, earlier: "Limits") -> bool:
+        """If not, the ledger has been restored or moved, and may have lost a change."""
+        has_moved = self.home and earlier.home and self.home != earlier.home
+        return self.restored_at == earlier.restored_at and not has_moved
 
     @property
     def in_force(self) -> Size:
@@ -150,11 +157,12 @@ class Inquirer:
     async def site(self, name: str) -> SiteView:
         return await self._homes.read(name, READ_SITE, self._inquiry, SITE_TIMEOUT_S)
 
-    async def await_copy(self, restored_at: int) -> None:
-        """After a change of the ledger, which had this `restored_at`, and before it is confirmed.
+    async def await_copy(self, before: Limits) -> None:
+        """After a change of the ledger, which gave that answer, and before it is confirmed.
 
         A restored region logs everything again, so a copy of that log proves nothing.
         """
+        self.region = before.home or self.region
         depositing = asyncio.ensure_future(self._await_deposit())
         try:
             await await_copy(self._homes, self.region)
@@ -163,9 +171,9 @@ class Inquirer:
             abandon([depositing])
         cause = "has not answered since"
         with suppress(SkerryError):
-            if (await self.ledger(TIMEOUT_S)).limits.restored_at == restored_at:
+            if (await self.ledger(TIMEOUT_S)).limits.follows(before):
                 return
-            cause = "was restored meanwhile"
+            cause = "was restored or gave the project away meanwhile"
         raise OutcomeUnknown(
             f"{self.region} recorded the change, but {cause}, and may have lost it. Make it again.",
             sites=[self.region],

@@ -41,7 +41,7 @@ def _known(reader: Reader, _: None) -> int:
 
 async def keep_region_told(homes: Homes) -> None:
     """For a site's leader."""
-    told = 0
+    told = homes.topology.group(homes.site).region, 0
     # Its restore may have begun below a loss that it once noticed under a fast clock.
     may_be_behind = bool(homes.local.restored_at)
     while True:
@@ -57,9 +57,9 @@ async def keep_region_told(homes: Homes) -> None:
                 if doubted_at:
                     await homes.write_now(partial(_end_doubt, homes.site))
                 may_be_behind = False
-            elif revision != told:
+            elif (region, revision) != told:
                 await homes.write(region, _TELL, revision, TIMEOUT_S)
-                told = revision
+                told = region, revision
         await asyncio.sleep(ASK_GAP_S if doubted_at else TELL_GAP_S)
 
 

@@ -15,7 +15,7 @@ import msgspec
 from skerry.compute.attachments.addresses.network import Network, network_of
 from skerry.compute.restores.region_witness import serve_site_revisions
 from skerry.compute.site.admin_calls import AdminGate, Signed, admin_procedure
-from skerry.compute.site.rosters import keep_roster_told, serve_rosters
+from skerry.compute.site.rosters import keep_roster_told, on_new_region, serve_rosters
 from skerry.compute.site.settings import settings_of
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
@@ -81,7 +81,7 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     homes.serve_read(HELD, _held, nodes_and_operators)
     homes.serve_read(HAS_AGGREGATE, _has_aggregate, lambda peer: peer.role == "site")
     gate = AdminGate(homes, tokens)
-    gate.read(AGGREGATES, _aggregates)
+    gate.read(AGGREGATES, partial(_aggregates_if_heard, homes))
     serve_rosters(homes, gate)
     recover(homes, _OUTLINES, partial(_own_sites, homes), partial(_ask_again, homes))
     serve_site_revisions(homes)
@@ -133,6 +133,14 @@ def _aggregates(reader: Reader, sites: list[str]) -> list[Aggregate]:
     return [row.aggregate for site in sites for row in known.where(site=site)]
 
 
+def _aggregates_if_heard(homes: Homes, reader: Reader, sites: list[str]) -> list[Aggregate]:
+    """A site that joined this region while it was cut off has told it nothing."""
+    for site in sites if homes.topology.slots.moves else ():
+        if not reader.row(KnownNetwork, site):
+            raise Unavailable(f"{homes.group} has never heard from {site}.")
+    return _aggregates(reader, sites)
+
+
 def _has_aggregate(reader: Reader, named: tuple[str, str]) -> bool:
     site, name = named
     return any(each.name == name for each in _aggregates(reader, [site]))
@@ -156,6 +164,7 @@ class Outliner:
             homes.watch(SiteSettings, lambda _: self._changed.set())
             homes.watch(WantedNetwork, lambda _: self._changed.set())
             homes.watch(HeardRestore, lambda _: self._hear_of_restore())
+            on_new_region(homes, self._hear_of_restore)
 
     def _hear_of_restore(self) -> None:
         self._is_in_doubt = True

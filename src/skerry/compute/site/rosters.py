@@ -1,6 +1,7 @@
 """Each site's hosts, as its region last heard of them, so that a list has those of a cut site."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 
 from skerry.compute.site.admin_calls import AdminGate, Signed, admin_procedure, read_at_regions
@@ -40,6 +41,18 @@ def _rosters(reader: Reader, sites: list[str]) -> list[Roster]:
     return [roster for site in sites if (roster := reader.get(Roster, site))]
 
 
+def on_new_region(homes: Homes, notify: Callable[[], None]) -> None:
+    """A site joins another region when its own retires."""
+    known = homes.topology.group(homes.site).region
+
+    def compare(_changed: object) -> None:
+        nonlocal known
+        if known != (known := homes.topology.group(homes.site).region):
+            notify()
+
+    homes.topology.watch(compare)
+
+
 def keep_roster_told(homes: Homes) -> None:
     """For site nodes. Every launch changes a host, so they watch for a new serial instead."""
     changed, clock = asyncio.Event(), homes.runtime.clock
@@ -50,7 +63,8 @@ def keep_roster_told(homes: Homes) -> None:
             changed.clear()
             region = homes.topology.group(homes.site).region
             hosts = [_outline(host) for host in homes.local.query(Host)]
-            state = hosts, homes.local.get(HeardRestore, region), clock.monotonic() // REPEAT_S
+            heard = homes.local.get(HeardRestore, region)
+            state = hosts, region, heard, clock.monotonic() // REPEAT_S
             if state != told:
                 told = None
                 with suppress(SkerryError):
@@ -66,6 +80,7 @@ def keep_roster_told(homes: Homes) -> None:
     if not homes.is_worker:
         homes.watch(SiteSettings, lambda _: changed.set())
         homes.watch(HeardRestore, lambda _: changed.set())
+        on_new_region(homes, changed.set)
 
 
 def _outline(host: Host) -> Host:

@@ -34,7 +34,7 @@ class _Page(msgspec.Struct, frozen=True, array_like=True):
     reached: bytes | None
 
 
-_CLOSE = Procedure[Move, None]("moves.close", Move, None)
+_CLOSE = Procedure[tuple[Move, int], None]("moves.close", tuple[Move, int], None)
 _ROWS = Procedure[tuple[Move, bytes], _Page]("moves.rows", tuple[Move, bytes], _Page)
 
 
@@ -43,9 +43,9 @@ def serve_giving(homes: Homes, deposits: Deposits) -> None:
     homes.serve_read(_ROWS, partial(_rows, homes, deposits.estate), regions)
 
 
-async def ask_for(homes: Homes, copy: Copy, giver: str, move: Move) -> Found:
+async def ask_for(homes: Homes, copy: Copy, giver: str, move: Move, ordered_at: int) -> Found:
     """At the heir. Its copy of the directory then has all that the giver's had."""
-    await homes.write(giver, _CLOSE, move)
+    await homes.write(giver, _CLOSE, (move, ordered_at))
     others = [region for region in homes.topology.regions() if region.name != homes.group]
     while batches := await homes.read(giver, READ_LOG, copy.cursors(others)):
         await copy.store(batches)
@@ -80,14 +80,17 @@ def _closed(homes: Homes, reader: Reader) -> dict[int, Move]:
     return {slot: move for move in moves for slot in move.slots if move.term > term(slot)}
 
 
-def _store_closure(homes: Homes, tx: Transaction, begun: list[Move]) -> None:
+def _store_closure(homes: Homes, tx: Transaction, begun: list[Move], ordered_at: int = 0) -> None:
     term, moves = homes.topology.slots.term, dict.fromkeys([*_closed(homes, tx).values(), *begun])
     unfinished = (move for move in moves if any(move.term > term(slot) for slot in move.slots))
-    tx.put(Closure(region=homes.group, moves=tuple(sorted(unfinished, key=lambda m: m.term))))
+    in_turn = tuple(sorted(unfinished, key=lambda move: move.term))
+    held = tx.get(Closure, homes.group)
+    if not held or (held.moves, held.ordered_at) != (in_turn, ordered_at):
+        tx.put(Closure(region=homes.group, moves=in_turn, ordered_at=ordered_at))
 
 
-def _close(homes: Homes, estate: Estate, tx: Transaction, move: Move) -> None:
-    slots = homes.topology.slots
+def _close(homes: Homes, estate: Estate, tx: Transaction, asked: tuple[Move, int]) -> None:
+    (move, ordered_at), slots = asked, homes.topology.slots
     _require_fit(homes, estate, tx, move)
     coming = tenure.inheritance_in(tx, homes.group)
     if coming and move.heir != homes.group and not set(coming.slots).isdisjoint(move.slots):
@@ -101,8 +104,7 @@ def _close(homes: Homes, estate: Estate, tx: Transaction, move: Move) -> None:
         closure = closed.get(slot)
         if closure and closure.heir != move.heir and closure.heir not in slots.lost:
             raise Conflict(f"Slot {slot} is on its way to {closure.heir}.")
-    # Also for a repeat, so that the trustees are asked, and a fenced region gives nothing.
-    _store_closure(homes, tx, [move])
+    _store_closure(homes, tx, [move], ordered_at)
     if move not in slots.moves:
         log_move(homes, tx, move)
 

@@ -54,6 +54,8 @@ class Standing(msgspec.Struct, frozen=True):
     moves: list[Move]
     fenced: list[str]
     coming: Inheritance | None
+    # About how many the fleet has.
+    projects: int
 
     @property
     def obstacle(self) -> str:
@@ -68,9 +70,14 @@ def serve_standing(homes: Homes) -> None:
     def standing(reader: Reader, _: None) -> Standing:
         fenced = [fence.region for fence in reader.query(Fence)]
         coming = tenure.inheritance_in(reader, homes.group)
-        return Standing(homes.topology.slots.moves, fenced, coming)
+        return Standing(homes.topology.slots.moves, fenced, coming, _count_projects(reader))
 
     homes.serve_read(STANDING, standing, operators)
+
+
+def _count_projects(reader: Reader) -> int:
+    """Their ids are random, and one in 256 begins with 00."""
+    return 256 * reader.query(Project).where(id__lt="01").count()
 
 
 def serve_moves(homes: Homes, copy: Copy, deposits: Deposits) -> None:
@@ -152,9 +159,13 @@ class Heir:
         def is_taken(_: Reader, id_or_name: str) -> bool:
             return table.slot_of(id_or_name) in slots
 
+        def is_from(giver: Found, reader: Reader, id_or_name: str) -> bool:
+            home = table.home(table.slot_of(id_or_name))
+            return home == giver.head.region and is_taken(reader, id_or_name)
+
         await self._run(order, partial(estate.clearings, is_taken))
         for each in whole:
-            await self._run(order, partial(estate.takings, each))
+            await self._run(order, partial(estate.takings, partial(is_from, each), each))
         await self._run(order, partial(_claims_of_records, is_taken))
         for each in whole:
             await self._run(order, partial(_claims_in, each))
@@ -163,7 +174,8 @@ class Heir:
         if failure := await asyncio.shield(stored):
             raise failure
 
-        term = max(order.term, _next_term(homes.local, self._origin, only_logs=True))
+        begun = (move.term for move in homes.topology.slots.moves if not move.is_done)
+        term = max(order.term, *begun, _next_term(homes.local, self._origin, only_logs=True))
         seen = max([homes.local.revision, *(each.head.through for each in whole)])
         await self._write(order, lambda tx: log.enter_term(tx, self._origin, term))
         await self._log_again(order, is_taken, leap(homes.runtime.clock.wall(), seen))
@@ -188,7 +200,7 @@ class Heir:
                 raise Conflict(f"{giver} was declared lost. Run `skerry region rehome {giver}`.")
             slots = tuple(slot for slot in order.slots if table.home(slot) == giver)
             move = Move(order.term, homes.group, slots, is_done=False)
-            return await giving.ask_for(homes, self._copy, giver, move)
+            return await giving.ask_for(homes, self._copy, giver, move, order.ordered_at)
 
         givers = sorted({*map(table.home, order.slots)})
         return dict(zip(givers, await asyncio.gather(*map(ask, givers)), strict=True))

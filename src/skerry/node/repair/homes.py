@@ -16,6 +16,8 @@ from skerry.runtime.errors import Conflict, Invalid, SkerryError, Unavailable
 
 # Each heir is one move, in which every site checks its copy of the directory.
 MOST_HEIRS = 8
+# Slots take no change while they move, so a large share moves in parts.
+PROJECTS_A_MOVE = 1500
 
 
 async def survey(crew: Crew) -> dict[str, Standing]:
@@ -47,14 +49,15 @@ async def balance(crew: Crew, leaving: str = "") -> int:
             f"{listed(silent)} has no leader that answers, or is not upgraded. Nothing was moved. "
             "Repair it, or if it is lost, run `skerry region rehome`."
         )
-    moved = 0
-    for heir, slots in topology.slots.leaving(*regions).items():
-        moved += await _move(crew, heir if heir in regions else regions[0], slots)
+    moved = await _finish_moves(crew)
+    projects = max(1, *(each.projects for each in found.values()))
+    at_once = max(1, PROJECTS_A_MOVE * topology.slots.count // projects)
     staying = [name for name in regions if name != leaving]
     if leaving:
         staying = sorted(staying, key=lambda name: len(topology.slots.of(name)))[:MOST_HEIRS]
     for heir, slots in even_shares(topology.slots, staying, leaving).items():
-        moved += await _move(crew, heir, slots)
+        for first in range(0, len(slots), at_once):
+            moved += await _move(crew, heir, slots[first : first + at_once])
     return moved
 
 
@@ -93,8 +96,8 @@ async def rehome(
         crew.site(name)
     if heir and (_region(crew, heir).retired or heir in lost):
         raise Invalid(f"{heir} cannot take the projects, as it is lost or retired. Name another.")
-    if lost:
-        found = await survey(crew)
+    found = await survey(crew)
+    if not topology.slots.lost.issuperset(lost):
         fenced = {name for each in found.values() for name in each.fenced}
         if alive := (found.keys() & lost) - fenced:
             raise Conflict(
@@ -111,14 +114,19 @@ async def rehome(
         heir = heir or topology.nearest(lost[0], begun or able)[0].name
         crew.tell(f"{heir} takes the {len(topology.slots.of(*lost))} slots of {listed(lost)}")
         await _inherit(crew, heir, Order(lost=lost, given_up=tuple(given_up)))
-    # Slots that were on their way to a lost region are closed until some region takes them.
-    for region in topology.homes():
-        for former, slots in topology.slots.leaving(region.name).items():
-            if former in topology.slots.lost:
-                await _move(crew, region.name, slots)
+    await _finish_moves(crew)
     await _strike_off(crew, names)
     if {*topology.index_parts()} - _index_parts(crew, topology.possible_homes()):
         crew.tell("some listings now have no index node: see `skerry group add --index`")
+
+
+async def _finish_moves(crew: Crew) -> int:
+    """Slots that have begun to leave stay closed until some region takes them."""
+    topology, moved = crew.operator.topology, 0
+    for giver in topology.homes():
+        for heir, slots in topology.slots.leaving(giver.name).items():
+            moved += await _move(crew, giver.name if heir in topology.slots.lost else heir, slots)
+    return moved
 
 
 async def _move(crew: Crew, heir: str, slots: list[int]) -> int:

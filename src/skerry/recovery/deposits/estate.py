@@ -1,10 +1,11 @@
 """The rows that go with a hash slot: those whose key begins with an id or a name in it."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
-from skerry.mapper import Reader, Record, Transaction
+from skerry.mapper import Reader, Record, Transaction, decode_record
 from skerry.mapper.large_tables import resumable
 from skerry.recovery.deposits.taking_back import DEPOSITS, Found, Merge, Taking
 from skerry.recovery.resources import Resource
@@ -35,9 +36,18 @@ class Estate:
     def is_whole_in(self, found: Found) -> bool:
         return not any(found.tables.get(kind.schema.primary.prefix) for kind in self.doubts)
 
-    def takings(self, found: Found, reader: Reader) -> Iterator[Taking]:
+    def takings(
+        self, is_wanted: Callable[[Reader, str], bool], found: Found, reader: Reader
+    ) -> Iterator[Taking]:
+        """A lost region's copy may also have outdated rows, of slots that it no longer had."""
+        tables = defaultdict[bytes, list[bytes]](list)
+        for kind in self.kinds:
+            for row in found.tables.get(prefix := kind.schema.primary.prefix, ()):
+                if is_wanted(reader, owner_of(decode_record(kind, row))):
+                    tables[prefix].append(row)
+                yield None
         for merge in self.merges:
-            yield from merge(reader, found)
+            yield from merge(reader, Found(found.head, tables))
 
     def clearings(
         self, is_unwanted: Callable[[Reader, str], bool], reader: Reader
