@@ -6,6 +6,8 @@ match is unavailable, finding nothing on a first page is a 503.
 """
 
 import asyncio
+import heapq
+from collections.abc import Iterator
 from functools import partial
 
 from msgspec.structs import replace
@@ -28,11 +30,12 @@ from skerry.api.network.selection import (
 from skerry.api.network.sites import Run
 from skerry.api.network.walks import Walks
 from skerry.api.services import Services
-from skerry.compute.attachments.ports.orders import PORTS, Scan
+from skerry.compute.attachments.ports.orders import PORTS, Found, Scan
 from skerry.listing.query import Listed
 from skerry.mapper.ages import Freshness, some_of
 from skerry.mapper.fleet import FleetQuery, FleetReader
 from skerry.models.plans import Interface
+from skerry.models.ports import PortRow
 from skerry.models.servers import Server, site_number_of
 from skerry.net.topology import Group
 from skerry.networks import edits
@@ -113,9 +116,15 @@ class _Search:
 
     async def _after(self, fleet: FleetReader, marker: str | None, limit: int) -> Run:
         self._marker, self._limit, filters = marker, limit, self._filters
-        of_servers = self._named if "id" in filters or "device_id" in filters else self._listed
-        runs = [await self._of_routers(), *await self._stored(), await of_servers(fleet)]
-        return sites.merged(runs, self._is_descending, limit)
+        is_named = "id" in filters or "device_id" in filters
+        of_servers = self._named if is_named else self._listed
+        of_routers = await self._of_routers()
+        # Rows that show their ages are read last, as they must not wait for a slow site.
+        if is_named or wants_ages(self._request):
+            stored, rest = await self._stored(), await of_servers(fleet)
+        else:
+            stored, rest = await asyncio.gather(self._stored(), of_servers(fleet))
+        return sites.merged([of_routers, *stored, rest], self._is_descending, limit)
 
     async def _of_routers(self) -> Run:
         services, request, rows = self._services, self._request, []
@@ -149,16 +158,24 @@ class _Search:
         runs = []
         for project_id in [None] if scan.ids else sites.projects_listed(self._request):
             asked = replace(scan, project_id=project_id)
-            for found in await self._canvass.ask(await self._sites(project_id), PORTS, asked):
-                rows = (
-                    model.port_row(homes, row.project_id, row.port, row.server_id, is_on)
-                    for row, is_on in found.ports
-                    if not (row.server_id and "device_id" in filters)
-                )
-                steps = (row if self._matches(row) else None for row in rows)
-                owner = self._request.caller.project_id
-                runs.append(Run(await homes.runtime.long_work.collect(owner, steps), found.reached))
+            answers = await self._canvass.ask(await self._sites(project_id), PORTS, asked)
+            owner, steps = self._request.caller.project_id, self._first_matches(answers)
+            runs.append(Run(await homes.runtime.long_work.collect(owner, steps)))
+            runs += [Run([], found.reached) for found in answers]
         return runs
+
+    def _first_matches(self, answers: list[Found]) -> Iterator[Row | None]:
+        """One more than a page, though each site has sent that many."""
+        homes, left = self._services.homes, self._limit + 1
+        in_order = partial(sorted, key=_id_of, reverse=self._is_descending)
+        lists = [in_order(found.ports) for found in answers]
+        for row, is_on in heapq.merge(*lists, key=_id_of, reverse=self._is_descending):
+            if row.server_id and "device_id" in self._filters:
+                continue
+            port = model.port_row(homes, row.project_id, row.port, row.server_id, is_on)
+            yield port if (matches := self._matches(port)) else None
+            if not (left := left - matches):
+                return
 
     async def _sites(self, project_id: str | None) -> list[str]:
         services, request = self._services, self._request
@@ -270,6 +287,10 @@ class _Search:
     def _allows(self, fields: Row) -> bool:
         named = (self._filters.keys() & fields.keys()) - TAG_FILTERS.keys()
         return all(passes(fields[name], self._filters[name]) for name in named)
+
+
+def _id_of(stored: tuple[PortRow, bool]) -> str:
+    return stored[0].id
 
 
 def _is_of_a_site(given_id: str) -> bool:
