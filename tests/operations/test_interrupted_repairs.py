@@ -257,7 +257,7 @@ def test_tokens_stay_good_however_often_an_unfinished_rotation_is_run(desk):
 def test_a_replica_that_was_added_but_not_promoted_does_not_hinder_vouching(desk):
     desk.run(*adding())
     config = desk.enrol(ADDED)
-    desk.lab.kill(*NODES)
+    desk.lab.kill(*NODES, f"{SITE}/agent")
     desk.lab.start(*NODES[:2], rebooted=True)
     desk.spawn("node", "run", config, log=desk.folder.log(ADDED))
     eventually(lambda: '"started"' in desk.folder.log(ADDED).read_text())

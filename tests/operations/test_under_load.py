@@ -61,17 +61,17 @@ def test_three_replicas_become_five_and_then_three_again(desk):
     desk.under_load(repair)
 
 
-def test_a_site_that_lost_power_and_a_replica_serves_once_vouched_for(desk):
+def test_a_site_that_lost_power_a_replica_and_its_witness_serves_once_vouched_for(desk):
     *survivors, dead = nodes = [f"{SITE}/node-{number}" for number in (1, 2, 3)]
 
     def repair():
-        desk.lab.kill(*nodes)
+        desk.lab.kill(*nodes, f"{SITE}/agent")
         desk.lab.start(survivors[0], rebooted=True)
         assert "needs a majority" in desk.refusal("group", "vouch", SITE, "--yes")
         desk.lab.start(survivors[1], rebooted=True)
         assert "skerry group vouch" in desk.refusal("group", "status", SITE)
         assert desk.run("group", "vouch", SITE, "--yes")["vouched"] == survivors
-        desk.lab.start(dead, rebooted=True)
+        desk.lab.start(dead, f"{SITE}/agent", rebooted=True)
         desk.until_well(SITE)
 
     desk.under_load(repair)

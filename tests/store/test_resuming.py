@@ -136,10 +136,13 @@ def test_a_dead_witness_is_replaced(world):
     assert site.add_within(5) == 2
 
 
-def test_a_site_that_has_lost_its_hosts_still_survives_the_loss_of_a_replica(site):
+@pytest.mark.parametrize(("how", "noticed_in_s"), [("power_off", 2.5), ("kill", 0.4)])
+def test_a_site_that_has_lost_its_hosts_still_survives_the_loss_of_a_replica(
+    site, how, noticed_in_s
+):
     for host in site.hosts:
-        host.power_off()
-    site.world.run_for(3)
+        getattr(host, how)()
+    site.world.run_for(noticed_in_s)
     site.leader().power_off()
     assert site.add_within(3) == 2
 

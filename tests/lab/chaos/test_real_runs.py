@@ -70,6 +70,15 @@ def test_a_fleet_keeps_its_promises_through_faults(make_real_fleet, tmp_path):
 
 
 @pytest.mark.slow
+def test_a_site_with_a_dead_node_keeps_its_promises_through_a_reboot(make_real_fleet, tmp_path):
+    lab = make_real_fleet(**SMALL).lab
+    plan = Plan(seed=1, seconds=5, load=0.2, faults=("reboot_with_one_dead",), refills_hosts=False)
+    verdict = run_chaos(lab.folder.path, tmp_path, plan)
+    assert verdict.is_clean, str(verdict)
+    assert verdict.run.episodes
+
+
+@pytest.mark.slow
 @needs_two_cores
 def test_a_fleet_keeps_its_promises_while_workers_come_and_go(make_lab, tmp_path):
     lab = make_lab(YIELD_TO_A_SECOND_CROWD, loss=1.0, **SMALL)

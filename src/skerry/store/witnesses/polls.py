@@ -21,8 +21,10 @@ from skerry.store.witnesses.panel import host_of
 LEADERS_HOLD_S = 1.0
 HOLD_S = 5.0
 OFFERS_HOLD_S = 60.0
-# A host that has been answered, or has lost its connection, is absent unless it is back this soon.
+# A host that has been answered is absent unless it is back this soon.
 RETURN_S = 1.0
+# And one whose connection has closed. A power cut closes none, so there is little to wait for.
+RECONNECT_S = 0.1
 
 
 class Poll(Struct, frozen=True, array_like=True):
@@ -80,7 +82,7 @@ class WitnessPolls:
             if self._held.get(seat) is not held:
                 return None
             del self._held[seat]
-        self._expect_back(seat)
+        self._expect_back(seat, RETURN_S)
         return self._question_for(seat, poll)
 
     def _question_for(self, seat: str, poll: Poll) -> tuple[int, Statement] | None:
@@ -98,11 +100,11 @@ class WitnessPolls:
             for seat in self._seats_of(host):
                 if held := self._held.pop(seat, None):
                     settle(held, None)
-                    self._expect_back(seat)
+                    self._expect_back(seat, RECONNECT_S)
 
-    def _expect_back(self, seat: str) -> None:
+    def _expect_back(self, seat: str, within_s: float) -> None:
         if seat in self._panel.present_until:
-            self._panel.present_until[seat] = self._now() + RETURN_S
+            self._panel.present_until[seat] = self._now() + within_s
 
     def _seats_of(self, host: str) -> list[str]:
         return [seat for seat in self._panel.present_until if host_of(seat) == host]
