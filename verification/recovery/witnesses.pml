@@ -4,6 +4,7 @@
  * witnesses. A replica's ticket is the index of the entry from which it has been awaited.
  * The founders begin awaited and in sync, but for those in LEFT_OUT (a set).
  * CLEAN_STOPS, REJOINS and ENDINGS, as 0 or 1, allow more. No second set of witnesses is modelled.
+ * Each NEVER_* asserts that no replica resumes that way, so its violation shows that one does.
  */
 
 #define AWAITED(p)   logs[TERM_OF(p)].awaited[INDEX_OF(p)]

@@ -63,6 +63,10 @@ class NodeConfig(ProcessConfig, frozen=True, kw_only=True):
     token_key: Path
     source_host: str | None = None
     boot_memory: Path | None = None
+    # False saves a site's write one follower's sync, and its wait for the slowest disk. A power
+    # cut that kills a node then needs a vouch. Set it where somebody is on site, and the leader's
+    # core or a slow disk is the limit (journal/design/witnesses.md).
+    await_every_replica: bool = True
     api: Api | None = None
 
     def __post_init__(self) -> None:

@@ -191,6 +191,7 @@ async def _node(
         before_leading=briefings.store,
         on_revoked=partial(remember_revocation, config, topology, network),
         shelf=Shelf.at(config.data_dir / "images") if network.identity.role == "site" else None,
+        awaits_all=config.await_every_replica,
     )
     node.monitoring.trail.keep_in(config.data_dir / "audit")
     caretaker = NodeCaretaker(node, network, config, path, https, briefings)

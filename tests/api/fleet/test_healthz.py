@@ -30,8 +30,8 @@ def test_a_full_disk_is_named_until_there_is_room(fleet):
 
 def test_a_site_that_waits_for_the_operator_names_the_command(fleet):
     nodes = fleet.nodes("site-001")
-    for node in nodes:
-        node.power_off()
+    for machine in (*nodes, fleet.agent("site-001")):
+        machine.power_off()
     for node in nodes[:2]:
         node.start()
     fleet.world.run_for(10)
