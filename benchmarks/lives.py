@@ -26,17 +26,17 @@ TENANTS = 50
 LIFE_S = 0.5
 
 
-def run(fleet, tenants, per_s, seconds):
+def run(fleet, tenants, per_s, seconds, life_s=LIFE_S):
     world, followers, launches, deletes = fleet.world, fleet.followers(SITE), [], []
 
     def launch(number):
         tenant = tenants[number % len(tenants)].at(followers[number % len(followers)])
         launches.append(call := tenant.begin_launch(2, SITE, networks="auto"))
-        world.after(LIFE_S, lambda: deletes.append(tenant.begin_destroy(call.result().id)))
+        world.after(life_s, lambda: deletes.append(tenant.begin_destroy(call.result().id)))
 
     for number in range(round(per_s * seconds)):
         world.after(number / per_s, launch, number)
-    world.run_for(seconds + LIFE_S + 0.2)
+    world.run_for(seconds + life_s + 0.2)
     assert len(deletes) == len(launches) and all(map(is_served, launches + deletes))
     return launches
 
@@ -57,12 +57,14 @@ def main():
     parser.add_argument("--per-s", type=int, default=2000, help="lives a second")
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--agent-a-host", action="store_true", help="in place of one for the site")
+    parser.add_argument("--boot-ms", type=int, default=0, help="that a guest takes to boot")
+    parser.add_argument("--life-s", type=float, default=LIFE_S, help="from launch to delete")
     parser.add_argument("--profile", action="store_true", help="of the leader; work takes no time")
     options = parser.parse_args()
     hosts = {"hosts": 400, "host_vcpus": 144, "host_ram_mb": 589_824, "host_disk_gb": 4000}
     with World(seed=1) as world:
         gc.disable()
-        fleet = Fleet(world, Layout(sites=1, **hosts)).start()
+        fleet = Fleet(world, Layout(sites=1, boot_ms=options.boot_ms, **hosts)).start()
         if options.agent_a_host:
             give_each_host_an_agent(fleet)
         limits = {"instances": 10**5, "cores": 10**6, "ram": 10**9}
@@ -73,12 +75,12 @@ def main():
         if options.profile:
             profile, wake = cProfile.Profile(), leader.loop.wake
             leader.loop.wake = lambda callback: profile.runcall(wake, callback)
-            run(fleet, tenants, options.per_s, options.seconds)
+            run(fleet, tenants, options.per_s, options.seconds, options.life_s)
             for order in ("cumulative", "tottime"):
                 pstats.Stats(profile).strip_dirs().sort_stats(order).print_stats(60)
             return
         leader.run_on(CpuMeter())
-        launches = run(fleet, tenants, options.per_s, options.seconds)
+        launches = run(fleet, tenants, options.per_s, options.seconds, options.life_s)
         syncs = leader.runtime.counts["store_syncs"] - counts["store_syncs"]
         print(
             f"{1e6 * leader.loop.core_time.ran_s / len(launches):.0f} us of the leader and "

@@ -6,10 +6,12 @@ from collections import Counter
 import pytest
 
 from simulation.fleet.racks import add_rack
+from skerry.agent.fake import Faults
 from skerry.compute.agents import reports
 from skerry.compute.launching.placement import Scheduler
 from skerry.compute.prepared.preparer import Preparer
 from skerry.compute.prepared.reports import REHEARSE
+from skerry.compute.site.standing import MOST_BOOTS
 from skerry.compute.steps import engine
 from skerry.mapper import Transaction
 from skerry.mapper.rehearsing import Rehearser
@@ -268,3 +270,28 @@ def test_an_agent_can_neither_send_a_script_nor_ask_for_one(site, method, sent):
     agent, leader = site.fleet.agent(site.name), leader_of(site).name
     with pytest.raises(Forbidden):
         agent.run(agent.program._rpc.call(leader, method, sent, 1.0))
+
+
+def launch_steadily(site, count):
+    tenant, calls = (
+        at_a_worker(site, site.fleet.new_tenant("many", instances=-1, cores=-1, ram=-1)),
+        [],
+    )
+    for _ in range(count):
+        calls.append(tenant.begin_launch(1, site.name))
+        site.world.run_for(0.01)
+    assert {call.result().status for call in calls} == {202}
+
+
+def test_a_host_that_is_slow_to_boot_gets_no_more_than_its_cap(make_site):
+    site = make_site(workers=1, host_vcpus=64)
+    (slow,) = add_rack(site.fleet, site.name, 1, vcpus=400)
+    slow.hypervisor.faults = Faults(boot_ms=3_600_000)
+    launch_steadily(site, 60)
+    assert site.host(slow.name).guests == MOST_BOOTS
+
+
+def test_scripts_are_still_taken_when_every_host_is_past_that_cap(make_site):
+    site = make_site(workers=1, hosts=4, host_vcpus=64, boot_ms=60_000)
+    launch_steadily(site, 200)
+    assert counts(site)["prepared_writes"] > 160

@@ -15,7 +15,7 @@ from skerry.compute.claims import host_named
 from skerry.compute.launching import drivers
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.groups import Members
-from skerry.compute.site.standing import Handicap, Standing
+from skerry.compute.site.standing import NO_HANDICAP, Handicap, Standing
 from skerry.mapper import Reader, replace
 from skerry.models.hosts import Aggregate, Claim, Host
 from skerry.models.layouts import HostLayout
@@ -113,6 +113,8 @@ class Scheduler:
                 and standing.handicap(host) <= handicap
                 and not standing.is_lost(name)
             ):
+                if handicap != NO_HANDICAP:
+                    standing.note_best(handicap)
                 return host
 
     def choose_for_all(self, reader: Reader, needs: list[Need]) -> Host:

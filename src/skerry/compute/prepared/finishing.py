@@ -22,7 +22,7 @@ def finish_write(tokens: Tokens, books: Books, tx: Transaction, script: bytes) -
     for token in rest.tokens:
         tokens.check(token)
     for host in rest.chosen_hosts:
-        if not books.scheduler.standing.is_unhindered(host):
+        if not books.scheduler.standing.is_acceptable(host):
             return None
     for project_id, size in rest.spent:
         books.quota.spend(tx, project_id, size)

@@ -18,6 +18,7 @@ ASKS_AGAIN_S = 2.5
 RETURNS_S = 8.0
 # A host with this many boots under way gets more only if the others have as many.
 MOST_BOOTS = 8
+EXCUSED_FOR_S = 0.25
 # A failing host rests before it is given one boot as a trial.
 FIRST_REST_S, LONGEST_REST_S = 15.0, 600.0
 
@@ -41,6 +42,8 @@ class Standing:
         self._contacts: dict[str, Contact] = {}
         self._not_yet_heard = Contact(math.inf, is_attached=True)
         self._failed_at: dict[str, float] = {}
+        # How far past its cap a proposed host may be, while even the best host is past it.
+        self._excused, self._excused_until = 0, -math.inf
         # By host, the servers whose guests it has been told to make or fetch.
         self.booting: dict[str, set[str]] = defaultdict(set)
 
@@ -80,10 +83,18 @@ class Standing:
             return 0, boots + 1
         return NO_HANDICAP if boots < MOST_BOOTS else (0, boots + 1 - MOST_BOOTS)
 
-    def is_unhindered(self, name: str) -> bool:
-        """For a host that did not fail its last boot: it is not lost, and has no handicap."""
-        boots = len(self.booting.get(name, ()))
-        return self._crowding(name, boots) == NO_HANDICAP and not self.is_lost(name)
+    def note_best(self, handicap: Handicap) -> None:
+        """That of the host which the leader has just chosen for a plain launch."""
+        failures, excess = handicap
+        self._excused = 2 * excess + MOST_BOOTS if excess and not failures else 0
+        self._excused_until = self._now() + EXCUSED_FOR_S
+
+    def is_acceptable(self, name: str) -> bool:
+        """For a host that a rehearsal proposes, which did not fail its last boot."""
+        _, excess = self._crowding(name, len(self.booting.get(name, ())))
+        if excess and (excess > self._excused or self._now() > self._excused_until):
+            return False
+        return not self.is_lost(name)
 
     def note_boot(self, tx: Transaction, host: Host, error: str | None) -> None:
         if error is not None:
