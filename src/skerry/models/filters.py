@@ -265,7 +265,7 @@ NO_OTHER_GROUP = ""
 _ALL_OUT = Rule("egress", prefix=ANYWHERE)
 FIXED_GROUPS = {
     DEFAULT_GROUP: FixedGroup(
-        "Lets everything out, and lets in this group's servers at the same site.",
+        "Lets everything out, and lets in its own servers on the same network or router.",
         (Rule("ingress", remote_group=DEFAULT_GROUP), _ALL_OUT),
     ),
     SSH_GROUP: FixedGroup(
