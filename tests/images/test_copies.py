@@ -41,6 +41,7 @@ def test_a_cut_site_boots_an_image_that_is_staged_there_and_no_other(fleet):
     tenant.put(staging_url(staged, site)).expect(202)
     fleet.world.run_until(lambda: len(holders(fleet, staged)) == 9)
     assert tenant.get(staging_url(staged, site)).json["site"]["copies"] == 3
+    fleet.world.run_for(1)  # The staging site may hear of the change before the first does.
     fleet.cut(site)
 
     listed = fleet.tenant.get(f"/fleet/v1/images/{staged}/sites").json["sites"]
