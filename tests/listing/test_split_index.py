@@ -1,11 +1,13 @@
 """An index that is split by project keeps every promise, also while it is being split."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from simulation.fleet.layout import member
 from skerry.directory.membership import Memberships
 from skerry.listing.parts import part_of
+from skerry.listing.protocol import PULL, Pull
 from skerry.net.topology import Group
 from tests.listing.test_absence import found
 from tests.listing.test_changes import Poller, come_and_go
@@ -155,3 +157,9 @@ def test_a_site_and_its_index_node_that_missed_the_split_give_no_partial_list(wh
         assert reply.status == 503 or len(found(reply)) == 6
         whole.world.run_for(0.2)
     assert set(found(reply).values()) == {"ACTIVE"} and held(whole) == [2] * 6
+
+
+def test_a_pull_of_the_last_release_asks_for_no_part():
+    sent = [7, None, 0, 0, b"", [], 1, True]
+    assert PULL.decode_request(msgspec.msgpack.encode(sent)).part is None
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(Pull(7, None)))[: len(sent)] == sent

@@ -93,6 +93,9 @@ class Pull(msgspec.Struct, array_like=True):
     # For one project, or else for all but those that are late at the asker.
     project: bytes = EVERY_PROJECT
     apart: tuple[bytes, ...] = ()
+    # Nothing reads these two, but a node of 0.6.0 has them in these places.
+    stretch: int = 1
+    is_current: bool = True
     part: IndexPart = None
 
 

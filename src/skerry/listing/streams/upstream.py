@@ -290,7 +290,7 @@ class Upstream:
         intake.pulling.setdefault(key, set()).add(self)
         self.pulled_at = self._now()
         apart = tuple(intake.index.partial[site].late) if site in intake.index.partial else ()
-        request = Pull(site, since, 0, 0, project, apart, intake.index.part)
+        request = Pull(site, since, 0, 0, project, apart, part=intake.index.part)
         parts: dict[int, Update] = {}
         wanted, size = deque([0]), 0
 
