@@ -1,8 +1,9 @@
 """What listings keep on a node's disk. A file that is lost or damaged is done without."""
 
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import chain
 from typing import TypeVar
 
 import msgspec
@@ -42,8 +43,8 @@ async def load(runtime: Runtime, disk: Disk, name: str, kind: type[T]) -> T | No
 class Log:
     """Values that add up. It is read whole or not at all, but for a last one that a crash tore."""
 
-    def __init__(self, disk: Disk | None, name: str) -> None:
-        self._disk, self._name = disk, name
+    def __init__(self, runtime: Runtime, disk: Disk | None, name: str) -> None:
+        self._runtime, self._disk, self._name = runtime, disk, name
         self._end, self._full_at, self._is_failing = 0, 0, False
 
     @property
@@ -64,8 +65,8 @@ class Log:
                 rest = stream.unused_data
         return [] if zstandard.FRAME_HEADER in rest[1:] else values
 
-    async def add(self, value: object, whole: Callable[[], object]) -> None:
-        """`whole` gives the sum of all values, to begin the file with."""
+    async def add(self, value: object, whole: Iterable[object]) -> None:
+        """`whole` is the sum of all values, in small pieces, to begin the file with."""
         if (disk := self._disk) is None:
             return
         try:
@@ -75,7 +76,9 @@ class Log:
                 await disk.write_synced(self._name, self._end, frame + zstandard.FRAME_HEADER)
                 self._end += len(frame)
             else:
-                await disk.replace(self._name, [frame := b"".join(_packed(whole()))])
+                frames = chain.from_iterable(map(_packed, whole))
+                frame = b"".join(await self._runtime.long_work.collect(self._name, frames))
+                await disk.replace(self._name, [frame + zstandard.FRAME_HEADER])
                 self._end, self._full_at = len(frame), 2 * len(frame) + SPARE_BYTES
             self._is_failing = False
         except OSError as error:

@@ -2,8 +2,9 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
+from itertools import compress, islice
 
 from skerry.listing import files
 from skerry.listing.copies.shelf import EVERY_PROJECT
@@ -13,6 +14,8 @@ from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
 
+# This many take about 2 ms to pack in a fleet of 5,000 sites.
+PROJECTS_PER_PIECE = 1000
 FILE = "listing-projects"
 
 # By project, with bit n for site n. EVERY_PROJECT has the sites of which none is left out.
@@ -29,7 +32,7 @@ ADD_TENANTS = Method[Addition, bytes]("listing.add_tenants", Addition, bytes)
 
 class TenantFile:
     def __init__(self, rpc: Rpc, disk: Disk | None) -> None:
-        self._rpc, self._log = rpc, files.Log(disk, FILE)
+        self._rpc, self._log = rpc, files.Log(rpc.runtime, disk, FILE)
         self._run = rpc.runtime.secret_bytes(8)
         self.pairs: defaultdict[bytes, int] = defaultdict(int)
         # Those that are yet to be written, and those that are being written.
@@ -48,7 +51,7 @@ class TenantFile:
         return bool(self.pairs.get(project, 0) >> site & 1)
 
     def projects_at(self, site: int) -> list[bytes]:
-        return [project for project, sites in self.pairs.items() if sites >> site & 1]
+        return list(compress(self.pairs, map((1 << site).__and__, self.pairs.values())))
 
     def add(self, project: bytes, sites: int) -> bool:
         """Whether any of them is new."""
@@ -91,10 +94,16 @@ class TenantFile:
                 await self.prune()
             self._is_wanted.clear()
             self._writing, self._new = self._new, {}
-            await self._log.add(packed(self._writing), lambda: packed(self.pairs))
+            await self._log.add(packed(self._writing), _in_pieces(self.pairs))
             self._writing = {}
             async with self._written:
                 self._written.notify_all()
+
+
+def _in_pieces(pairs: Pairs) -> Iterator[dict[bytes, bytes]]:
+    items = iter(pairs.copy().items())
+    while piece := dict(islice(items, PROJECTS_PER_PIECE)):
+        yield packed(piece)
 
 
 def packed(pairs: Pairs) -> dict[bytes, bytes]:
