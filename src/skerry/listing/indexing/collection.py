@@ -246,7 +246,7 @@ class Collection:
             if upstream.asked_at < compare_since:
                 upstream.renew_now()
             # A node that has just woken is about to be sent what it missed, if its lease held.
-            if now - self._awake_since > SILENT_S or now - upstream.asked_at > PATIENCE_S:
+            if now - self._awake_since > SILENT_S or now - upstream.answered_at > PATIENCE_S:
                 upstream.tend(now)
 
     def _tend_polls(self, now: float) -> None:
@@ -269,7 +269,7 @@ class Collection:
         if (
             self.is_ready
             and now - self._awake_since > ROUND_S
-            and not lateness.is_cut_off(LAGGING_S)
+            and not (lateness.is_cut_off(LAGGING_S) or lateness.is_just_back())
         ):
             lagging = self.polls.older_than(LAGGING_S, lateness.live_sites, EVERY_PROJECT)
             for site, _ in lateness.owed(EVERY_PROJECT):

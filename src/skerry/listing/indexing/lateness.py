@@ -143,6 +143,10 @@ class Lateness:
         """When this node had last been cut off or frozen for that long, which may be now."""
         return self._now() if self._now() - self._heard_at > for_s else self._back_at[for_s]
 
+    def is_just_back(self) -> bool:
+        """Its links come back one by one, so the sites that it still lacks may be sound."""
+        return self._now() < self._back_at[BOUND_S] + SILENT_S
+
     def doubted(self) -> list[int]:
         """The sites that have been silent since before this node was last away."""
         held, back_at = self._index.watermarks, max(self._started_at, self._back_at[BOUND_S])
