@@ -1,5 +1,6 @@
 import pytest
 
+from skerry.runtime.charges import MOST_STRETCH
 from skerry.runtime.errors import Unavailable
 from skerry.store import compaction, transactions
 
@@ -19,6 +20,17 @@ def test_a_busy_leader_commits_once_an_interval(group):
     waits = send_steadily(group, per_s=4000, count=4000)
     assert counts["store_syncs"] - before < 1.2 / transactions.PACE_S
     assert max(waits) < 3 * transactions.PACE_S
+
+
+def test_a_leader_whose_core_is_full_commits_less_often(group):
+    runtime = group.leader().runtime
+    for _ in range(20):
+        group.world.run_for(0.05)
+        runtime.charges.charge(None, 0.05)
+    before, interval_s = runtime.counts["store_syncs"], MOST_STRETCH * transactions.PACE_S
+    waits = send_steadily(group, per_s=2000, count=2000)
+    assert runtime.counts["store_syncs"] - before < 1.2 / interval_s
+    assert max(waits) < 3 * interval_s
 
 
 def test_a_quiet_leader_makes_no_write_wait_for_company(group, monkeypatch):

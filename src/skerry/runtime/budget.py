@@ -13,10 +13,10 @@ class Budget:
     def give(self, permits: float) -> None:
         self._spent_until -= permits * self._each_s
 
-    def take(self, leaving: float = 0.0) -> bool:
-        """One permit, if that many others would be left."""
+    def take(self, leaving: float = 0.0, permits: float = 1.0) -> bool:
+        """If `leaving` others would be left."""
         now = self._clock.monotonic()
-        spent_until = max(self._spent_until, now) + self._each_s
+        spent_until = max(self._spent_until, now) + permits * self._each_s
         if spent_until + leaving * self._each_s > now + self._burst_s:
             return False
         self._spent_until = spent_until

@@ -34,6 +34,8 @@ SLACK_S = 0.002
 RELEASE_AFTER_S = 1.0
 # For this long after a change of leader, a full core is what the election held up, and no flood.
 CATCH_UP_S = 3.0
+# From the first share of its core to the second, a process makes its batches up to so much longer.
+STRETCH_FROM, STRETCH_FULLY_AT, MOST_STRETCH = 0.55, 0.8, 2.5
 # A timer that a request has set keeps its ticket, and may go on setting itself for ever.
 TICKET_LIFE_S = 10.0
 
@@ -67,6 +69,8 @@ class Charges:
         self._latest_seen: list[tuple[str, float]] = []
         self._now, self._counts, self._reviewed_at = now, counts, now()
         self._busy = 0.0
+        # A message costs the same however much it carries, and a full core delays all of them.
+        self.stretch = 1.0
         # While its group lacks a member, it needs its spare room for that member's clients.
         self.is_short_handed: Callable[[], bool] = lambda: False
         self._leader: str | None = None
@@ -111,6 +115,8 @@ class Charges:
         kept = math.exp(-span_s / SHARE_MEMORY_S)
         weight = (1 - kept) / span_s
         self._busy = self._busy * kept + weight * sum(spent_s.values())
+        fullness = (self._busy - STRETCH_FROM) / (STRETCH_FULLY_AT - STRETCH_FROM)
+        self.stretch = 1 + (MOST_STRETCH - 1) * min(max(fullness, 0.0), 1.0)
         shares = {name: share * kept for name, share in self._shares.items() if share > 1e-4}
         for name, cpu_s in spent_s.items():
             if name is not None:

@@ -229,11 +229,13 @@ class Transactions:
 
     def _pace_s(self) -> float:
         """How long a request should wait for company. Those of one turn share a commit anyway."""
+        stretch = self._runtime.charges.stretch
         if self._is_gathering:
-            return PACE_S
-        self._is_gathering = not (self.leadership.needs_flush or self._unpaced.take())
+            return stretch * PACE_S
+        is_free = self.leadership.needs_flush or self._unpaced.take(permits=stretch)
+        self._is_gathering = not is_free
         # A timer rings up to a step after it is due.
-        return PACE_S - TIMER_STEP_S if self._is_gathering else 0.0
+        return 0.0 if is_free else stretch * PACE_S - TIMER_STEP_S
 
     def start(self, request: Request, within_s: float = 0.0) -> asyncio.Future[Any]:
         """With `within_s` it may wait that long for another, to share its messages and syncs."""
@@ -266,7 +268,7 @@ class Transactions:
         if riders and self._raft.leadership is self.leadership:
             self._riders_alarm.set(math.inf, 0.0)
             if self._is_gathering:
-                self._unpaced.take()
+                self._unpaced.take(permits=self._runtime.charges.stretch)
             self._riders, self._is_gathering = [], False
             self.run(*riders, *more)
             return self._await_last_entry()

@@ -12,7 +12,7 @@ from functools import partial
 from skerry.native import Ring
 from skerry.node.workers.line import encode
 from skerry.node.workers.messages import Condition, Post
-from skerry.runtime import Clock
+from skerry.runtime import Runtime
 from skerry.runtime.errands import TIMEOUT_S
 from skerry.runtime.errors import Refused
 from skerry.store.lending import Lender
@@ -23,10 +23,11 @@ ROUND_S = 0.004
 
 class Herald:
     def __init__(
-        self, clock: Clock, lender: Lender, board: Ring, condition: Callable[[], Condition]
+        self, runtime: Runtime, lender: Lender, board: Ring, condition: Callable[[], Condition]
     ) -> None:
         self.told = 0
-        self._now, self._lender, self._board = clock.monotonic, lender, board
+        self._now, self._lender, self._board = runtime.clock.monotonic, lender, board
+        self._charges = runtime.charges
         self._condition, self._place = condition, lender.present()
         self._begun, self._confirmed, self._confirmed_from = 0, 0, -math.inf
         self._is_wanted = self._is_posting = False
@@ -65,7 +66,7 @@ class Herald:
         else:
             self._confirmed, self._confirmed_from = self._begun, began_at
             self._post()
-        self._alarm.set(began_at + ROUND_S - TIMER_STEP_S, self._now())
+        self._alarm.set(began_at + self._charges.stretch * ROUND_S - TIMER_STEP_S, self._now())
 
     def _post(self) -> None:
         if self._is_posting:

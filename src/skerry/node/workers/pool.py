@@ -234,7 +234,7 @@ class Pool:
 
     def _share_memory(self) -> Herald:
         board = self._sharing.enter_context(self._spawner.sharing()).board
-        return Herald(self._runtime.clock, self._lender, board, partial(condition_of, self._node))
+        return Herald(self._runtime, self._lender, board, partial(condition_of, self._node))
 
     def _post(self, is_wanted: bool) -> None:
         if self._herald:
