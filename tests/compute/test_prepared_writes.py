@@ -10,7 +10,7 @@ from skerry.agent.fake import Faults
 from skerry.compute.agents import reports
 from skerry.compute.launching.placement import Scheduler
 from skerry.compute.prepared.preparer import Preparer
-from skerry.compute.prepared.reports import REHEARSE
+from skerry.compute.prepared.reports import NEXT_JOB, REHEARSE
 from skerry.compute.site.standing import MOST_BOOTS
 from skerry.compute.steps import engine
 from skerry.mapper import Transaction
@@ -258,14 +258,20 @@ def test_a_script_of_another_release_is_not_believed(site, monkeypatch):
     assert counts(site) - before == {"doubted_writes": 2, "doubted_reports": 2}
 
 
-def test_reports_go_on_while_a_follower_is_frozen(site):
-    site.fleet.followers(site.name)[0].pause()
+@pytest.mark.parametrize("workers", [0, 1])
+def test_reports_go_on_while_a_process_that_rehearses_them_is_frozen(make_site, workers):
+    site = make_site(workers=workers)
+    rehearsers = site.fleet.workers(leader_of(site)) or site.fleet.followers(site.name)
+    rehearsers[0].pause()
     tenant = site.tenant.through(leader_of(site))
     for _ in range(4):
         tenant.wait_for(tenant.launch(1, site.name).expect(202).id, "ACTIVE", within_s=0.5)
+    assert counts(site)["prepared_reports"] == 3
 
 
-@pytest.mark.parametrize(("method", "sent"), [(FORWARD_BATCH, []), (REHEARSE, (0, []))])
+@pytest.mark.parametrize(
+    ("method", "sent"), [(FORWARD_BATCH, []), (REHEARSE, (0, [])), (NEXT_JOB, (1, []))]
+)
 def test_an_agent_can_neither_send_a_script_nor_ask_for_one(site, method, sent):
     agent, leader = site.fleet.agent(site.name), leader_of(site).name
     with pytest.raises(Forbidden):

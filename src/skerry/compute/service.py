@@ -25,7 +25,7 @@ from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
 from skerry.compute.prepared.finishing import finish_write
 from skerry.compute.prepared.preparer import Preparer
-from skerry.compute.prepared.reports import serve_rehearsals
+from skerry.compute.prepared.reports import Rehearsers
 from skerry.compute.restores.reconcile import Reconciler
 from skerry.compute.server_groups.affinity import Affinity
 from skerry.compute.servers import actions
@@ -99,8 +99,8 @@ class Compute:
         preparer, finish = Preparer(homes, tokens), partial(finish_write, tokens, books)
         homes.serve_prepared(LAUNCH, preparer.launch, finish)
         homes.serve_prepared(actions.ACT, preparer.act, finish)
-        serve_rehearsals(homes, preparer.report)
-        sessions = Sessions(homes, tokens, books, Reconciler(books))
+        rehearsers = Rehearsers(homes, preparer.report)
+        sessions = Sessions(homes, tokens, books, Reconciler(books), rehearsers)
         serve_blueprints(homes, tokens)
         FilterFeed(homes)
         serve_images(homes, gate, books)

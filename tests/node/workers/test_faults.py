@@ -65,8 +65,9 @@ def test_a_frozen_nodes_workers_refuse_in_time_and_then_end(make_fleet):
 def test_a_write_held_in_a_frozen_node_does_not_undo_a_later_one(fleet):
     node, tenant = fleet.followers("site-001")[0], fleet.tenant
     server_id, (worker, _) = tenant.boot(site="site-001"), fleet.workers(node)
+    standing = len(questions := worker.program._questions._open)
     abandoned = rename(tenant.through(worker), server_id, "abandoned")
-    fleet.world.run_until(lambda: worker.program._questions._open)
+    fleet.world.run_until(lambda: len(questions) > standing)
     node.pause()
     abandoned.result(within_s=10).expect(504)
     at_leader = tenant.through(fleet.leader("site-001"))

@@ -1,7 +1,7 @@
 """Committing agents' reports. Those that arrive together share one transaction, whoever sent them.
 
 An agent does not wait for the commit. If its reports are lost its session ends, and the next one
-makes up for them. When reports are many, they go by way of a follower, which rehearses them.
+makes up for them. When reports are many, another process rehearses them first.
 """
 
 import asyncio
@@ -40,13 +40,18 @@ class _Batch:
 
 class Reports:
     def __init__(
-        self, homes: Homes, books: Books, live: Container[int], end: Callable[[int], None]
+        self,
+        homes: Homes,
+        books: Books,
+        rehearsers: Rehearsers,
+        live: Container[int],
+        end: Callable[[int], None],
     ) -> None:
         """`live` holds the sessions whose reports count, and `end` ends one of them."""
         self._homes, self._books, self._live, self._end = homes, books, live, end
         self._open = _Batch()
         self._now, self._counts = homes.runtime.clock.monotonic, homes.runtime.counts
-        self._rehearsers = Rehearsers(homes)
+        self._rehearsers = rehearsers
         self._unrehearsed = Budget(homes.runtime.clock, UNREHEARSED_PER_S, UNREHEARSED_BURST)
         # None while reports are few. Otherwise all of them pass through it, so none overtakes.
         self._to_rehearse: list[tuple[int, Report]] | None = None

@@ -31,6 +31,7 @@ from skerry.compute.agents.protocol import (
 )
 from skerry.compute.agents.reports import Reports
 from skerry.compute.agents.session import Session, has_ended
+from skerry.compute.prepared.reports import Rehearsers
 from skerry.compute.restores import keepsakes, recalled_deletes
 from skerry.compute.restores.reconcile import Pair, Reconciler, put_off, to_compare
 from skerry.compute.site import hosts, silence
@@ -60,14 +61,25 @@ RECHECK = Method[None, list[str]]("compute.recheck", None, list[str])
 
 
 class Sessions:
-    def __init__(self, homes: Homes, tokens: Tokens, books: Books, reconciler: Reconciler) -> None:
+    def __init__(
+        self,
+        homes: Homes,
+        tokens: Tokens,
+        books: Books,
+        reconciler: Reconciler,
+        rehearsers: Rehearsers,
+    ) -> None:
         self._tokens, self._acceptance = tokens, tokens.copy.standing.acceptance
         self._homes, self._books, self._reconciler = homes, books, reconciler
         self._sessions: dict[int, Session] = {}
         self._standing, self._now = books.scheduler.standing, homes.runtime.clock.monotonic
         self.boots = Boots(self._standing)
         self._reports = Reports(
-            homes, books, self._sessions, lambda number: self._end([self._sessions[number]])
+            homes,
+            books,
+            rehearsers,
+            self._sessions,
+            lambda number: self._end([self._sessions[number]]),
         )
         self._of_host: dict[str, Session] = {}
         # Each host's latest session under this leader, even if that has ended.
