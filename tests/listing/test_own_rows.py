@@ -147,7 +147,7 @@ def test_a_pull_between_two_pushes_hides_no_change_from_the_patch(settled, monke
     doomed = tenant.boot(name="doomed")
     stop_feeding(settled)
     settled.world.run_for(0.5)
-    monkeypatch.setattr(feed, "rounds", SimpleNamespace(until_next=lambda *_: 3600))
+    monkeypatch.setattr(feed, "rounds", SimpleNamespace(until_next=lambda *_: 3600, ROUND_S=3600))
     settled.world.run_for(0.5)
     tenant.destroy(doomed).expect(204)
     tenant.wait_for(doomed, "DELETED")

@@ -51,6 +51,10 @@ class Log:
     def is_full(self) -> bool:
         return self._end > self._full_at
 
+    def begin_anew(self) -> None:
+        """At the next addition."""
+        self._full_at = 0
+
     async def load(self, kind: type[T]) -> list[T]:
         values, rest = list[T](), b""
         with suppress(OSError):

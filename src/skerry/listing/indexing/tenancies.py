@@ -11,6 +11,7 @@ its nodes' files.
 
 import asyncio
 import math
+from collections import defaultdict
 from contextlib import suppress
 from itertools import islice
 
@@ -41,6 +42,7 @@ class Tenancies:
         self._gathered_at: dict[int, float] = {}
         # By another node of the region, the projects with pairs that it has yet to be sent.
         self._unsent: dict[str, dict[bytes, None]] = {}
+        self._pruned: defaultdict[str, dict[bytes, int]] = defaultdict(dict)
         # The pairs that no other node has saved, each with its site's state before it came.
         self._unshared: dict[bytes, dict[int, Mark]] = {}
         self._is_wanted, self._shared = asyncio.Event(), asyncio.Condition()
@@ -111,8 +113,10 @@ class Tenancies:
                 continue
             pairs = {p: self.file.pairs.get(p, 0) for p in islice(unsent, PROJECTS_PER_CALL)}
             whole *= bool(run) and len(pairs) == len(unsent)
+            # These are sent only once, as a pair that stays on file can cause no wrong answer.
+            pruned = {project: self._pruned[name].pop(project, 0) for project in pairs}
             try:
-                request = packed({**pairs, EVERY_PROJECT: whole}), run
+                request = packed({**pairs, EVERY_PROJECT: whole}), run, packed(pruned)
                 reply = await self._rpc.call(name, ADD_TENANTS, request, BOUND_S)
             except Elsewhere:
                 reply = b"0.6.0"  # It keeps no such file, and is never taken to have one.
@@ -185,6 +189,9 @@ class Tenancies:
                 here = {EVERY_PROJECT, *copy.late, *map(project_of, copy.rows.values())}
                 for project in [p for p in self.file.projects_at(site) if p not in here]:
                     pairs[project] ^= 1 << site
+                    for name, unsent in self._unsent.items():
+                        unsent[project], pruned = None, self._pruned[name]
+                        pruned[project] = pruned.get(project, 0) | 1 << site
                     if not pairs[project]:
                         del pairs[project]
             await asyncio.sleep(0)

@@ -26,7 +26,8 @@ Tenants = tuple[list[bytes], bool] | None
 TENANTS = Method[int, Tenants]("listing.tenants", int, Tenants)
 # From an index node of the region, with the process that has had its earlier pairs. The reply
 # names this process.
-Addition = tuple[dict[bytes, bytes], bytes]
+# Last come the pairs that the asker has pruned, as a node with no index cannot find them.
+Addition = tuple[dict[bytes, bytes], bytes, dict[bytes, bytes]]
 ADD_TENANTS = Method[Addition, bytes]("listing.add_tenants", Addition, bytes)
 
 
@@ -77,7 +78,10 @@ class TenantFile:
         return (self.projects_at(site), site in self.gathered()) if is_whole else None
 
     async def _serve_add(self, _index: Identity, addition: Addition) -> bytes:
-        pairs, run = addition
+        pairs, run, pruned = addition
+        for project, sites in pruned.items() if run == self._run and not self.prune else ():
+            self._new[project] = self.pairs[project] = self.pairs[project] & ~int.from_bytes(sites)
+            self._log.begin_anew()
         for project, sites in pairs.items() if run == self._run else ():
             self.add(project, int.from_bytes(sites))
         await self.save(EVERY_PROJECT)
