@@ -75,6 +75,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A planted bug did not always strike](planted-deadline-bug-missed.md)
 - [A poll lost a change for good](polls-lose-changes.md)
 - [A rebooted region waited for a site that its projects never used](rebooted-region-waits-for-a-cut-site.md)
+- [A region that went back in time can still wait for one absent group](region-that-went-back-still-waits.md)
 - [A rebuild accepted a host that a launch would refuse](rebuild-chose-by-other-rules.md)
 - [A refusal blamed sites that were only late](late-sites-were-blamed.md)
 - [A refusal said that its own site did not answer](refusal-blamed-its-own-site.md)

@@ -183,5 +183,5 @@ Eight more runs used `64e4e0f`, each on four cores. Those with cuts and with bat
 
 | Faults (seed) | Finding |
 |---|---|
-| A region and its trustees (139699) | 168 calls were refused by a region that was still recovering, with at most one site away. |
+| A region and its trustees (139699) | 168 calls were refused by a region that was still recovering, with at most one site away. They have since been [traced](../bugs/region-that-went-back-still-waits.md). |
 | All kinds (581686) | A poll got 503 while one index node was paused and another's site was cut. |

@@ -47,8 +47,7 @@ believed. That is sound only if no two sets ever have four copies. The leader th
 For those few round trips no set has enough, and a loss just then falls back on asking every site.
 
 A copy is always one exact state of the region. A whole new copy is filled beside the old one, because a ledger is useless without its accounts, and power often fails twice.
-Asking a trustee also fences the earlier epoch, so a region that still runs can make nothing count. A new home for a lost region's projects could do the same, once deposits are
-named by hash slot and another region may open them.
+Asking a trustee also fences the earlier epoch, so a region that still runs can make nothing count. A lost region's heir [does the same](moving-homes.md).
 
 ## What stayed
 

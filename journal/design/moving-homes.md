@@ -43,6 +43,17 @@ operators cannot make two heirs.
 
 All of a lost region's slots go to one heir. With two, one might find an unconfirmed record that the other, which settles its name, had not.
 
+## On real processes
+
+Each figure is from one run on four shared cores, and includes starting the command.
+
+| Run | Result |
+|---|---|
+| `rehome` of one region of three, with nine sites | 3.7 s |
+| `balance` of 600 projects from one region to two, while six clients made projects | 5.3 s. All 126 calls succeeded, and the slowest took 6.4 s. |
+
+Nothing larger was measured. The 1,500 projects that one planned move may carry are a guess from that second row.
+
 ## What was checked
 
 `verification/homes` has one slot, three sites, two rival heirs, an old home that keeps running, and a restore of either end. It holds in 1.5 million states, and each of eight rules breaks
@@ -54,6 +65,7 @@ it when taken away. A larger size did not finish in ten minutes. The model's fir
   since minted. The model has one slot, and could not show that. The heir now takes only the rows of the slots that it takes.
 - A site followed a move to the heir, and then waited for the *old* home to confirm the record. It answered 404 for a confirmed key pair.
 - A closure had one row for each slot, and a repeat rewrote them all. A rebooted giver then never finished filling its trustees' copies. It is now one row.
+- With the simulator's smallest limits, a trustee's copy was out of date before it was filled, and never counted again. A filled copy now counts at once, and an heir waits for it without beginning again.
 - A region that rebooted during a takeover waited for the lost region, which waited for it. The command now tells every region to give the lost one up.
 - A site that had joined another region got 403 from a relay that had not heard. That is now a reason to try another way.
 - A lost heir left its giver's slots closed, and the entry that would retire the heir was homed in one of them. A `Handover` now names the regions that were lost, and that frees the slots.

@@ -20,6 +20,7 @@ from skerry.net.slots import Move
 from skerry.net.topology import group_of
 from skerry.recovery import Deposits, Found, tenure
 from skerry.recovery.deposits.estate import Estate, owner_of
+from skerry.recovery.deposits.service import Then
 from skerry.recovery.deposits.taking_back import in_tables
 from skerry.recovery.deposits.trustee import Row, first_page, size_of
 from skerry.runtime.errors import Conflict, Forbidden, Unavailable
@@ -39,7 +40,13 @@ _ROWS = Procedure[tuple[Move, bytes], _Page]("moves.rows", tuple[Move, bytes], _
 
 
 def serve_giving(homes: Homes, deposits: Deposits) -> None:
-    deposits.serve_write(_CLOSE, partial(_close, homes, deposits.estate), regions)
+    def once_deposited(then: Then) -> None:
+        """It waits for no later change, so that a repeat ends even while the trustees lag."""
+        closure = homes.local.get(Closure, homes.group)
+        deposits.when_stored(then, closure.revision if closure else None)
+
+    homes.serve_write(_CLOSE, partial(_close, homes, deposits.estate), regions)
+    homes.hold_results(_CLOSE, once_deposited)
     homes.serve_read(_ROWS, partial(_rows, homes, deposits.estate), regions)
 
 

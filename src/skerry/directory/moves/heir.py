@@ -169,10 +169,7 @@ class Heir:
         await self._run(order, partial(_claims_of_records, is_taken))
         for each in whole:
             await self._run(order, partial(_claims_in, each))
-        stored = asyncio.Future[SkerryError | None]()
-        self._deposits.when_stored(stored.set_result)
-        if failure := await asyncio.shield(stored):
-            raise failure
+        await self._await_deposit()
 
         begun = (move.term for move in homes.topology.slots.moves if not move.is_done)
         term = max(order.term, *begun, _next_term(homes.local, self._origin, only_logs=True))
@@ -189,6 +186,16 @@ class Heir:
             tx.put(replace(order, slots=move.slots, is_logged=True, obstacle=""))
 
         await self._write(order, hand_over)
+
+    async def _await_deposit(self) -> None:
+        """However long it takes, as beginning again would give the trustees every row again."""
+        revision = self._homes.local.revision
+        while True:
+            stored = asyncio.Future[SkerryError | None]()
+            self._deposits.when_stored(stored.set_result, revision)
+            if not await asyncio.shield(stored):
+                return
+            await asyncio.sleep(RETRY_S)
 
     async def _gather(self, order: Inheritance) -> dict[str, Found | None]:
         homes, table = self._homes, self._homes.topology.slots

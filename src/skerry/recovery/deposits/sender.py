@@ -95,6 +95,9 @@ class Sender:
                 self._digest = self._digest.after(page)
                 await self._write(Batch(held.stamp, held.revision, [*page]))
                 start = page[-1][0] + b"\0"
+        if self._counts and self._changes(revision) is None:
+            # It must be filled again. Until then, let it show as much as it has now.
+            await self._write(self._sealed_batch(held.revision, [], revision))
         return held.revision, revision
 
     async def _follow(self, generation: int, since: int) -> None:
