@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from skerry.runtime.errors import OutcomeUnknown
 from skerry.store.operations import VOUCH, Vouch
 from skerry.store.replica import Replica
+from skerry.store.timing import SITE
 from tests.store.witnessed import WitnessedSite
 
 
@@ -199,3 +200,11 @@ def test_a_replica_of_the_last_release_is_no_evidence_and_ends_the_witnessing(si
     site.world.run_for(2)
     assert site.leader() is not old
     assert site.account().witnesses == ()
+
+
+def test_every_awaited_replica_is_asked_at_once_and_not_after_the_hedge(site):
+    for _ in range(10):
+        began = site.world.now
+        site.do("add", via=site.leader())
+        assert site.world.now - began < SITE.hedge_s
+        site.world.run_for(0.1)

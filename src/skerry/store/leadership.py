@@ -240,7 +240,7 @@ class Leadership:
             self.hedge_at = now + self._timing.hedge_s
         for follower in self.followers.values():
             is_needed = (
-                follower.is_eager or follower is successor
+                follower.is_eager or follower.is_awaited or follower is successor
             ) and follower.asked_index < log.last
             if is_needed or follower.is_due:
                 self._send(follower, is_needed, 0, now)

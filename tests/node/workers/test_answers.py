@@ -123,8 +123,6 @@ def test_a_scrape_and_a_search_at_once_find_what_every_process_answered(fleet):
 
 
 def test_a_tenant_gains_no_turns_at_the_leader_by_using_every_worker(fleet, monkeypatch):
-    # A marker rightly frees the turns of writes that only wait for a disk, and those count here.
-    monkeypatch.setattr(admission, "MARK_AFTER_S", 1.0)
     node, writing = fleet.leader("site-001"), Counter()
     fleet.tenant.boot(site="site-001")
     write = node.program.store.write
