@@ -3,7 +3,7 @@
 import pytest
 
 from benchmarks.lives import give_each_host_an_agent
-from skerry.compute.agents import news_pace
+from skerry.compute.agents import feed
 from skerry.compute.agents.feed import Feed
 from skerry.compute.agents.protocol import (
     ATTACH,
@@ -21,7 +21,6 @@ from skerry.models.servers import Server
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.runtime.errors import Conflict, Forbidden
-from skerry.runtime.strain import CoreTime
 from skerry.store import transactions
 from tests.compute.sites import HOST_1, HOST_2, Site
 
@@ -194,8 +193,8 @@ def test_a_held_exchange_ends_in_time_and_at_once_with_its_session(puppet):
 
 
 def test_a_busy_leader_gives_its_agents_fewer_and_fuller_answers(make_site, monkeypatch):
-    monkeypatch.setattr(news_pace, "NEWS_PER_S", 10)
-    monkeypatch.setattr(news_pace, "NEWS_BURST", 2)
+    monkeypatch.setattr(feed, "NEWS_PER_S", 10)
+    monkeypatch.setattr(feed, "NEWS_BURST", 2)
     site = make_site(hosts=4, host_vcpus=32)
     give_each_host_an_agent(site.fleet)
     site.tenant.boot()
@@ -211,20 +210,3 @@ def test_a_busy_leader_gives_its_agents_fewer_and_fuller_answers(make_site, monk
     site.world.run_for(0.6)
     assert {site.store.get(Server, server_id).status for server_id in launches} == {"ACTIVE"}
     assert sum(sizes) == 40 and sum(map(bool, sizes)) <= 12
-
-
-def test_a_full_leader_slows_its_answers_until_it_has_room_again(site):
-    runtime, used = site.fleet.leader(site.name).runtime, [0.0]
-    runtime.strain.core_time = lambda: CoreTime(used[0])
-    pace = news_pace.NewsPace(runtime)
-
-    def answers_in_a_second(share):
-        taken = 0
-        for _ in range(100):
-            site.world.run_for(0.01)
-            used[0] += share * 0.01
-            taken += len(list(iter(pace.take, False)))
-        return taken
-
-    rates = [[answers_in_a_second(share) for _ in range(3)][-1] for share in (0.5, 0.95, 0.5)]
-    assert rates == pytest.approx([1000, 400, 1000], abs=5)

@@ -64,7 +64,7 @@ class Strain:
         self._makes_room_until = -math.inf
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
-        self.core_time, self._sleeps = core_time, count()
+        self._core_time, self._sleeps = core_time, count()
         self._looked: tuple[float, CoreTime] | None = None
 
     @property
@@ -117,7 +117,7 @@ class Strain:
         self.shed_share = share if self._strained_for_s > STANDING_S else 0.0
 
     def _note_crowding(self, now: float) -> None:
-        before, self._looked = self._looked, (now, total := self.core_time())
+        before, self._looked = self._looked, (now, total := self._core_time())
         if before and (span_s := now - before[0]) > 0:
             ran_s, waited_s = total.ran_s - before[1].ran_s, total.waited_s - before[1].waited_s
             latest = _how_far(waited_s - FAIR_WAIT * ran_s, 0.0, span_s)

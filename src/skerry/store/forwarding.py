@@ -52,7 +52,7 @@ class Forwarder:
     def __init__(
         self, runtime: Runtime, rpc: Rpc, deadlines: Deadlines, preparers: dict[str, Prepare]
     ) -> None:
-        self._preparers = preparers
+        self._preparers, self._charges = preparers, runtime.charges
         self._rpc, self._deadlines, self._counts = rpc, deadlines, runtime.counts
         self._now, self._loop = runtime.clock.monotonic, asyncio.get_running_loop()
         self._calls: dict[Call[Any], None] = {}
@@ -110,7 +110,10 @@ class Forwarder:
 
     def _is_busy(self) -> bool:
         now = self._now()
-        return (now < self._busy_until or not self._unpaced.take()) and now >= self._alone_until
+        return (now < self._busy_until or not self._take_permit()) and now >= self._alone_until
+
+    def _take_permit(self) -> bool:
+        return self._unpaced.take(permits=self._charges.stretch)
 
     def _start_alone(
         self, leader: str, caller: Identity, request: WriteRequest, deadline: float
@@ -131,7 +134,8 @@ class Forwarder:
         if not self._gathered:
             self._leader = leader
             # A timer rings up to a step after it is due.
-            self._alarm.set((now := self._now()) + PACE_S - TIMER_STEP_S, now)
+            wait_s = self._charges.stretch * PACE_S - TIMER_STEP_S
+            self._alarm.set((now := self._now()) + wait_s, now)
         payer = (turn.project_id, turn.is_delete) if (turn := ticket.get()) else None
         write = Batched(
             request, None if caller is self._rpc.identity else caller, payer, 0.0, script
@@ -147,7 +151,7 @@ class Forwarder:
         return [waiting for waiting in gathered if not waiting.answer.done()]
 
     def _send_paced(self) -> None:
-        self._unpaced.take()
+        self._take_permit()
         self._send_gathered()
 
     def _send_gathered(self) -> None:

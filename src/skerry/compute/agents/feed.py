@@ -6,7 +6,6 @@ from collections.abc import Callable, Mapping
 from itertools import islice
 
 from skerry.compute.agents.boots import Boots
-from skerry.compute.agents.news_pace import NewsPace
 from skerry.compute.agents.protocol import (
     HOLD_S,
     Keepsake,
@@ -21,10 +20,13 @@ from skerry.mapper import Homes, RecordChange
 from skerry.models.deletions import Deletion
 from skerry.models.hosts import Claim, Guest
 from skerry.runtime import batches
+from skerry.runtime.budget import Budget
 
 # An exchange may be answered this much early, so that one wake-up serves many.
 HOLD_SLACK_S = 0.2
-NEWS_STEP_S = 0.01
+# An answer with news and the next exchange cost the leader about as much as a launch. Past this
+# many, agents wait their turn, and each answer carries more (journal/design/request-path.md).
+NEWS_PER_S, NEWS_BURST, NEWS_STEP_S = 1000, 500, 0.01
 # So many agents are told of a delete that no host carried out.
 STAND_INS = 3
 
@@ -44,7 +46,7 @@ class Feed:
         self._sessions, self._of_host = sessions, of_host
         self._now = homes.runtime.clock.monotonic
         self._is_watching = False
-        self._pace = NewsPace(homes.runtime)
+        self._news_budget = Budget(homes.runtime.clock, NEWS_PER_S, NEWS_BURST)
         # The sessions that may have news for a held exchange, in the order of their turns.
         self._due: dict[int, Session] = {}
         self._is_pacing = False
@@ -169,10 +171,11 @@ class Feed:
             self._loop.call_soon(self._pass_on, [])
 
     def _release_due(self) -> None:
-        self._is_pacing = False
+        # A nearly full leader lets guests start later, rather than make launches queue.
+        self._is_pacing, price = False, self._homes.runtime.charges.stretch
         for session in list(self._due.values()):
             for reply, revision in list(session.held.items()):
-                if session.may_have_news(revision) and not self._pace.take():
+                if session.may_have_news(revision) and not self._news_budget.take(permits=price):
                     self._is_pacing = True
                     self._loop.call_later(NEWS_STEP_S, self._release_due)
                     return
