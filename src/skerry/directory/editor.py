@@ -292,7 +292,7 @@ class Editor:
                     await homes.write(name_home, CLAIM, claim)
             else:
                 name_home = ""
-            change = Change(token, Address(label, key), body, basis, lapsed, name_home)
+            change = Change(token, Address(label, key), body, basis, lapsed, name_home=name_home)
             try:
                 return await homes.write(home, CHANGE, change)
             except Unavailable as refusal:

@@ -36,6 +36,8 @@ class Change(msgspec.Struct, frozen=True, array_like=True):
     """The version that the change was made from; None if the record must not exist."""
     lapsed: Holder | None = None
     """A claim on the record's new name that was found to be void."""
+    sets: object = None
+    """Unused. A node of 0.6.0 sends and expects its own field in this place."""
     name_home: str | None = None
     """Where the editor has claimed that name, if anywhere. None from 0.6.0."""
 
