@@ -24,6 +24,8 @@ from skerry.runtime import Runtime
 from skerry.runtime.errands import time_left
 
 BUSY_PAGES_PER_S = 50
+# Of that, for a worker, which sees only a part of its node's pages.
+WORKERS_SHARE = 0.2
 # An answer serves until its oldest available site is this old,
 REUSE_UNTIL_MS = 1200
 # and at least this long, so that one slow site does not send every page across the WAN.
@@ -74,6 +76,7 @@ class Reuse:
 
     def _has_served(self, pages: float) -> bool:
         """A process with no room is busy at any rate, which pacing may keep below that count."""
+        pages *= WORKERS_SHARE if self._runtime.commons else 1
         return self._pages >= (1 if self._runtime.charges.paced else pages)
 
     def render(self, rows: list[Row], showing: Showing, query: ListQuery) -> list[Rendered]:
