@@ -16,7 +16,7 @@ import msgspec
 
 from skerry.native import Ring
 from skerry.node.workers.messages import Condition, Post
-from skerry.runtime import Clock
+from skerry.runtime import Runtime
 from skerry.runtime.errors import Refused
 from skerry.store.lending import Borrower, Piece
 
@@ -44,7 +44,7 @@ class _Wait(NamedTuple):
 class Board:
     def __init__(
         self,
-        clock: Clock,
+        runtime: Runtime,
         posts: Ring,
         borrower: Borrower,
         release: Callable[[Waiters, Condition, float], None],
@@ -55,8 +55,8 @@ class Board:
         self.heard = 0
         # Since the worker last reported them.
         self.waits = 0
-        self._now, self._posts, self._borrower = clock.monotonic, posts, borrower
-        self._release, self._ask_node = release, ask_node
+        self._now, self._posts, self._borrower = runtime.clock.monotonic, posts, borrower
+        self._release, self._ask_node, self._crash = release, ask_node, runtime.crash
         self._loop, self._context = asyncio.get_running_loop(), Context()
         self._latest: Post | None = None
         self._pieces: deque[Piece] = deque(maxlen=MAX_EARLY_PIECES)
@@ -77,6 +77,12 @@ class Board:
         self._look()
 
     def _look(self) -> None:
+        try:
+            self._end_waits()
+        except Exception as error:
+            self._crash(error)
+
+    def _end_waits(self) -> None:
         new, self._new, self._is_due = self._new, ([], []), False
         waits, self._waits, now = self._waits, [], self._now()
         post = self._read(now)

@@ -16,7 +16,7 @@ from skerry.native import Ring
 from skerry.node.workers.board import Board, Then, Waiters
 from skerry.node.workers.line import Line
 from skerry.node.workers.messages import Condition, Follow, Lent
-from skerry.runtime import Clock
+from skerry.runtime import Runtime
 from skerry.runtime.errands import TIMEOUT_S
 from skerry.runtime.errors import Refused, Unavailable
 from skerry.store.compaction import TRIM_EVERY_S
@@ -33,14 +33,14 @@ class BorrowedReplica:
     unbroken_s = 0.0
 
     def __init__(
-        self, clock: Clock, line: Line, posts: Ring, on_news: Callable[[Condition], None]
+        self, runtime: Runtime, line: Line, posts: Ring, on_news: Callable[[Condition], None]
     ) -> None:
         self.leader: str | None = None
         self.is_stuck, self._is_served, self.synced_from = False, False, -math.inf
         self.has_standing = False
-        self._now, self._line, self._borrower = clock.monotonic, line, Borrower()
+        self._now, self._line, self._borrower = runtime.clock.monotonic, line, Borrower()
         self._machine = self._borrower.machine
-        self.board = Board(clock, posts, self._borrower, self._release, self._ask_node)
+        self.board = Board(runtime, posts, self._borrower, self._release, self._ask_node)
         self._on_news = on_news
         self._to_level: Waiters = []
         self._to_confirm: Waiters = []

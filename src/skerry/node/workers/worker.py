@@ -75,7 +75,7 @@ class Worker:
         runtime.charges.is_short_handed = lambda: self._is_short_handed
         self._line = line = Line(runtime.clock, pipe, PACE_S)
         assert runtime.commons is not None
-        self._replica = BorrowedReplica(runtime.clock, line, runtime.commons.board, self._note)
+        self._replica = BorrowedReplica(runtime, line, runtime.commons.board, self._note)
         self._questions = Questions(runtime.clock, line)
         self._welcome: asyncio.Future[messages.Welcome] = asyncio.get_running_loop().create_future()
         self._door: Door | None = None
