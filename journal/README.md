@@ -108,6 +108,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Kept rows in the store](design/kept-rows-in-the-store.md)
 - [Polls without witnesses](design/polls-without-witnesses.md)
 - [A node's cost in a larger fleet](design/flat-costs.md)
+- [A large fleet's index is split by project](design/split-index.md)
 - [Polls from the index](design/polls-from-the-index.md)
 - [Polling for changes](design/polling-for-changes.md). *Superseded by [polls from the index](design/polls-from-the-index.md).*
 - [What a page costs](design/listing-cost.md)

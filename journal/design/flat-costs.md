@@ -1,5 +1,7 @@
 # A node's cost in a larger fleet
 
+*What this says of an index node is superseded by [the split index](split-index.md).*
+
 **Decision.** `python -m verification.scale` counts each kind of node's costs at 300, 1,000 and 5,000 sites, and CI fails if one grows faster than its target: by 25% at
 1,000 sites, and by 100% at 5,000. A site's node is now flat. An index node is not, and neither are the links of a region's other nodes. The check lists those five costs as
 known misses, and fails if they get worse. On 0.6.0, 12 of its 16 costs miss their targets.
@@ -45,5 +47,5 @@ Two of the check's first failures were its own. Generated index nodes did not kn
 
 ## What is left
 
-Every index node still holds every row and takes every change, so the index must be split by project. That was not built. [An earlier estimate](listing-copies.md) shows that a
-split alone is not flat either, as each part needs every site's watermark. The answer "no room anywhere" still needs every site, and is 503 while one is silent.
+The answer "no room anywhere" still needs every site, and is 503 while one is silent. A cut site that is still full looks the same from outside as one whose tenants have since deleted their servers, so a
+409 could be false. The 503 names the silent sites. It took 0.8 to 2.4 s in six simulated launches among ten sites.

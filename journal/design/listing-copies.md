@@ -1,5 +1,7 @@
 # A fixed number of copies of the index
 
+*For fleets of over 500 sites, this is superseded by [the split index](split-index.md).*
+
 **Decision.** The index has 30 whole copies, in 15 regions chosen by geography. Past 1,050 sites the installer adds
 more.
 

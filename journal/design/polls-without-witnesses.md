@@ -54,6 +54,12 @@ restarts on the smaller side of a split, after enough sites were added there to 
 - An upgraded index refused polls, as sites of 0.6.0 do not tell their clocks. Beside such nodes it still asks the old witnesses (`last_release.py`).
 - I expected `listing/` to shrink. It grew from about 7,700 lines to 8,200: the marks and the sites' clocks take more code than the witnesses did.
 
+## A restored site's marks
+
+A restored site has forgotten its marks, and at first made up for that by marking every node for 13 s. One cut index node then stopped all polls. Its collector now waits 2.4 s, by when every
+marking that the site had answered has ended, and gives it the marks of most of the other sites. It marks everybody only if it hears too few of those. The model holds with this rule,
+in 6.5 million states, and breaks without the wait.
+
 ## A dead site and a lost index node
 
 After a blackout, the projects that had used a dead site were known only if every index node's file was in reach. Each new pair of a project and a site is now also saved by
