@@ -51,6 +51,15 @@ address.
 
 The MAC adds 46 bytes and 0.4 µs to a rendered server, of 1,335 bytes and 4.4 µs.
 
+## What only Horizon itself showed
+
+Replaying Horizon's calls had missed two faults, as both were in what the client does with an answer.
+
+- python-glanceclient checks a new image against our own schema, which lacked the read-only fields. A null `size` then counted as a free property that was not text, so no image could be uploaded.
+- The dialogs for metadata need Glance's definitions. We first answered with an empty list, and Horizon then failed on a pool of no threads. So there is one fixed namespace for each kind of resource.
+
+Its Modify Quotas page still reports an error for the network's limits, though no call is refused. Horizon 27.0.0 takes the SDK's `location` for the quota there.
+
 ## What stays slow
 
 openstacksdk's `list_servers()` asks for each server's ports, one after another, to find floating addresses. For 500 servers that was

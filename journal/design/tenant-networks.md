@@ -74,3 +74,20 @@ servers takes one, and a silent site makes it 503. Putting such ports in the ind
 
 openstacksdk's `list_servers()` asks for each server's ports and floating addresses in turn. Answering every such call from a cache would show a client old ports just after
 it changed them elsewhere. So only a token that has asked for eight servers in a listing's order gets the next from one page of the index.
+
+Each site sends a whole page, and at first the endpoint built all of their rows before it asked the index. These are medians of 11 calls in milliseconds, for 10,000 servers at four sites.
+The three versions took turns on one lab, three times.
+
+| Version | A page of 100 | A page of 1,000 | Gain by itself, for 1,000 |
+|---|---|---|---|
+| At first | 168, 175, 178 | 397, 411, 397 | |
+| Building only one page of the merged rows | 146, 169, 138 | 332, 345, 275 | 65 |
+| Also reading the index while the sites answer | 136, 135, 136 | 211, 245, 235 | 97 |
+
+The round trips to the region and the sites take 60 to 90 ms of that, depending on where the region's leader is. A list that shows each row's age still reads the index last,
+as its rows would otherwise grow older than they say while a silent site is awaited.
+
+## The cost of a launch on a network
+
+With a plain launch at 4.5 and 5.0 ms, one with a group and a network took 24% and 20% longer. Later runs on a busier machine had plain launches of 10 to 12 ms, and gave 6% to 17%.
+Sixteen clients at one site launched 1,057 and 963 plain servers a second, and in turn with those 941 and 991 on a network. The clients shared four cores with the whole lab.
