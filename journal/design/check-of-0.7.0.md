@@ -134,8 +134,8 @@ Three tests of `tests/networks/test_lost_leaders.py` failed before these fixes.
 counted as leaks. Plain lists failed too, as one that finds no port is refused while any site is silent. So did `freshness=true`, against the manual.
 That now names the silent sites, and the audit requires that its tenant uses none of them.
 
-**Open: polls after a restore.** A site with an index node was cut as another site's restore ended, and polls got 503 for 12 s. A restored site marks every index node as untold for 13 s,
-and a marked node needs all of its peers. The simulator refuses polls in that case, but not if the cut comes 20 s later or spares the index nodes (`tests/listing/test_polls_after_a_restore.py`).
+**[Mended](polls-without-witnesses.md#a-restored-sites-marks): polls after a restore.** A site with an index node was cut as another site's restore ended, and polls got 503 for 12 s. A restored site marked every index node as untold for 13 s,
+and a marked node needs all of its peers. The simulator refused polls in that case, but not if the cut came 20 s later or spared the index nodes (`tests/listing/test_polls_after_a_restore.py`).
 
 **Open: polls while an index node's site drops large packets.** Healthy sites' polls got 503 after 6 s. The cases that we read fell within that fault. We did not trace it further.
 
