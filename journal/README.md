@@ -30,6 +30,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Our own replicated store, and not etcd at each site](design/own-store.md)
 - [Replicas that forget](design/store-recovery.md)
 - [A vouch must not reuse a term](design/vouching.md)
+- [Hosts as witnesses](design/witnesses.md)
+- [A spare changes places with a dead replica](design/spares.md)
 - [Usage that is exact and bounded](design/usage.md)
 - [Usage after a restore is whole, or its gap is named](design/usage-gaps.md)
 - [Pins belong to a claim](design/pins.md)
