@@ -106,6 +106,7 @@ def main(given, options):
         results = Path(scratch, "results")
         command = [sys.executable, HERE.parents[1] / "benchmarks/hot_site.py", "--json", results]
         added = {"LEADER_PROFILE": scratch, "PYTHONPATH": str(HERE)}
+        added["LEADER_PROFILE_WITHOUT"] = " ".join(given.without)
         subprocess.run([*command, *options], env=os.environ | added, check=True)
         step = json.loads(results.read_text())[-1]
         spans = list(spans_of(Path(scratch), step))
@@ -127,4 +128,6 @@ def main(given, options):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--calls", choices=["leader", "followers", "workers"])
+    parts = ["board", "memos", "huge-pages"]
+    parser.add_argument("--without", choices=parts, nargs="+", default=[], help="to show its gain")
     main(*parser.parse_known_args())

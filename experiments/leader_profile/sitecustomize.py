@@ -4,10 +4,13 @@ import asyncio
 import json
 import os
 import signal
+import sys
 import time
 from collections import Counter
+from mmap import mmap
 
-from skerry.runtime import charges
+from skerry.node import tuning
+from skerry.runtime import charges, commons
 
 start_charging = charges.start_sampling
 stacks = Counter()
@@ -58,3 +61,12 @@ def start_sampling(charged):
 
 
 charges.start_sampling = start_sampling
+without = os.environ.get("LEADER_PROFILE_WITHOUT", "").split()
+if "huge-pages" in without:
+    tuning.use_huge_pages = lambda: None
+if "memos" in without:
+    commons.Memo = lambda *_, memo=commons.Memo: memo(mmap(-1, 4096), 0)
+if "board" in without and "skerry.node.workers" not in sys.orig_argv:
+    from skerry.node.workers import pool
+
+    pool.POSTING_WAITS_PER_S = float("inf")

@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from skerry.native import Layers
 from skerry.runtime import Clock
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Refused
@@ -143,7 +144,7 @@ class Lender:
 class Borrower:
     def __init__(self) -> None:
         self.machine = Machine(None, 0.0)
-        self._draft: dict[bytes, bytes] | None = None
+        self._draft: Layers | None = None
         self._history = -1
 
     @property
@@ -165,22 +166,18 @@ class Borrower:
     def take(self, piece: Piece) -> None:
         machine, index = self.machine, piece.after
         if piece.is_first:
-            self._draft = {}
+            self._draft = Layers({})
         if (draft := self._draft) is None:
             assert index <= machine.applied, "a piece was skipped"
             return self._apply(piece)
-        draft.update(piece.pairs)
+        draft.apply(0, dict(piece.pairs))
         for data in filter(None, piece.effects):
-            for key, value in _decode_writes(data).writes.items():
-                if value is None:
-                    draft.pop(key, None)
-                else:
-                    draft[key] = value
+            draft.apply(0, _decode_writes(data).writes)
         if piece.is_level:
             self._draft = None
             if not self.has(piece):
                 self._history, machine.applied = piece.history, index + len(piece.effects)
-                machine.tables.load(draft, machine.applied)
+                machine.tables.adopt(draft, machine.applied)
                 machine.feeds.restart(machine.tables.revision)
 
     def _apply(self, piece: Piece) -> None:

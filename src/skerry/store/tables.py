@@ -89,12 +89,15 @@ class Tables:
         self.load(values, applied)
 
     def load(self, values: dict[bytes, bytes], applied: int) -> None:
+        self.adopt(Layers(values), applied)
+
+    def adopt(self, layers: Layers, applied: int) -> None:
         self._frozen.clear()  # They keep the former layers, which nothing changes any more.
-        self.revision_lead = int(values.get(REVISION_LEAD, 0))
+        self.revision_lead = int(layers.get(REVISION_LEAD) or 0)
         self.revision = applied + self.revision_lead
-        self.layers = layers = Layers(values)
+        self.layers = layers
         self.index, self.in_flight, self.get = layers.index, layers.in_flight, layers.get
-        self.restored_at = int(values.get(RESTORED_AT, 0))
+        self.restored_at = int(layers.get(RESTORED_AT) or 0)
 
     def scan(
         self, start: bytes, end: bytes, reverse: bool = False
