@@ -51,6 +51,8 @@ it still has every awaited replica to record that. The price is that a site whos
   it. Candidates now tell the witnesses their term, and learn the incarnations there.
 - A recovery first believed any witness that called a replica left out. Seed 185 of `resumption` had one such witness
   that the leader had not yet heard, and a sound site refused. A majority that knows nothing of it is now enough.
+- A removed voter stayed awaited, but was no longer asked. With its witnesses gone too, the site never served again
+  (seed 204). It is now asked for entries and votes until it is left out. Seed 119 was only the limit above.
 - One awaited follower stayed lazy, so every commit waited for the 5 ms hedge. The median was 11.6 to 12.3 ms against
   4.2 to 4.8. A test of admission had noticed, and was first eased by mistake. The benchmark found the cause.
 

@@ -47,6 +47,11 @@ class ResumptionScenario(StoreScenario):
         super().start()
         self._until_all_are_in_sync()
 
+    def wait_until_sound(self) -> None:
+        """Witnesses whose disks the storm emptied are a fault until they have been replaced."""
+        self._until_all_are_in_sync()
+        super().wait_until_sound()
+
     def run(self) -> Counter[str]:
         tally = super().run()
         if not self._vouches:

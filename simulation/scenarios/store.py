@@ -78,6 +78,9 @@ class StoreScenario:
     def start(self) -> None:
         self.group.start()
 
+    def wait_until_sound(self) -> None:
+        self.group.wait_for_agreement()
+
     def run(self) -> Counter[str]:
         group = self.group
         rates = self.chance.choice(((1.0,), (1.0, 0.8, 1.25), (1.0, 0.8, 1.25)))
@@ -105,7 +108,7 @@ class StoreScenario:
             self.world.run_for(
                 max(0.0, *(n.drive.stalled_until - self.world.now for n in group.nodes))
             )
-            group.wait_for_agreement()
+            self.wait_until_sound()
             store_repairs.lose_the_leader_during_a_removal(group, self.storm)
         true_log = group.true_log
         group.tally.update(entries=len(true_log.entries), terms=true_log.terms_led)

@@ -292,15 +292,14 @@ class Leadership:
         awaited = in_force(config, self._stable.state).awaited
         self.followers = {
             name: self.followers.get(name) or Follower(name, self._log.last)
-            for name in config.voters + config.learners
+            # One that has been removed is needed until it is left out, or the witnessing has ended.
+            for name in (*config.voters, *config.learners, *awaited)
             if name != self._stable.name
         }
         for follower in self.followers.values():
             follower.is_voter = follower.name in config.voters
             follower.is_awaited = follower.name in awaited
-        # One that has been removed holds every commit up, until the witnesses have been told.
-        others = (name for name in awaited if name != self._stable.name)
-        self._awaited = [self.followers.get(name) or Follower(name, 0) for name in others]
+        self._awaited = [follower for follower in self.followers.values() if follower.is_awaited]
         self._awaits_itself = self._stable.name in awaited
         self._voters = [follower for follower in self.followers.values() if follower.is_voter]
         self._others_needed = config.quorum - (self._stable.name in config.voters)

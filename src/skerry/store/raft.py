@@ -556,7 +556,7 @@ class Raft:
         self.campaign = Campaign(is_pre_vote)
         self._timer.await_votes(now, is_pre_vote)
         send = self.stable.send if is_pre_vote else self.stable.promise
-        for voter in dict.fromkeys((*voters, self.name)):
+        for voter in dict.fromkeys((*voters, *self.witnessing.awaited, self.name)):
             if voter == self.name:
                 # Its own vote counts only once it is synced, so it too goes through the outbox.
                 send(voter, Vote(state.term, state.incarnations, is_pre_vote))
