@@ -66,6 +66,7 @@ class Audit:
             self._insist(partial(fleet.admin.put, url, {"status": "enabled"}), 200)
         self.eventually("the doctor finds nothing", self._troubles)
         for tenant in tenants:
+            self._check_settings(tenant)
             self._end_reserves(tenant)
         spare, *homes = self._chance.sample(fleet.sites, len(tenants) + 1)
         for tenant, home in zip(tenants, homes, strict=True):
@@ -89,30 +90,41 @@ class Audit:
 
         self.eventually("replicas catch up", behind)
 
-    def _end_reserves(self, tenant: Client) -> None:
-        """Each must first be held, and be one that an admin set."""
-        admin, url = self._fleet.admin, f"/fleet/v1/quotas/{tenant.project_id}/reserves"
+    def _check_settings(self, tenant: Client) -> None:
+        """An admin set the limit and each reserve, or its absence, and they fit together."""
+        known, project_id = self._records.limits, tenant.project_id
+        limits, reserves = self._limits(tenant), self._reserves(tenant)
+        by_site = {site: dict.fromkeys(UNITS, 0) for site in self._fleet.sites}
+        by_site |= {each["site"]: {unit: each[unit] for unit in UNITS} for each in reserves}
+        settings = {known.begin_reserve(project_id, site): size for site, size in by_site.items()}
+        for key, shown in ({project_id: limits} | settings).items():
+            if shown not in (possible := known.possible(key, self._world.now)):
+                raise Violation(
+                    "an acknowledged limit is in force", f"{key} has {shown}, not {possible}"
+                )
+        if any(0 <= limits[unit] < sum(each[unit] for each in reserves) for unit in UNITS):
+            raise Violation("reserves fit in the limit", f"{project_id} has {limits}: {by_site}")
 
-        def listed() -> list[dict[str, Any]]:
-            return self._insist(partial(admin.get, url), 200).json["reserves"]
-
-        self.eventually("a reserve is held", lambda: [r for r in listed() if not r["is_held"]])
-        for reserve in listed():
-            key = reserve_key(tenant.project_id, reserve["site"])
-            possible = self._records.limits.possible(key, self._world.now)
-            if {unit: reserve[unit] for unit in UNITS} not in possible:
-                raise Violation("an acknowledged limit is in force", f"{reserve}, not {possible}")
-            self._records.limits.sent(key, dict.fromkeys(UNITS, 0))
-            self._insist(partial(admin.delete, f"{url}/{reserve['site']}"), 204, 404)
-
-    def _most_servers(self, tenant: Client) -> int:
-        """By the limits that the API shows, which an admin must have set."""
+    def _limits(self, tenant: Client) -> dict[str, int]:
         url = f"{COMPUTE}/os-quota-sets/{tenant.project_id}"
         shown = self._insist(partial(self._fleet.admin.get, url), 200).json["quota_set"]
-        limits = {unit: shown[unit] for unit in UNITS}
-        possible = self._records.limits.possible(tenant.project_id, self._world.now)
-        if limits not in possible:
-            raise Violation("an acknowledged limit is in force", f"{limits} is not in {possible}")
+        return {unit: shown[unit] for unit in UNITS}
+
+    def _reserves(self, tenant: Client) -> list[dict[str, Any]]:
+        url = f"/fleet/v1/quotas/{tenant.project_id}/reserves"
+        return self._insist(partial(self._fleet.admin.get, url), 200).json["reserves"]
+
+    def _end_reserves(self, tenant: Client) -> None:
+        """Each must first be held."""
+        listed = partial(self._reserves, tenant)
+        self.eventually("a reserve is held", lambda: [r for r in listed() if not r["is_held"]])
+        for site in (reserve["site"] for reserve in listed()):
+            url = f"/fleet/v1/quotas/{tenant.project_id}/reserves/{site}"
+            self._records.limits.sent(reserve_key(tenant.project_id, site), dict.fromkeys(UNITS, 0))
+            self._insist(partial(self._fleet.admin.delete, url), 204, 404)
+
+    def _most_servers(self, tenant: Client) -> int:
+        limits = self._limits(tenant)
         each = amounts(Size(1, 1, RAM_MB_PER_CORE))
         return min(limit // each[unit] for unit, limit in limits.items() if limit != -1)
 

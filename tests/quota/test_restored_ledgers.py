@@ -9,6 +9,8 @@ from skerry.models.size import Size
 from skerry.monitoring.reserves import Reserves, atlas_of
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
 from tests.quota.probes import FAR, HUB, NEAR, SETTLE_S, fill, settle_at
+from tests.quota.test_repair import give_up_sites
+from tests.quota.test_reserves import reserved
 from tests.quota.test_restored_projects import REGION, by_restore, either_way, tenant_homed_in
 from tests.recovery.lost_deposits import deposits, only_if_lost  # noqa: F401
 
@@ -49,6 +51,22 @@ def test_a_reserve_deleted_since_the_backup_stays_deleted(fleet, prepare):
     go_back()
     fleet.world.run_for(SETTLE_S)
     assert len(fill(tenant, NEAR)) == 10
+
+
+@pytest.mark.parametrize("saved", [{}, {NEAR: 2}, {FAR: 1}], ids=["none", "elsewhere", "smaller"])
+def test_reserves_go_back_with_the_limit_if_the_sites_are_given_up(make_fleet, saved):
+    fleet = make_fleet(sites=10, regions=1, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
+    give_up_sites(fleet)
+    tenant = fleet.new_tenant("edge", cores=4)
+    for site, cores in saved.items():
+        reserve(tenant, site, cores)
+    go_back = by_restore(fleet, REGION)
+    fleet.admin.set_limits(tenant.project_id, cores=10).expect(200)
+    reserve(tenant, FAR, 6)
+    go_back()
+    fleet.world.run_for(15)
+    assert reserved(tenant) == {site: (cores, True) for site, cores in saved.items()}
+    assert len(fill(tenant, HUB)) == 4 - sum(saved.values())
 
 
 def restored_with_a_site_cut(fleet, cores):

@@ -77,12 +77,17 @@ def read_ledger(reader: Reader, project_id: str) -> Ledger:
 
 
 def _as_recorded(reader: Reader, ledger: Ledger) -> Ledger:
-    """The directory has taken its later changes back from the other groups."""
+    """The directory has taken its later changes back from the other groups.
+
+    What it has not found is undone, even if the trustees' copy has it. So a limit and its reserves
+    are always those of one moment.
+    """
     project = reader.get(Project, ledger.project_id)
     if project and project.limit is not None:
         ledger = replace(ledger, limit=project.limit)
-    if project and project.reserves_era > ledger.era.number:
-        ledger = replace(ledger, reserves=dict(project.reserves))
+    if project and (ledger.awaits_record or project.reserves_era > ledger.era.number):
+        kept = {site: size for site, size in project.reserves if site not in ledger.era.retired}
+        ledger = replace(ledger, reserves=kept)
     return ledger
 
 
