@@ -150,6 +150,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [API workers](design/api-workers.md)
 - [A follower's writes in batches](design/batches.md)
 - [Agents' exchanges through followers](design/couriers.md)
+- [Prepared writes](design/prepared-writes.md)
 - [A large store that does not stall](design/large-store.md)
 - [A cheaper leader](design/cheaper-leader.md)
 - [A cheaper path for a request](design/request-path.md)

@@ -57,6 +57,8 @@ version. The leader hands each write to the same `submit` as before, in its own 
 
 ## What is left
 
+[Prepared writes](prepared-writes.md) have since been built.
+
 The profile is flat, and half of it is transactions' bodies and their frame. The largest single function, `Reads.get`, has
 5%. The search for a spare address took 2% in two profiles, and is now skipped when that table is empty. Only moving the
 bodies to workers can halve the rest. A prepared transaction can travel as one more field of `Batched`, and a write that

@@ -24,6 +24,7 @@ from skerry.store.prepared import rehearsal
 from skerry.store.requests import FORWARD_BATCH
 from skerry.store.routing import RoutingStore
 from tests.compute.sites import HOST_1
+from tests.compute.test_real_hosts import SOUND, real_image, set_drivers
 
 TOKENS = "/identity/v3/auth/tokens"
 
@@ -301,3 +302,12 @@ def test_scripts_are_still_taken_when_every_host_is_past_that_cap(make_site):
     site = make_site(workers=1, hosts=4, host_vcpus=64, boot_ms=60_000)
     launch_steadily(site, 200)
     assert counts(site)["prepared_writes"] > 160
+
+
+def test_the_life_of_a_real_guest_writes_the_same_too(compared, site):
+    set_drivers(site, SOUND, SOUND)
+    tenant, image = at_a_worker(site), real_image(site)
+    compared.clear()
+    server_id = tenant.boot(2, site.name, imageRef=image, networks="auto")
+    tenant.wait_for(deleted(tenant, server_id), "DELETED")
+    assert compared == {"same": 4}

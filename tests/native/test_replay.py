@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from itertools import islice
 
 import pytest
 from msgspec.msgpack import encode
@@ -102,3 +103,19 @@ def test_nothing_can_be_worked_out_from_a_blank():
     for derive in (lambda: now + 1, lambda: 9 - now, lambda: now / 1000, lambda: f"{now}"):
         with pytest.raises(NeedsLeader):
             derive()
+
+
+def test_a_scan_holds_exactly_if_the_leader_would_have_found_the_same():
+    chance, seen = random.Random(4), Counter()
+    keys = [b"a", b"b", b"b\0", b"c", b"c\0", b"cc", b"d", b"e"]
+    for _ in range(3000):
+        before = dict.fromkeys(chance.sample(keys, chance.randrange(5)), b"old")
+        changed = before | {chance.choice(keys): chance.choice((b"new", b""))}
+        after = {key: value for key, value in changed.items() if value}
+        span, count = (b"b", b"e", chance.random() < 0.5), chance.randrange(5)
+        tx = Rehearsal(Tables(before, 0), MARKS, chance)
+        found = list(islice(tx.scan(*span), count))
+        holds = found == list(islice(Tables(after, 0).scan(*span), count))
+        assert bool(outcome(replay, tx.script(b"", [], b"", b""), after)[0]) == holds
+        seen[holds] += 1
+    assert min(seen[True], seen[False]) > 500

@@ -14,6 +14,7 @@ RELEASE = VERSION.encode()
 MARK_SECRET_BYTES = 11
 # A longer one would cost the leader more to read than it saves.
 MAX_SCRIPT_BYTES = 16 << 10
+MOST_ROWS_A_SCAN = 4
 # MessagePack encodes an earlier time in fewer bytes.
 EARLIEST_MS = 1 << 32
 
@@ -56,10 +57,17 @@ class Rehearsal:
     def scan(
         self, start: bytes, end: bytes, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
-        if next(self._view.scan(start, end), None) or any(start <= k < end for k in self.writes):
-            raise NeedsLeader("a scan that finds something")
+        """As far as it is followed, it is so many reads with empty ranges between them."""
+        if any(start <= key < end for key in self.writes):
+            raise NeedsLeader("a scan of its own writes")
+        for passed, (key, value) in enumerate(self._view.scan(start, end, reverse)):
+            if passed == MOST_ROWS_A_SCAN:
+                raise NeedsLeader("a long scan")
+            self._empty_ranges.append((key + b"\0", end) if reverse else (start, key))
+            start, end = (start, key) if reverse else (key + b"\0", end)
+            self.reads[key] = value
+            yield key, value
         self._empty_ranges.append((start, end))
-        return iter(())
 
     def count(self, start: bytes, end: bytes) -> int:
         return len(list(self.scan(start, end)))

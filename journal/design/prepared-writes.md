@@ -1,0 +1,78 @@
+# Prepared writes
+
+A busy site rehearses launches, deletes and agents' reports on copies of its state. Its leader checks each rehearsal's
+script in C, adds its counters and stamps it. By itself that took 21% off the leader's CPU for a server's life in the
+simulator. The targets of 180 µs a life and 3,000 launches a second are **not met**.
+[The manual](../../docs/internals/prepared-writes.md) says how it works.
+
+## The problem
+
+After [batches](batches.md), transactions' bodies and their frame were 37 to 50% of the leader, and no function had over
+5%. Three rounds of tuning had not moved a site's limit. Plain optimistic transactions would not do: in a real log, 26 to
+40% of launches conflicted on quota rights.
+
+## The design, and the options at each point
+
+| Question | Chosen | Others |
+|---|---|---|
+| What runs on the copy | The usual code, given stand-ins for tokens, quota and the record of deletions. A quiet site's code has no new branch. | The prototype had `if preparing` in nine places. |
+| A host's use | A tally: the row's bytes with holes for its revision and counters, and an amount and a ceiling for each. C knows nothing of hosts. | Comparing the whole row would doubt about one script in five at 3,000 a second, by estimate. |
+| Quota | The leader calls the usual `spend` and `release`. | They are 9% of the leader. A tally might save half of that, as the leader must still note each launch for its advice. It would state the quota rule twice, and each payment would doubt scripts. Not built. |
+| Time and revision | Blanks: integers that record what they are compared with, and refuse arithmetic. The rehearsal finds their places, and the leader fills those in. | The rehearser's own clock would reorder ids and mislead polls. Replacing bytes at the leader would let a client's text be changed. |
+| A revision's width | The shortest, so a value travels in pieces. | Nine bytes could be patched in place. But listings compare a stored row's hash with that of the same row encoded again. |
+| Log entries | One for each client's write, as before. | One for a batch would give two keys one revision, and two requests one id. |
+| Reports | They still come to the leader, which hands them out in batches and keeps its sessions. | Sessions at followers need [a protocol for unsent boots](couriers.md). |
+
+| Danger | How it is met |
+|---|---|
+| Request ids, deadlines | A script is one more field of a request, which keeps its id, deadline and outcome. A doubt is settled in the same transaction. |
+| Reads | A rehearsal answers nobody and leaves its copy unchanged. |
+| Restore, vouch | The script has `restored_at`, and the least revision that it may get. |
+| Groups, moves, launches of several | The stand-in for the scheduler makes no plan, so they run at the leader. |
+| Keys | Each has its own revision, and the leader checks that it is still absent. |
+| Polls | Every stored time is the leader's, and so is the time in an id. |
+| Dead and failing hosts | The leader checks the proposed host's standing. A host that failed its last boot is never proposed. |
+| Trust | No call that an agent or another site may make has a place for a script. |
+| Upgrade | A script names its release. A node of 0.6.0 refuses both new calls, and is left alone for 2 s. |
+
+## Each step by itself
+
+These are µs of the leader for a life, from `python -m benchmarks.lives --per-s 1500 --seconds 2`. It has no TLS and no
+reads. The versions ran at once on one core of a crowded machine, three times.
+
+| Version | Runs | Gain by itself |
+|---|---|---|
+| Before | 625, 658, 575 | |
+| Scripts, replayed in Python | 530, 566, 559 | 11% |
+| Replayed in C | 475, 500, 484 | 12% |
+
+Guests that take time to boot changed that. With 64 hosts and `--per-s 800 --seconds 4 --boot-ms 1800 --life-s 2`:
+
+| Version | Runs | Launch p99, ms |
+|---|---|---|
+| Before | 796, 798, 831 | 31, 26, 27 |
+| Scripts, taken only for a host with under 8 boots under way | 829, 839, 909 | 63, 59, 116 |
+| Also for a host within about twice the boots of the leader's own last choice | 651, 663, 697 | 19, 23, 24 |
+
+Taking a follower's batch in one step, with no future or context for each write, went from 476 µs to 442 in a sampled
+profile at 3,000 a second. Those are single runs at different times, so the gain is no larger than their noise.
+
+## What failed, and wrong guesses
+
+- I expected the replay in Python to remove most of the bodies' cost. Its checks and sums cost two thirds of what they
+  replaced. That version is now the tests' reference, `tests/native/plain_replay.py`.
+- The first rule for a proposed host passed every test and benchmark, as fake guests boot at once. It would have doubted
+  nearly every launch at a real site.
+- Reports were first rehearsed in the followers' own processes. At 1,200 launches a second that took a seventh of each
+  one's core, and they would have been the next to fill.
+- A parked launch at first replayed its script again, and so did not say that it had waited for rights.
+- Applying was in C already, and what is left around it is small. Three other changes showed no gain and were dropped:
+
+| Change | Without, µs | With |
+|---|---|---|
+| Prefetching in the index's search: one insert among 1.5 million keys | 2.95, 3.17 | 3.33, 2.75 |
+| Looking a user up once for a batch of receipts: for a life | 17.7 | 17.7 |
+| Putting the stored row into a keepsake, and not encoding it again: for a life | 21.9 | 20.9 |
+
+- The simulator's storms catch a replay without its reads, at seed 12. They did not catch a sum without its ceiling in two
+  minutes, as their launches seldom race for a host's last room. A test of its own covers that.
