@@ -15,7 +15,7 @@ After [batches](batches.md), transactions' bodies and their frame were 37 to 50%
 
 | Question | Chosen | Others |
 |---|---|---|
-| What runs on the copy | The usual code, given stand-ins for tokens, quota and the record of deletions. A quiet site's code has no new branch. | The prototype had `if preparing` in nine places. |
+| What runs on the copy | The usual code, given stand-ins for tokens, quota and the record of deletions. A quiet site's code has no new branch. | The prototype had `if preparing` in eight places. |
 | A host's use | A tally: the row's bytes with holes for its revision and counters, and an amount and a ceiling for each. C knows nothing of hosts. | Comparing the whole row would doubt about one script in five at 3,000 a second, by estimate. |
 | Quota | The leader calls the usual `spend` and `release`. | They are 9% of the leader. A tally might save half of that, as the leader must still note each launch for its advice. It would state the quota rule twice, and each payment would doubt scripts. Not built. |
 | Time and revision | Blanks: integers that record what they are compared with, and refuse arithmetic. The rehearsal finds their places, and the leader fills those in. | The rehearser's own clock would reorder ids and mislead polls. Replacing bytes at the leader would let a client's text be changed. |
@@ -59,12 +59,15 @@ profile at 3,000 a second. Those are single runs at different times, so the gain
 
 ## What failed, and wrong guesses
 
-- I expected the replay in Python to remove most of the bodies' cost. Its checks and sums cost two thirds of what they
+- I expected the replay in Python to remove most of the bodies' cost. Its checks and sums cost over half of what they
   replaced. That version is now the tests' reference, `tests/native/plain_replay.py`.
 - The first rule for a proposed host passed every test and benchmark, as fake guests boot at once. It would have doubted
   nearly every launch at a real site.
 - Reports were first rehearsed in the followers' own processes. At 1,200 launches a second that took a seventh of each
   one's core, and they would have been the next to fill.
+- A stale copy gave a wrong 409 before this was released. A keyed launch that names no site catches a lack of
+  room and stores it, so that refusal became a script, and the search for a host is not among a script's checked reads.
+  A refusal from that search now ends the rehearsal.
 - A parked launch at first replayed its script again, and so did not say that it had waited for rights.
 - Applying was in C already, and what is left around it is small. Three other changes showed no gain and were dropped:
 

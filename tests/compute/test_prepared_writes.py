@@ -65,7 +65,7 @@ def counts(site):
 def overtaken(site, monkeypatch):
     """Begins a call at a worker, and does something else between its rehearsal and its replay."""
 
-    def run(begin, meanwhile):
+    def run(begin, meanwhile, needs_script=True):
         scripts, usual = [], Preparer._rehearse
 
         def rehearse(*arguments):
@@ -75,7 +75,7 @@ def overtaken(site, monkeypatch):
         monkeypatch.setattr(Preparer, "_rehearse", rehearse)
         call, node = begin(at_a_worker(site)), site.fleet.followers(site.name)[0]
         site.world.run_until(lambda: scripts)
-        assert scripts[0]
+        assert scripts[0] or not needs_script
         node.pause()
         meanwhile(site.tenant.through(leader_of(site)))
         assert not call.done
@@ -311,3 +311,11 @@ def test_the_life_of_a_real_guest_writes_the_same_too(compared, site):
     server_id = tenant.boot(2, site.name, imageRef=image, networks="auto")
     tenant.wait_for(deleted(tenant, server_id), "DELETED")
     assert compared == {"same": 4}
+
+
+def test_an_attempt_is_not_declined_for_a_lack_of_room_that_only_a_copy_saw(site, overtaken):
+    def make_room(tenant):
+        tenant.wait_for(deleted(tenant, full[0]), "DELETED")
+
+    full = [site.tenant.boot(16) for _ in range(2)]
+    overtaken(lambda tenant: tenant.begin_launch(16, key="once"), make_room, False).expect(202)

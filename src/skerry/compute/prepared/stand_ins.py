@@ -17,6 +17,7 @@ from skerry.models.deletions import Deletion
 from skerry.models.hosts import Host
 from skerry.models.servers import Shape
 from skerry.models.size import Size
+from skerry.runtime.errors import Refused
 
 
 class Rest(msgspec.Struct, array_like=True, gc=False):
@@ -67,8 +68,14 @@ class Proposer(Scheduler):
         return host
 
     def _new_round(self, reader: Reader, need: Need, shape: Shape) -> list[tuple[Handicap, str]]:
-        """A round is only a hint, so what it read need not hold."""
-        return super()._new_round(self._homes.local, need, shape)
+        """A round is only a hint, so its reads are not checked, and nothing else may rest on them.
+
+        That goes for its refusal too, which a transaction could catch and store.
+        """
+        try:
+            return super()._new_round(self._homes.local, need, shape)
+        except Refused:
+            raise NeedsLeader("no room, as far as this copy knows") from None
 
     def plan(self, *_: Any, **__: Any) -> NoReturn:
         raise NeedsLeader("groups, named hosts, pins, moves and launches of several")
