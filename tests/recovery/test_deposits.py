@@ -15,6 +15,7 @@ from tests.compute.test_groups import boot_member, site_of
 from tests.compute.test_placement import begin_member, new_group
 from tests.quota.probes import fill, remove
 from tests.quota.test_repair import give_up_sites
+from tests.quota.test_restored_ledgers import stall_feeds
 from tests.quota.test_restored_projects import (
     REGION,
     by_accepted_loss,
@@ -109,6 +110,34 @@ def test_new_keys_and_groups_go_on_and_a_cut_site_keeps_its_own(fleet, prepare):
     fleet.world.run_for(10)
     assert here.launch(key="old").expect(202).id == first
     assert site_of(here, boot_member(here, old)) == CUT
+
+
+def restore_with_a_slow_directory(fleet, go_back, monkeypatch):
+    fleet.world.run_for(2)
+    stall_feeds(fleet, monkeypatch, for_s=15)
+    go_back()
+    fleet.world.run_until(lambda: not DEPOSITS.is_pending(store_of(fleet, REGION)), 5)
+
+
+def test_a_group_that_it_has_yet_to_take_back_is_not_called_absent(fleet, monkeypatch):
+    go_back = by_restore(fleet, REGION)
+    group = new_group(fleet.tenant, "affinity")
+    restore_with_a_slow_directory(fleet, go_back, monkeypatch)
+    begin_member(fleet.tenant.at(OTHER), group).result().expect(503)
+
+
+def test_a_group_that_it_has_yet_to_take_back_keeps_its_site(fleet, monkeypatch):
+    here, there = fleet.tenant.at(OTHER), fleet.tenant.at(CUT)
+    old = new_group(fleet.tenant, "affinity")
+    go_back = by_restore(fleet, REGION)
+    # Pinning a group sweeps the pins that follow it.
+    while (new := new_group(fleet.tenant, "affinity")) < old:
+        pass
+    boot_member(there, new, availability_zone=CUT)
+    restore_with_a_slow_directory(fleet, go_back, monkeypatch)
+    boot_member(here, old)
+    fleet.world.run_for(25)
+    assert site_of(here, boot_member(here, new)) == CUT
 
 
 def test_a_rebooted_region_pays_while_another_is_lost(make_fleet):

@@ -22,6 +22,8 @@ from skerry.compute.server_groups.restored_members import MEMBERS, RestoredMembe
 from skerry.compute.site.host_admin import SETTINGS
 from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
+from skerry.directory.home import require_restored
+from skerry.directory.log import is_restoring
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import ServerGroup
 from skerry.models.hosts import Claim
@@ -84,6 +86,7 @@ def serve_pins(homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
         tenure.require_counted(homes, tx, ask.group_id)
         group = tx.get(ServerGroup, ask.group_id)
         if group is None or not tokens.check(ask.token).has("member", group.project_id):
+            require_restored(tx)
             raise Invalid(f"Server group {ask.group_id} could not be found.")
         PINS.require(tx)
         held = tx.get(AffinityPin, ask.group_id)
@@ -93,7 +96,8 @@ def serve_pins(homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
         if ask.only_looks:
             return "", 0
         for other in tx.query(AffinityPin).where(group_id__gt=ask.group_id).limit(SWEPT).all():
-            if not tx.row(ServerGroup, other.group_id):
+            # Pins come back from the trustees sooner than their groups come back from the sites.
+            if not (tx.row(ServerGroup, other.group_id) or is_restoring(tx)):
                 tx.delete(other)
         turn = held.turn + 1 if held else 0
         tx.put(AffinityPin(group_id=ask.group_id, site=ask.site, turn=turn))
