@@ -23,7 +23,7 @@ These are an index node's costs, from one run each. Lines and bytes are in thous
 | Split, with quiet sites dated in bulk, and saved sites taken in turn | 5,000 | the same | 598 | the same | the same | the same |
 
 The split alone did little for work at 5,000 sites, as nine updates in ten there only move a watermark, and every part needs those. Of the last step, about 40,000 lines came from the archive,
-which had looked at every site to choose one. A site pays for feeding three parts: its nodes' messages rose from 13 a second to 16.
+which had looked at every site to choose one. A site pays for feeding three parts: its nodes' messages rose from 13 a second to 16. Later changes, probably the wider spread of quota rights, made that 14 and 18, which just misses the target at 1,000 sites.
 
 ## The options
 

@@ -9,6 +9,8 @@ import random
 from contextlib import suppress
 from functools import partial
 
+from msgspec import Raw
+
 from simulation.world import Process, World
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
@@ -34,6 +36,9 @@ from skerry.listing.rounds import BOUND_S, ROUND_S, until_next
 from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import replace
 from skerry.models.servers import Server, ServerFlavor, new_id
+from skerry.net.channel import encode
+from skerry.net.posts import POST
+from skerry.net.routes import RELAY, Relayed
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity, Topology, group_of
 from skerry.runtime.errors import SkerryError, Unavailable
@@ -61,6 +66,7 @@ class Surroundings:
     async def _main(self, sites: list[Group], follows: list[str], process: Process) -> Rpc:
         rpc = Rpc(process.runtime, process.network, self._topology)
         rpc._dialer.kept = list
+        rpc.serve(RELAY, partial(_relay, rpc), any_node)
         if sites or process.name in self._keepers.indexes:
             process.runtime.spawn(self._publish(rpc, sites, follows), "publish generated rows")
         await rpc.listen(process.name.replace("/", ".") + ":1")
@@ -149,6 +155,11 @@ class Surroundings:
             created_at=at_ms,
             updated_at=at_ms,
         )
+
+
+async def _relay(rpc: Rpc, peer: Identity, call: Relayed) -> Raw:
+    """Most of its sites have no process, so it signs for their posts, as a generated site would."""
+    return Raw(encode(None)) if call.method == POST.name else await rpc._relay(peer, call)
 
 
 async def _provide_nothing(_peer: Identity, request: Provide) -> Provided:
