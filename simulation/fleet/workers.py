@@ -11,11 +11,11 @@ from skerry.net.topology import Identity
 from skerry.node.wiring import SiteNode
 from skerry.node.workers.pool import Pool
 from skerry.node.workers.worker import Worker
-from skerry.runtime.commons import Commons
+from skerry.runtime.commons import MAIL_BYTES, Commons
 
 MOST_WORKERS = 4
 # So little that a run fills it.
-COMMONS_BYTES = 512 << 10
+COMMONS_BYTES = MAIL_BYTES + (512 << 10)
 HEALTHY_DELAY_S = 0.0002
 DRAIN_STEP_S = 0.25
 

@@ -53,7 +53,9 @@ static PyObject *ring_append(Ring *ring, PyObject *object) {
     if (!read_bytes(object, &record)) return NULL;
     Ends *ends = ring->memory.buf;
     uint64_t size = record.size, end = ring->at + 8 + size;
-    STORE(ends->claimed, end), FENCE(RELEASE);
+    /* An earlier writer may have died with more than this claimed. */
+    if (end > LOAD(ends->claimed)) STORE(ends->claimed, end);
+    FENCE(RELEASE);
     if (8 + size <= ring->room)
         copy(ring, ring->at, &size, 8, true), copy(ring, ring->at + 8, record.data, size, true);
     STORE(ends->written, ring->at = end);

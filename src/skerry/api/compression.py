@@ -18,12 +18,18 @@ _LEVEL, _AS_GZIP = 1, 31
 def compress(request: Request, response: Response) -> None:
     headers = response.headers
     # A tag names one sequence of bytes (RFC 9110, 8.8.3.3).
-    if request.method in ("GET", "HEAD") and "ETag" not in headers:
+    if request.method in ("GET", "HEAD") and not (
+        "ETag" in headers or "Content-Encoding" in headers
+    ):
         varies = headers.get("Vary")
         headers["Vary"] = f"{varies}, Accept-Encoding" if varies else "Accept-Encoding"
-        if _accepts_gzip(request.headers.get("accept-encoding", "")[:256]):
+        if is_accepted(request):
             headers["Content-Encoding"] = "gzip"
             response.body = isal_zlib.compress(response.body, _LEVEL, _AS_GZIP)
+
+
+def is_accepted(request: Request) -> bool:
+    return _accepts_gzip(request.headers.get("accept-encoding", "")[:256])
 
 
 @lru_cache

@@ -90,6 +90,10 @@ class Charges:
             self.seen.clear()
         self.seen[project_id] = None
 
+    def is_dear(self, project_id: str, share: float) -> bool:
+        """Whether it is paced, or has lately taken more than that share of the core."""
+        return project_id in self.paced or self._shares.get(project_id, 0.0) > share
+
     def note_leader(self, leader: str | None) -> None:
         if leader and leader != self._leader:
             if self._leader:

@@ -5,7 +5,7 @@ Nothing here is stored or leaves the machine, and a worker of another version is
 
 from msgspec import Raw, Struct
 
-from skerry.api.messages import Response
+from skerry.api.messages import Request, Response
 from skerry.listing.endpoint.forwarded import Note
 from skerry.monitoring.audit.shelves import Series
 from skerry.monitoring.metrics import Counted
@@ -14,6 +14,12 @@ from skerry.net.topology import Group, Identity
 from skerry.runtime.errands import Asker
 from skerry.runtime.errors import PackedError
 from skerry.store.lending import Piece
+
+SentRequest = tuple[str, str, str, dict[str, str], bytes, str, str]
+
+
+def as_sent(r: Request) -> SentRequest:
+    return r.method, r.path, r.query, r.headers, r.body, r.base_url, r.id
 
 
 class _Message(Struct, array_like=True, tag=True, gc=False):
@@ -81,7 +87,7 @@ class Handle(_Message):
 
     number: int
     began_at: float
-    request: tuple[str, str, str, dict[str, str], bytes, str, str]
+    request: SentRequest
 
 
 class Audited(_Message):
@@ -178,11 +184,29 @@ class Shed(_Message):
     connections: int
 
 
+class Crew(_Message):
+    """This worker's desk, and those of all that now refer lists to each other."""
+
+    desk: int
+    desks: list[int]
+
+
 class Leave(_Message):
     is_hurried: bool
 
 
 ToNode = Noted | Follow | Write | Read | Call | CallGroup | Handle | Audited | Report
 ToWorker = (
-    Noted | Welcome | Lent | Answer | Handled | Mapped | Told | AuditIn | RollCall | Shed | Leave
+    Noted
+    | Welcome
+    | Lent
+    | Answer
+    | Handled
+    | Mapped
+    | Told
+    | AuditIn
+    | RollCall
+    | Shed
+    | Crew
+    | Leave
 )

@@ -22,7 +22,7 @@ from skerry.node.workers.herald import Herald
 from skerry.node.workers.seat import Child, Seat, condition_of
 from skerry.node.workers.worker import WORKERS_PATHS, Door
 from skerry.runtime.charges import ROOM_SHARED
-from skerry.runtime.commons import Commons
+from skerry.runtime.commons import DESKS, Commons
 from skerry.runtime.workers import Workers
 from skerry.store.lending import Lender
 from skerry.store.replica import Replica
@@ -137,7 +137,8 @@ class Pool:
         if (span_s := now - self._glanced[0]) >= SURGE_S:
             share, self._glanced = (cpu_s - self._glanced[1]) / span_s, (now, cpu_s)
             connections = self._door.count_active()
-            if not self.wanted and share > SURGE_SHARE and connections >= SURGE_CONNECTIONS:
+            is_alone = not any(seat.is_ready for seat in self.seats)
+            if is_alone and share > SURGE_SHARE and connections >= SURGE_CONNECTIONS:
                 self._call_for(connections // CONNECTIONS_A_WORKER)
         if (span_s := now - self._looked[0]) >= REVIEW_EVERY_S:
             share, self._looked = (cpu_s - self._looked[1]) / span_s, (now, cpu_s)
@@ -146,8 +147,9 @@ class Pool:
         self._relieve()
 
     def _call_for(self, count: int) -> None:
-        self.want(count)
-        if self.wanted:
+        before = self.wanted
+        self.want(max(count, before))
+        if self.wanted and not before:
             self._node.homes.rpc.admission.expect_relief()
 
     async def _review_while_needed(self) -> None:
@@ -159,7 +161,9 @@ class Pool:
             self._relieve()
             self._spread(serving)
             await self._staff()
-            self._post(sum(seat.waits_per_s for seat in serving) >= self.posting_waits_per_s)
+            is_very_busy = sum(seat.waits_per_s for seat in serving) >= self.posting_waits_per_s
+            self._post(is_very_busy)
+            self._share_projects(is_very_busy)
             if self._now() - tuned_at > HUGE_PAGES_EVERY_S:
                 tuned_at = self._now()
                 self._runtime.spawn(self._tune(), "use huge pages")
@@ -239,6 +243,17 @@ class Pool:
     def _post(self, is_wanted: bool) -> None:
         if self._herald:
             self._herald.want(is_wanted)
+
+    def _share_projects(self, is_wanted: bool) -> None:
+        """A worker keeps its desk until it has ended, as a mailbox can have only one writer."""
+        crew = [s for s in self.seats if is_wanted and s.takes_clients and s.silent_reviews <= 1]
+        free = sorted(set(range(DESKS)) - {seat.desk for seat in self.seats})
+        for seat, desk in zip((s for s in crew if s.desk is None), free, strict=False):
+            seat.desk = desk
+        desks = [seat.desk for seat in crew if seat.desk is not None]
+        for seat in self.seats:
+            if seat.desk is not None:
+                seat.line.send(messages.Crew(seat.desk, desks if len(desks) > 1 else []))
 
     def _forget(self, seat: Seat) -> None:
         self.seats.remove(seat)

@@ -58,6 +58,7 @@ class Seat:
         # As last reported, with the connections that it has been given since.
         self.cpu_share, self.waits_per_s, self.connections = 0.0, 0.0, 0
         self.silent_reviews = 0
+        self.desk: int | None = None
         self._node, self._runtime = node, homes.runtime
         self._now, self._lender, self._place = homes.runtime.clock.monotonic, lender, Place()
         self._admission, self._paced = homes.rpc.admission, homes.runtime.charges.paced

@@ -26,6 +26,7 @@ from skerry.net.topology import Topology
 from skerry.node.wiring import start_worker_services
 from skerry.node.workers import messages
 from skerry.node.workers.line import Line, Pipe
+from skerry.node.workers.referrals import LISTS, Referrals
 from skerry.node.workers.relay import Questions, RelayedRpc, RelayedStore
 from skerry.node.workers.replica import BorrowedReplica
 from skerry.runtime import Runtime
@@ -75,10 +76,12 @@ class Worker:
         runtime.charges.is_short_handed = lambda: self._is_short_handed
         self._line = line = Line(runtime.clock, pipe, PACE_S)
         assert runtime.commons is not None
+        self._commons = runtime.commons
         self._replica = BorrowedReplica(runtime, line, runtime.commons.board, self._note)
         self._questions = Questions(runtime.clock, line)
         self._welcome: asyncio.Future[messages.Welcome] = asyncio.get_running_loop().create_future()
         self._door: Door | None = None
+        self._referrals: Referrals | None = None
         self._early: list[messages.ToWorker] = []
         self._passed_on: dict[int, tuple[float, Request, Respond]] = {}
         self._have_noted: set[str] = set()
@@ -96,7 +99,7 @@ class Worker:
         rpc = RelayedRpc(self._runtime, welcome.identity, Topology(welcome.groups), self._questions)
         store = RelayedStore(self._replica, self._questions)
         self.services, self.api = start_worker_services(Homes(rpc, store, is_worker=True))
-        self.api.usual_way = self._serve_once_level
+        self.api.usual_way = self._refer_or_serve
         self.api.may_glance = lambda: self._replica.has_standing
         self.services.listing.forwarded.on_added = self._share_note
         self.services.monitoring.trail.hand_on = self._share_entry
@@ -122,6 +125,13 @@ class Worker:
         if is_hurried not in self._leaves:
             self._leaves.add(is_hurried)
             self._runtime.spawn(drain_and_end(), "leave")
+
+    def _refer_or_serve(self, request: Request, respond: Respond, began_at: float) -> None:
+        if self._referrals and request.method == "GET" and request.path in LISTS:
+            project_id = not request.body and self.api.project_of(request.headers)
+            if project_id and self._referrals.refer(project_id, request, respond, began_at):
+                return
+        self._serve_once_level(request, respond, began_at)
 
     def _serve_once_level(self, request: Request, respond: Respond, began_at: float) -> None:
         if request.path.startswith(WORKERS_PATHS):
@@ -153,11 +163,9 @@ class Worker:
             respond(response)
 
     def _pass_on(self, request: Request, respond: Respond, began_at: float) -> None:
-        r = request
         self._passed_count += 1
         self._passed_on[self._passed_count] = began_at + TIMEOUT_S + GRACE_S, request, respond
-        sent = r.method, r.path, r.query, r.headers, r.body, r.base_url, r.id
-        self._line.send(messages.Handle(self._passed_count, began_at, sent))
+        self._line.send(messages.Handle(self._passed_count, began_at, messages.as_sent(request)))
 
     def _pass_back(
         self,
@@ -216,6 +224,11 @@ class Worker:
                 self.services.homes.topology.put(group)
             case messages.Told(count):
                 self._replica.board.heard = count
+            case messages.Crew(desk, desks):
+                self._referrals = self._referrals or Referrals(
+                    self._runtime, self._commons, desk, self._serve_once_level
+                )
+                self._referrals.join(desks)
             case messages.AuditIn(directory):
                 self.services.monitoring.trail.keep_in(Path(directory))
             case messages.RollCall(number):
