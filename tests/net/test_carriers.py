@@ -7,6 +7,7 @@ from skerry.net.mesh import Mesh
 from skerry.net.rpc import HEDGE_AFTER_S
 from skerry.net.topology import Identity
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.runtime.strain import Strain
 from tests.net.sweep import sweep
 from tests.net.test_routes import WHO, start_nodes
 from tests.store.test_replication import starve
@@ -163,3 +164,11 @@ def test_a_slow_relay_that_is_the_only_way_refuses_no_call(world, nodes):
     assert nodes[slow].runtime.strain.shed_share
     for call in [begin(nodes) for _ in range(40)]:
         call.result()
+
+
+def test_a_late_process_sends_its_hedge_past_a_silent_hub_and_adds_no_attempt(nodes, monkeypatch):
+    monkeypatch.setattr(Strain, "was_late_lately", True)
+    monkeypatch.setattr(dialer.Dialer, "health", lambda *_: dialer.Health.SOUND)
+    nodes["r/1"].pause()
+    assert time_a_call(nodes) < 2
+    assert sum(nodes[hub].runtime.counts["calls_relayed"] for hub in HUBS) == 1

@@ -138,15 +138,16 @@ class GroupCall(Generic[Reply]):
         return self._has_permit
 
     def _shun_silent_carriers(self, now: float) -> bool:
+        """A late process does so too. With no permit, that moves its next attempt and adds none."""
+        patience_s = DOUBT_S / 2 + HEDGE_STRETCH * self._runtime.strain.late_s
         for call in self._running:
             waited_s = now - self.attempts[call]
             silence_s = min(waited_s, DOUBT_S) / 2
             if (
                 call.is_carried
                 and call.next_hop not in self._shunned
-                and (self._has_permit or waited_s >= DOUBT_S / 2)
+                and (self._has_permit or waited_s >= patience_s)
                 and not any(channel.has_spoken_within(silence_s) for channel in call.channels)
-                and not self._runtime.strain.was_late_lately
             ):
                 self._shun(call, may_try_again=self._permit())
         return bool(self._shunned) and self._has_permit
