@@ -42,6 +42,7 @@ cut_option = click.option(
     default=[STATED],
     help="Which load. Repeat it to run kinds of the family side by side.",
 )
+@click.option("--tools", is_flag=True, help="Add real tools' look-ups, groups, networks and ports.")
 @click.option("--seconds", type=Between(1, 86400), default=60, help="Length of the timing.")
 @click.option("--warmup", "warmup_s", type=Between(0, 3600), default=20, help="Untimed, first.")
 @click.option("--load", type=Between(0.01, 2000), default=1, help="Times the peak's rates.")
@@ -88,6 +89,8 @@ def bench(
     plan = Plan(random.randrange(1_000_000) if seed is None else seed, **options)
     if len(set(plan.kinds)) < len(plan.kinds) or (STATED in plan.kinds and len(plan.kinds) > 1):
         raise click.UsageError("Give each --kind once. The stated load runs alone.")
+    if plan.tools and STATED not in plan.kinds:
+        raise click.UsageError("--tools goes only with the stated load.")
     if combine != bool(files):
         raise click.UsageError("--combine and files go together.")
     if plan.part >= plan.parts or (plan.parts > 1 and None in (seed, plan.start_at)):

@@ -84,7 +84,14 @@ class Calls:
         self._fleet, self._workload, self._random = fleet, workload, random
 
     async def launch(
-        self, books: Books, site: int, size: Amount, entry: int, due: float, burst: Burst = LONE
+        self,
+        books: Books,
+        site: int,
+        size: Amount,
+        entry: int,
+        due: float,
+        burst: Burst = LONE,
+        more_fields: dict[str, object] | None = None,
     ) -> Vm | None:
         name = f"{books.tenant.prefix}{self._random.getrandbits(48):012x}"
         server = {
@@ -93,6 +100,7 @@ class Calls:
             "imageRef": IMAGE_ID,
             "availability_zone": self._fleet.sites[site]["name"],
             "networks": "auto",
+            **(more_fields or {}),
         }
         freed_before, sent_at, vm = books.ask(size), now(), None
         is_only_site = books.sites_used == {site}
@@ -139,6 +147,28 @@ class Calls:
             company = ALONE if burst == LONE else IN_BURST
             self._time(f"{FAR_LAUNCH_LESS_WAIT}, {company.strip()}", due, beyond_ms)
         return vm
+
+    async def expect(
+        self,
+        series: str,
+        books: Books,
+        entry: int,
+        method: str,
+        path: str,
+        status: int,
+        body: object = None,
+    ) -> Answer | None:
+        """Send any other call. None if it failed."""
+        due = now()
+        answer = await self._fleet.call(entry, method, path, books.token, body)
+        self.time_since(series, due)
+        if answer.status == status:
+            return answer
+        self._failed(series, answer, due)
+        return None
+
+    def time_since(self, series: str, due: float) -> None:
+        self._time(series, due, (now() - due) * 1000)
 
     async def see_active(self, books: Books, vm: Vm, due: float) -> None:
         if await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):

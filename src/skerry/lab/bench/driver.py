@@ -17,7 +17,7 @@ from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
 from skerry.lab.bench.headlines import keep_apart
 from skerry.lab.bench.running import Running
-from skerry.lab.bench.traces import Amount, Life
+from skerry.lab.bench.traces import LONE, Amount, Life
 from skerry.lab.bench.workload import Launch, Tenant, Workload, pick
 from skerry.runtime.errors import Unavailable
 
@@ -74,10 +74,9 @@ class Driver:
     async def fill(self) -> None:
         async def launch(wanted: tuple[Books, Life]) -> None:
             books, (_, dies_s, site, cores, ram_mb, _) = wanted
+            size, fields = Amount(1, cores, ram_mb), self._more_fields(books)
             for _ in range(FILL_ATTEMPTS):
-                if vm := await self.calls.launch(
-                    books, site, Amount(1, cores, ram_mb), site, now()
-                ):
+                if vm := await self.calls.launch(books, site, size, site, now(), LONE, fields):
                     books.base.append(vm)
                     if dies_s < NEVER:
                         self._passing.append((books, vm, dies_s))
@@ -156,6 +155,10 @@ class Driver:
         everything = [(books, vm_id) for books in self._books.values() for vm_id in books.listed]
         await for_each(everything, delete, self._lanes)
 
+    def _more_fields(self, books: Books) -> dict[str, Any]:
+        """For the launch of a long-lived VM."""
+        return {}
+
     def _connecting_ahead(self, launches: Iterator[Launch]) -> Iterator[tuple[Launch, int]]:
         """Each with the site at which it enters."""
         coming: deque[tuple[Launch, int]] = deque()
@@ -188,10 +191,13 @@ class Driver:
         books, size = self._books[launch.tenant], Amount(1, launch.cores, launch.ram_mb)
         vm = await self.calls.launch(books, launch.site, size, entry, due, launch.burst)
         if vm:
-            books.recent.append(vm)
-            if follow:
-                await self.calls.see_active(books, vm, due)
-            await self._end(books, vm, due + launch.life_s, follow)
+            await self._follow(books, vm, due, launch.life_s, follow)
+
+    async def _follow(self, books: Books, vm: Vm, due: float, life_s: float, polls: bool) -> None:
+        books.recent.append(vm)
+        if polls:
+            await self.calls.see_active(books, vm, due)
+        await self._end(books, vm, due + life_s, polls)
 
     async def _end(self, books: Books, vm: Vm, due: float, follow: bool) -> None:
         if due < self.calls.timed_until:

@@ -18,6 +18,7 @@ from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
 from skerry.lab.bench.full_hosts import choose_hosts, empty_hosts, fill_hosts
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.shares import Shares, divide, spread
+from skerry.lab.bench.tools import ToolsDriver
 from skerry.lab.bench.traced import check_room, trace_workload
 from skerry.lab.bench.workload import (
     FULLNESS,
@@ -60,6 +61,8 @@ class Plan:
     start_at: float | None = None
     # The stated load alone, or kinds of the family side by side, each with tenants of its own.
     kinds: tuple[str, ...] = (STATED,)
+    # The stated load as real tools send it.
+    tools: bool = False
     keys: Keys = "half"
     # Without the further site that is cut, and the one that is not built.
     whole: bool = False
@@ -84,7 +87,7 @@ def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> R
     spared = leaders_of(directory) if plan.spare_leaders else []
     shares = Shares(
         [
-            Driver(
+            (ToolsDriver if plan.tools else Driver)(
                 Fleet(directory, spared),
                 workload,
                 own,

@@ -1,0 +1,113 @@
+"""The stated load as real tools send it, with their look-ups, groups, networks and ports.
+
+A deployment is a lone launch or a burst. It makes its calls in turn, and a launch is due once they
+have ended. So the time from its first call is reported too.
+"""
+
+import asyncio
+from typing import Any
+
+from skerry.lab.bench.accounts import flavor_id
+from skerry.lab.bench.books import Books
+from skerry.lab.bench.calls import now
+from skerry.lab.bench.driver import Driver
+from skerry.lab.bench.fleet import for_each
+from skerry.lab.bench.traces import Amount
+from skerry.lab.bench.workload import Launch
+from skerry.lab.catalog import IMAGES
+
+NETWORK = "/network/v2.0"
+LOGIN_SHARE, PORT_SHARE, OWN_NETWORK_SHARE = 0.1, 0.25, 0.5
+# The `openstack` command and its SDK were traced, and take about this long between calls.
+AFTER_LOGIN_S, BETWEEN_CALLS_S = 0.01, 0.004
+DEPLOYMENT = "launch at its own site, from its tool's first call"
+
+# What a launch says of its security groups and networks.
+Wiring = dict[str, Any]
+
+
+class ToolsDriver(Driver):
+    async def create_tenants(self) -> None:
+        async def furnish(books: Books) -> None:
+            async def make(kind: str, **fields: object) -> str:
+                path, site = f"{NETWORK}/{kind.replace('_', '-')}s", books.tenant.sites[0]
+                body = {kind: fields}
+                made = await self._fleet.insist(site, "POST", path, books.token, body, [201])
+                return str(made.json()[kind]["id"])
+
+            group = await make("security_group", name=f"{books.tenant.prefix}web")
+            rule = {"direction": "ingress", "protocol": "tcp", "remote_ip_prefix": "0.0.0.0/0"}
+            await make("security_group_rule", security_group_id=group, **rule)
+            network = await make("network", name=f"{books.tenant.prefix}inside")
+            await make("subnet", network_id=network, ip_version=4, cidr="172.16.0.0/12")
+            self._owned[books] = group, network
+
+        self._owned: dict[Books, tuple[str, str]] = {}
+        self._deployments: dict[float, asyncio.Task[list[Wiring]]] = {}
+        self._ports: dict[str, tuple[Books, int]] = {}
+        await super().create_tenants()
+        await for_each(self._books.values(), furnish, self._lanes)
+
+    async def clean_up(self) -> None:
+        await super().clean_up()
+        await for_each(list(self._ports), self._delete_port, self._lanes)
+
+    async def _live(self, launch: Launch, entry: int, due: float, follow: bool) -> None:
+        books, size = self._books[launch.tenant], Amount(1, launch.cores, launch.ram_mb)
+        if launch.at_s not in self._deployments:
+            preparing = self._prepare(books, launch, entry)
+            self._deployments[launch.at_s] = asyncio.create_task(preparing)
+        wiring = (wirings := await self._deployments[launch.at_s]).pop()
+        if not wirings:
+            del self._deployments[launch.at_s]
+        vm = await self.calls.launch(books, launch.site, size, entry, now(), launch.burst, wiring)
+        if vm:
+            if entry == launch.site:
+                self.calls.time_since(DEPLOYMENT, due)
+            await self._follow(books, vm, due, launch.life_s, follow)
+        port_id = wiring["networks"][0].get("port") if "networks" in wiring else None
+        if port_id and not (vm and vm.id in books.live):
+            await self._delete_port(port_id)
+
+    async def _prepare(self, books: Books, launch: Launch, entry: int) -> list[Wiring]:
+        access, image = self._access, next(iter(IMAGES))
+        if self._random.random() < LOGIN_SHARE:
+            project = f"{access.user}-{self._workload.kind}-{books.tenant.number}"
+            began_at = now()
+            await self._fleet.log_in(entry, access.user, access.password, project)
+            self.calls.time_since("login", began_at)
+            await asyncio.sleep(AFTER_LOGIN_S)
+        each = (self._wire(books, launch.site, entry) for _ in range(launch.burst.size))
+        wirings = await asyncio.gather(*each)
+        for path, status in (
+            (f"/image/v2/images/{image}", 404),  # A name is first tried as an id.
+            (f"/image/v2/images?name={image}", 200),
+            (f"/compute/v2.1/flavors/{flavor_id(launch.cores)}", 200),
+        ):
+            await self.calls.expect("look-up", books, entry, "GET", path, status)
+            await asyncio.sleep(BETWEEN_CALLS_S)
+        return wirings
+
+    async def _wire(self, books: Books, site: int, entry: int) -> Wiring:
+        (group, network), draw = self._owned[books], self._random.random()
+        if draw < PORT_SHARE:
+            zones = [self._fleet.sites[site]["name"]]
+            port = {"network_id": network, "security_groups": [group]}
+            body, path = {"port": port | {"availability_zone_hints": zones}}, f"{NETWORK}/ports"
+            if made := await self.calls.expect("new port", books, entry, "POST", path, 201, body):
+                self._ports[port_id := made.json()["port"]["id"]] = books, site
+                return {"networks": [{"port": port_id}]}
+        return self._wiring(books, draw)
+
+    def _more_fields(self, books: Books) -> Wiring:
+        return self._wiring(books, self._random.random())
+
+    def _wiring(self, books: Books, draw: float) -> Wiring:
+        group, network = self._owned[books]
+        networks = {"networks": [{"uuid": network}]} if draw < OWN_NETWORK_SHARE else {}
+        return {"security_groups": [{"name": group}]} | networks
+
+    async def _delete_port(self, port_id: str) -> None:
+        books, site = self._ports.pop(port_id)
+        path = f"{NETWORK}/ports/{port_id}"
+        await self._fleet.insist(site, "DELETE", path, books.token, None, [204, 404])
