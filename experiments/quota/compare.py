@@ -43,6 +43,7 @@ def run_part(kind: str, seed: int, part: int, policy: Policy, options) -> Tally:
         trace.launches[:] = [vm for vm in trace.launches if vm.born_s < seconds]
         run = Run(fleet, policy, trace, seed, seconds)
         run.explain = cause_of if options.causes else None
+        run.add_warnings(options.warn_ms / 1000, options.poll_s)
         total.add(run.measure(options.warm_up))
         del run
         gc.collect(0)
@@ -69,6 +70,8 @@ def figures(tally: Tally, costs: Costs) -> dict[str, float]:
         "1site%": 100 * counts["one_site_waits"] / max(1, counts["one_site_launches"]),
         "notes": counts["notes"] / launches,
         "urgent": counts["urgent_notes"] / launches,
+        "changes": counts["map_changes"] / launches,
+        "fetches": counts["quota_fetches_ahead"] / launches,
         "relay%": 100 * counts["relayed_notes"] / max(1, counts["urgent_notes"]),
         "busiest": max(at_sites) * len(at_sites) / sum(at_sites),
         "commits": counts["commits"] / launches,
@@ -103,6 +106,8 @@ def main() -> None:
     parser.add_argument("--costs", nargs="*", default=[], metavar="COST=VALUE")
     parser.add_argument("--free", action="store_true", help="no relays, hops, deposits or CPU")
     parser.add_argument("--quarter", action="store_true", help="run a quarter of each load")
+    parser.add_argument("--warn-ms", type=float, default=0, help="a look-up before a deployment")
+    parser.add_argument("--poll-s", type=float, default=0, help="look-ups that no launch follows")
     parser.add_argument("--notes", action="store_true", help="break the notes down by type")
     parser.add_argument("--causes", action="store_true", help="say why launches were slow")
     options = parser.parse_args()

@@ -39,6 +39,8 @@ class Costs:
     leader_ms: float = 0.4
     # The rest of a launch that has its rights: HTTP, the way to the leader and the commit.
     launch_ms: float = 3.0
+    # For a bulletin to get its turn and spread, in a simulation (journal/design/quota-map.md).
+    map_delay_s: float = 15.0
 
 
 # Only the wait for rights, on links that join every pair. Figures up to 0.6.0 were taken this way.
@@ -62,6 +64,7 @@ class Fleet:
             to_followers = sorted(self._round_trip_s(leader, other) for other in others)
             self.commit_s[region] = to_followers[len(others) // 2 - 1] + SITE_COMMIT_S
             self._add(region, "region", number, region, housing)
+        self.numbers = {group.name: group.number for group in self.groups}
         self._topology = topology = Topology(self.groups)
         self.deposit_s = {r: self._deposit_s(r) for r in self.regions if costs.deposits}
         self.atlas_of = cache(lambda ledger: Atlas(Topology(self.groups), lambda _: ledger))

@@ -9,7 +9,7 @@ import itertools
 import math
 import time
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from random import Random
 from types import SimpleNamespace
@@ -22,10 +22,13 @@ from skerry.models.directory import Project
 from skerry.models.quota import Ledger
 from skerry.models.size import Size
 from skerry.quota.holder import Holder
+from skerry.quota.idle.announcer import LEAST_PAUSE_S, Announcer
+from skerry.quota.idle.map import IdleMap
 from skerry.quota.ledger import Ledgers
 from skerry.quota.policy import Policy
 from skerry.quota.rights import read_rights
 from skerry.quota.step import Site, Step
+from skerry.quota.warnings import Sign
 from skerry.runtime.errors import OverQuota, Refused
 from skerry.runtime.strain import Strain
 
@@ -147,9 +150,30 @@ class Launch:
         self.run.party(self.site).release(self.run.store(self.site), self.run.project, self.size)
 
 
+class Herald:
+    """Plays a site's gossip. All sites read one map, which hears each bulletin equally late."""
+
+    def __init__(self, run: "Run", site: str) -> None:
+        self._run, self._is_due = run, False
+        self._announcer = Announcer(run.fleet.numbers[site], IdleMap(), run.policy.map_step)
+
+    def announce(self, project: str, spare: Size) -> None:
+        self._announcer.note(project, spare)
+        if self._announcer.due and not self._is_due:
+            self._is_due = True
+            self._run.later(LEAST_PAUSE_S, self._send)
+
+    def _send(self) -> None:
+        run, self._is_due = self._run, False
+        if changes := len(self._announcer.due):
+            run.counts["map_changes"] += changes
+            bulletin = self._announcer.bulletin(run.now)
+            run.later(run.fleet.costs.map_delay_s, partial(run.idle_map.hear, bulletin))
+
+
 class Run:
     def __init__(self, fleet: Fleet, policy: Policy, trace: Trace, seed: int, seconds: float):
-        self.fleet, self._policy, self._trace, self.seconds = fleet, policy, trace, seconds
+        self.fleet, self.policy, self._trace, self.seconds = fleet, policy, trace, seconds
         self.project = f"project-{trace.number}"
         self._random = Random(f"{seed} {trace.number}")
         self._ledger = self._random.choice(fleet.regions)
@@ -157,10 +181,11 @@ class Run:
         self._events, self._order = [], itertools.count()
         self.parties, self._stores, self._timers = {}, {}, {}
         self.now, self.used, self.limit, self.tally = 0.0, Size(), Size(*trace.limits), Tally()
-        self._counts, self.launched_at, self.explain = Counter(), {}, None
+        self.counts, self.launched_at, self.explain = Counter(), {}, None
+        self.idle_map = IdleMap()
         self._leader_free_at = defaultdict(float)
         self._runtime = SimpleNamespace(
-            counts=self._counts,
+            counts=self.counts,
             random=self._random,
             clock=SimpleNamespace(monotonic=lambda: self.now),
             report_bug=_fail,
@@ -177,8 +202,8 @@ class Run:
         self._run_until(START_S)
         self.tally.counts["fill_launches"] = len(trace.prefill)
         for name in ("quota_waits", "notes"):
-            self.tally.counts["fill_" + name] = self._counts[name]
-        self.later(START_S + warm_up_s - self.now, self._counts.clear)
+            self.tally.counts["fill_" + name] = self.counts[name]
+        self.later(START_S + warm_up_s - self.now, self.counts.clear)
         for vm in trace.launches:
             due, is_counted = START_S + vm.born_s, vm.born_s >= warm_up_s
             launch = Launch(self, vm, due, is_counted)
@@ -189,15 +214,33 @@ class Run:
                 self._run_until(max(due, self.now + BURST_GAP_S))
             # Whether the site, cut off right now, could take four such launches in a row.
             idle = read_rights(self.store(launch.site), self.project).idle
-            self._counts["cut_fits"] += idle.covers(launch.size * 4)
+            self.counts["cut_fits"] += idle.covers(launch.size * 4)
             launch.retry()
             self.launched_at[launch.site] = self.now
         self._run_until(max(self.now, START_S + self.seconds) + 8)
-        self.tally.counts += self._counts
+        self.tally.counts += self.counts
         if len({vm.site for vm in trace.prefill + trace.launches}) == 1:
             self.tally.counts["one_site_launches"] = self.tally.counts["launches"]
             self.tally.counts["one_site_waits"] = sum(s > 0.05 for s in self.tally.waits_s)
         return self.tally
+
+    def add_warnings(self, ahead_s: float, poll_s: float) -> None:
+        """One before each burst or lone launch, and false ones just like it from two dashboards.
+
+        They poll at one of the project's sites, and at any site.
+        """
+        trace, chance = self._trace, Random(self._trace.number)
+        firsts = {vm.burst if vm.burst.size > 1 else vm: vm for vm in reversed(trace.launches)}
+        warnings = [(vm.born_s - ahead_s, vm.site) for vm in firsts.values() if ahead_s]
+        sites = [*(vm.site for vm in trace.prefill[:1]), chance.randrange(len(self.fleet.sites))]
+        for poll in range(int(self.seconds / poll_s)) if poll_s else ():
+            warnings += [((poll + chance.random()) * poll_s, site) for site in sites]
+        for at_s, site in warnings:
+            self.later(START_S + at_s, partial(self._warn, self.fleet.sites[site]))
+
+    def _warn(self, name: str) -> None:
+        holder = self.party(name)
+        self._step(name, lambda step: holder.expect_launch(step, self.project, Sign.IMAGE))
 
     def occupy_leader(self, site: str) -> float:
         """With one half of a launch. Returns when that is done."""
@@ -210,7 +253,8 @@ class Run:
 
     def party(self, name: str):
         if name not in self.parties:
-            site = Site(name, self.atlas, self._policy, self._runtime, lambda: True)
+            site = Site(name, self.atlas, self.policy, self._runtime, lambda: True)
+            site = replace(site, idle_map=self.idle_map, announce=Herald(self, name).announce)
             holder = Holder(site, lambda _, at: self._wake_by(name, at))
             self.parties[name] = Ledgers(name, self.atlas) if name == self._ledger else holder
         return self.parties[name]
@@ -253,8 +297,8 @@ class Run:
         work(step)
         self.tally.longest_step_s = max(self.tally.longest_step_s, time.thread_time() - began)
         is_committed = store.has_written or step.must_commit
-        self._counts["steps"] += 1
-        self._counts["commits"] += is_committed
+        self.counts["steps"] += 1
+        self.counts["commits"] += is_committed
         for at in step.wakes.values():
             if at != self._timers.get(name):
                 self._timers.pop(name, None)
@@ -270,12 +314,12 @@ class Run:
     def _send(self, sender: str, receiver: str, envelope, is_urgent: bool, delay_s: float) -> None:
         way = self.fleet.way(sender, receiver)
         delay_s += self.fleet.transit_s(way, is_urgent, self._random.random)
-        self._counts["relayed_notes"] += is_urgent and len(way) > 2
-        self._counts["notes"] += 1
-        self._counts["at " + sender] += 1
-        self._counts["at " + receiver] += 1
-        self._counts["urgent_notes"] += is_urgent
-        self._counts[
+        self.counts["relayed_notes"] += is_urgent and len(way) > 2
+        self.counts["notes"] += 1
+        self.counts["at " + sender] += 1
+        self.counts["at " + receiver] += 1
+        self.counts["urgent_notes"] += is_urgent
+        self.counts[
             "notes " + "+".join(dict.fromkeys(type(n).__name__ for n in envelope.notes))
         ] += 1
         self.later(delay_s, partial(self._receive, receiver, sender, envelope))

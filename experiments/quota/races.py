@@ -46,7 +46,7 @@ class Race(Run):
         while not all(launch.done for launch in launches):
             self._run_until(self.now + 0.005)
         assert (self.used.cores, len(self.tally.refusals_s)) == (CORES, RACERS - CORES)
-        return self.now, self._counts["notes"]
+        return self.now, self.counts["notes"]
 
 
 def race(options, seed: int) -> tuple[float, int]:

@@ -1,5 +1,7 @@
 # Taking the detours out of the wait for rights
 
+*[A map of idle rights](quota-map.md) has replaced the hints, and hubs no longer pass asks on to holders.*
+
 **Decision.** A short site asks with a margin, hubs know the holders, and spare rights are bid for by every region within reach. Advice is learned off the launch's path.
 
 **Result.** On unseen seeds at 300 sites the family's mean p99 fell from 114 to 90, and in a thin fleet of 1,000 from 139 to 97, for a fifth more notes. The target was 88, and a policy that

@@ -44,5 +44,4 @@ lowered below what a cut site holds still stops the project.
 ## What is left
 
 - The centre can have a cut site topped up once before it learns of the cut.
-- If the ledger and the centre are lost together, nobody can appoint a centre, and a site finds only its hubs' and its hinted holders' rights. In a simulated fleet of five regions,
-  one region rebuilt all 30 servers and the others 5 to 7. Giving the project a new home would mend that.
+- If the ledger and the centre are lost together, nobody can appoint a centre. With hints, distant sites then rebuilt only 5 to 7 of 30 servers. With [the map](quota-map.md) they rebuild all.

@@ -7,7 +7,8 @@ import pytest
 from skerry.mapper import Postponed
 from skerry.models.quota import Appointment, Era
 from skerry.quota.holder import Holder
-from skerry.quota.notes import Appoint, Ask, Envelope, Hints
+from skerry.quota.idle.map import key_of, level_of
+from skerry.quota.notes import Appoint, Ask, Envelope
 from skerry.quota.policy import Policy
 from skerry.quota.step import Site, Step
 from verification.escrow import stage
@@ -17,10 +18,12 @@ CENTRE = "h"
 
 
 def test_silence_leads_to_other_holders_and_the_centre_and_then_to_a_new_centre():
-    atlas, store = stage.atlas_of(stage.topology_of("abcdefgh")), stage.Store()
-    holder = Holder(Site("a", atlas, Policy(), stage.runtime_of(), lambda: True), lambda *_: None)
-    hints = Hints([(name, ONE * 10) for name in "bcdefg"])
-    envelope = Envelope(PROJECT, Era(), Appointment(1, CENTRE), [hints])
+    topology, store = stage.topology_of("abcdefgh"), stage.Store()
+    site = Site("a", stage.atlas_of(topology), Policy(), stage.runtime_of(), lambda: True)
+    for name in "bcdefg":
+        site.idle_map.put(key_of(PROJECT), topology.group(name).number, 1, level_of(ONE * 10))
+    holder = Holder(site, lambda *_: None)
+    envelope = Envelope(PROJECT, Era(), Appointment(1, CENTRE), [])
     holder.receive(Step(store, 0.0), CENTRE, envelope)
     with pytest.raises(Postponed) as postponed:
         holder.spend(store, PROJECT, ONE, 1, 1)

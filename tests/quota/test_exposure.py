@@ -52,7 +52,6 @@ def test_a_lost_region_leaves_the_lesser_of_the_use_and_half_of_the_spare(
         tenant.at(left[0]).launch(1, left[0]).expect(202)
 
 
-@pytest.mark.xfail(strict=True, reason="Only a ledger can appoint a new centre.")
 def test_distant_rights_are_found_when_the_centre_and_the_ledger_are_both_lost(make_fleet):
     fleet = make_fleet(sites=15, regions=5, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
     tenant = fleet.new_tenant("web", instances=90)

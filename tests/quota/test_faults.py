@@ -1,6 +1,8 @@
-from skerry.quota import centre, placement
+from skerry.quota import placement
 from skerry.quota.centre import Centre
 from skerry.quota.habits import Habits
+from skerry.quota.idle.announcer import Announcer
+from skerry.quota.idle.map import IdleMap
 from tests.quota.probes import FAR, NEAR, fill
 
 
@@ -13,7 +15,7 @@ def test_a_fault_in_the_placement_of_rights_stops_no_replica_and_changes_no_answ
         process.runtime.report_bug = lambda error, _: bugs.append(error)
     advice = [(Habits, name) for name in ("learn", "demand_at", "patience_s", "choose_holders")]
     advice += [(placement, name) for name in ("deal", "transfers", "better_centre")]
-    advice += [(Centre, "_route"), (centre, "fresh_hints")]
+    advice += [(Centre, "_route"), (Announcer, "note"), (IdleMap, "holders")]
     for owner, name in advice:
         monkeypatch.setattr(owner, name, lambda *_: 1 / 0)
 

@@ -7,14 +7,14 @@ import pytest
 from skerry.mapper import Postponed
 from skerry.models.quota import NOTHING, Appointment, Era
 from skerry.quota.holder import Holder
-from skerry.quota.notes import Envelope, Hints, Pay, Report
+from skerry.quota.notes import Envelope, Greeting, Pay, Report
 from skerry.quota.picture import Picture
 from skerry.quota.policy import Policy
 from skerry.quota.step import Site, Step
 from verification.escrow import stage
 from verification.escrow.stage import ONE, PROJECT
 
-GREETING, PAYMENT = Hints([], wants_report=True), Pay(ONE, 0, 0)
+GREETING, PAYMENT = Greeting(), Pay(ONE, 0, 0)
 
 
 class Pair:

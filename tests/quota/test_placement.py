@@ -1,13 +1,14 @@
 """What a centre does with its picture, on a fleet too large to simulate whole."""
 
 from collections import Counter
+from dataclasses import replace
 from random import Random
 from types import SimpleNamespace
 
 import pytest
 
+from simulation.fleet import Layout
 from skerry.lab.bench.family import draw_geography
-from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
 from skerry.net.topology import Group, Topology
@@ -15,8 +16,7 @@ from skerry.quota import placement
 from skerry.quota.atlas import Atlas
 from skerry.quota.centre import MAX_ROUTED_HOPS, NOTES_A_STEP, Centre
 from skerry.quota.habits import Habits
-from skerry.quota.hints import fresh_hints
-from skerry.quota.notes import Ask, Count, Hints, Report, Verdict
+from skerry.quota.notes import Ask, Count, Greeting, Report, Standing, Verdict
 from skerry.quota.picture import Picture
 from skerry.quota.policy import Policy
 from skerry.quota.step import Site
@@ -62,20 +62,7 @@ def test_centre_of_a_project_on_1000_sites_sends_few_notes_a_step_and_then_falls
         centre.wake(now, NOTHING, lambda _to, note, _is_urgent: sent.append(note))
         assert len(sent) - before <= 3 * NOTES_A_STEP
     assert centre.due == float("inf")
-    assert len({note.site for note in sent if not isinstance(note, Hints)}) > 900
-
-
-def test_site_is_not_told_again_of_holders_that_have_hardly_changed(site):
-    picture = Picture(site, "steady")
-    for name in ("site-0", "site-1", "site-500"):
-        picture.hear(report(name, servers=5), 0.0)
-
-    def hints_after_deal(spare):
-        list(placement.deal(picture, spare, 0.0))
-        return fresh_hints(picture, picture.entry("site-1"), launches=1)
-
-    assert "site-0" in dict(hints_after_deal(SMALL * 4))
-    assert not hints_after_deal(SMALL * 4 + Size(0, 1, 0))
+    assert len({note.site for note in sent if not isinstance(note, Greeting)}) > 900
 
 
 def test_a_project_with_one_site_keeps_the_rest_of_its_spare_at_the_nearest(site):
@@ -88,33 +75,8 @@ def test_a_project_with_one_site_keeps_the_rest_of_its_spare_at_the_nearest(site
     assert max(shares, key=shares.get) == others[1]
 
 
-def test_a_hub_is_told_of_the_holders_before_any_site_in_its_region_has_launched(site):
-    picture, atlas = Picture(site, "thrifty"), site.atlas
-    hub = picture.hub_of(list(atlas.regions_near(atlas.region_of("site-70")))[-1])
-    picture.hear(report("site-70", servers=50), 0.0)
-    picture.hear(report(hub, servers=0), 0.0)
-    list(placement.deal(picture, SMALL * 2, 0.0))
-    assert "site-70" in dict(fresh_hints(picture, picture.entry(hub), launches=10))
-
-
-def test_a_site_whose_new_leader_has_no_hints_is_told_them_again(site):
-    centre = Centre(site, "forgetful")
-
-    def hints_after(*reports, now):
-        sent = []
-        for each in reports:
-            centre.hear(each.site, each, now, None)
-        for step in range(150):
-            centre.wake(now + step / 100, NOTHING, lambda to, note, _: sent.append((to, note)))
-        return [n for to, n in sent if to == "site-70" and isinstance(n, Hints) and n.holders]
-
-    assert hints_after(report("site-0", SMALL * 2, 20), report("site-70", servers=20), now=0.0)
-    assert not hints_after(report("site-70", SMALL, 20), now=2.0)
-    assert hints_after(replace(report("site-70", SMALL, 20), has_hints=False), now=4.0)
-
-
 def test_a_short_site_asks_beyond_the_holder_that_should_just_have_enough(site):
-    habits = Habits(hints=[(f"site-{n}", SMALL) for n in range(1, 9)])
+    habits = Habits(holders=[(f"site-{n}", SMALL) for n in range(1, 9)])
     asks = [ask for _, ask, _ in habits.choose_holders(Ask("site-0", 0, SMALL, SMALL), site, 0.0)]
     assert [(ask.amount, ask.need) for ask in asks] == [(SMALL, SMALL), *[(SMALL, NOTHING)] * 2]
 
@@ -145,3 +107,19 @@ def test_ask_is_not_routed_to_rights_that_are_still_on_their_way(site):
         ask = Ask(name, 0, SMALL, SMALL, ticket=1)
         centre.hear(name, ask, 0.0, lambda to, *_: payers.append(to))
     assert payers == ["site-500", "site-500"]
+
+
+def test_what_others_have_no_use_for_does_not_go_to_an_only_site_that_is_also_a_hub(site):
+    atlas = Atlas(Topology(Layout(sites=10, regions=2).groups()), lambda _: "region-01")
+    picture = Picture(replace(site, name="site-001", atlas=atlas), "central")
+    hub = picture.hub_of("region-02")
+    picture.hear(report(hub), 0.0)
+    list(placement.deal(picture, SMALL * 200, 0.0))
+    assert picture.entry(hub).target.instances <= 120
+
+
+def test_the_ledgers_answer_to_one_order_does_not_undo_the_booking_of_the_next(site):
+    picture, ask = Picture(site, "eager"), Ask("site-1", 0, SMALL * 4)
+    first, _ = (picture.book(picture.ledger, ask, 0.0).order for _ in range(2))
+    picture.hear_ledger(Standing(0, SMALL * 10, SMALL * 6, {}, [], order=first), 0.1)
+    assert picture.entry(picture.ledger).spare == SMALL * 2

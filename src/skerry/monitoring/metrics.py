@@ -32,6 +32,8 @@ ALWAYS_COUNTED = (
     "fences_failed",
     "internal_errors",
     "quota_far_waits",
+    "quota_fetches_ahead",
+    "quota_map_bytes",
     "quota_spends",
     "store_replacements",
     "store_resumptions",

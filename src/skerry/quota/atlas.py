@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import lru_cache
 from zlib import crc32
 
+from skerry.models.size import Size
 from skerry.net.topology import Group, Topology
 
 # What a round trip costs besides the distance that it covers.
@@ -68,6 +69,12 @@ class Atlas:
         """A live one, that this node knows of."""
         group = self._topology.find(name)
         return group is not None and group.kind == "site" and not group.retired
+
+    def nearest_first(self, origin: str, held: list[tuple[int, Size]]) -> list[tuple[str, Size]]:
+        """Those of the numbered sites that are live, but for the origin."""
+        sites = ((self._topology.site_by_number(number), size) for number, size in held)
+        others = [(s.name, size) for s, size in sites if s and not s.retired and s.name != origin]
+        return sorted(others, key=lambda other: self.round_trip_ms(origin, other[0]))
 
     def is_retired(self, name: str) -> bool:
         group = self._topology.find(name)

@@ -178,6 +178,8 @@ class Census:
         self._uncounted, self._next_at = {}, now + gap_s
         picture.runtime.counts["quota_censuses"] += 1
         incarnation = picture.entry(picture.centre).incarnation
+        if self._failures:  # The sites have just said what they have.
+            pool = sum((entry.spare.at_least(NOTHING) for entry in picture.known()), NOTHING)
         for group in awaited:
             self._asked_at.setdefault(group, now)
             # A lone asker would pay in each round what the last one had just brought it, and one

@@ -6,6 +6,7 @@ unpaid, so two centres at once, or none, can cost time but no right.
 
 import math
 from collections.abc import Iterator
+from functools import reduce
 from itertools import accumulate
 
 from skerry.mapper import replace
@@ -15,8 +16,7 @@ from skerry.quota import placement
 from skerry.quota.census import Census, Send
 from skerry.quota.exposure import Exposure
 from skerry.quota.habits import generous
-from skerry.quota.hints import fresh_hints
-from skerry.quota.notes import Appoint, Ask, Counted, Hints, Recount, Report, Standing, Verdict
+from skerry.quota.notes import Appoint, Ask, Counted, Greeting, Recount, Report, Standing, Verdict
 from skerry.quota.picture import Picture
 from skerry.quota.step import Site, only_advice
 
@@ -35,7 +35,7 @@ SETTLE_S = 0.4
 NOTABLE = 0.02
 # With this many times a need to spare, nobody has to be careful with it.
 AMPLE = 8
-# A step does about a millisecond of dealing, or sends this many greetings or hints, and pauses.
+# A step does about a millisecond of dealing, or sends this many greetings, and pauses.
 WORK_A_STEP, NOTES_A_STEP, PAUSE_S = 1000, 24, 0.005
 # A wider project has rights everywhere, and its picture is too long to hand over in a step.
 MAX_SITES_TO_MOVE = 150
@@ -46,14 +46,14 @@ class Centre:
         self._picture = Picture(site, project_id)
         self._census = Census(self._picture, site.runtime.random.getrandbits(61))
         self._atlas, self._policy = site.atlas, site.policy
-        self._is_changed, self._launches_a_deal = False, 1
+        self._is_changed = False
         self._rebalance_at = self._deal_at = self._move_at = -math.inf
         self._shed_at, self._has_tried_to_spread = math.inf, False
         self._dealt, self._largest_need = (NOTHING, NOTHING), NOTHING
         self._recount_after, self._unwanted = ORDERS_AN_ERA, NOTHING
         self._dealing: Iterator[int] | None = None
         self._to_greet: list[str] = []
-        self._to_hint: dict[str, None] = {}
+        self.usual_draw = NOTHING
         self._called: dict[str, float] = {}
 
     @property
@@ -75,7 +75,7 @@ class Centre:
         for entry in map(self._picture.entry, names):
             if not entry.is_known and now > self._called.get(entry.name, -math.inf) + GREET_AGAIN_S:
                 self._called[entry.name] = now
-                send(entry.name, Hints([], wants_report=True), False)
+                send(entry.name, Greeting(), False)
 
     def hear(
         self, sender: str, note: Ask | Report | Counted | Standing, now: float, send: Send
@@ -87,15 +87,12 @@ class Centre:
                 was_known, spare, was_used = before.is_known, before.spare, before.used
                 entry = picture.hear(note, now)
                 was_called = self._called.pop(note.site, None) is not None
-                if has_lost_hints := bool(entry.hints and not note.has_hints):
-                    entry.hints = []
                 is_news = not was_known or spare != entry.spare or note.draws
                 self._has_tried_to_spread &= not is_news
-                if is_news or was_called or has_lost_hints:
-                    self._is_changed, self._to_hint[note.site] = True, None
-                if not was_known:
-                    entry.hints, self._deal_at = [], -math.inf
-                elif entry.used and not was_used and entry.demand > NOTABLE * picture.weight:
+                if is_news or was_called:
+                    self._is_changed = True
+                is_notable = entry.demand > NOTABLE * picture.weight
+                if not was_known or (entry.used and not was_used and is_notable):
                     self._deal_at = -math.inf
             case Standing() if sender == picture.ledger:
                 picture.hear_ledger(note, now)
@@ -188,13 +185,13 @@ class Centre:
 
     def _plan(self, spare: Size, now: float) -> Iterator[int]:
         picture = self._picture
-        self._launches_a_deal, picture.launches = max(1, picture.launches), 0
         self._unwanted = yield from placement.deal(picture, spare, now)
+        draws = sorted(picture.draws, key=lambda draw: draw.share_of(spare))
+        usual = draws[: math.ceil(self._policy.foreseen * len(draws))]
+        self.usual_draw = reduce(Size.at_least, usual, NOTHING)
         hubs = list(map(picture.hub_of, self._atlas.regions))
         holders = (e.name for e in picture.entries.values() if e.share and not e.is_known)
-        users = sorted((e for e in picture.known() if e.demand), key=lambda e: e.demand)
         self._to_greet = [*holders, *(hub for hub in hubs if not picture.entry(hub).is_known)]
-        self._to_hint = dict.fromkeys([*hubs, *(e.name for e in users)])
         yield len(picture.entries)
 
     def _rebalance(self, now: float, send: Send) -> None:
@@ -231,7 +228,7 @@ class Centre:
             elif now > self._called.get(payee.name, -math.inf) + IN_TOUCH_S:
                 # This site may be cut off, and would then pay away all that it has to live on.
                 self._called[payee.name] = now
-                send(payee.name, Hints([], wants_report=True), False)
+                send(payee.name, Greeting(), False)
         if exposure.holds_too_much(picture.entry(picture.centre)):
             # It may be cut off, and nobody will tell it when the others can be paid again.
             self._shed_at = now + SHED_AGAIN_S
@@ -239,8 +236,3 @@ class Centre:
             self._shed_at = max(self._deal_at, self._rebalance_at)
         if picture.orders - orders >= placement.MAX_PAYEES // 2:
             self._is_changed, self._rebalance_at = True, now + REBALANCE_S
-        for _ in range(min(len(self._to_hint), NOTES_A_STEP)):
-            name, _ = self._to_hint.popitem()
-            if hints := fresh_hints(picture, picture.entry(name), self._launches_a_deal):
-                send(name, Hints(hints), False)
-        self._is_changed |= bool(self._to_hint)

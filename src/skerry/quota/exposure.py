@@ -74,7 +74,7 @@ class Exposure:
                 targets[name], unwanted = target - excess, unwanted + excess
         # A hub can be found with no centre and no ledger, should both be lost with the servers.
         for hub in map(picture.hub_of, picture.atlas.regions if unwanted else ()):
-            if hub in targets:
+            if hub in targets and not picture.entry(hub).used:
                 more = unwanted.at_most(self.most_at(picture.entry(hub)) - targets[hub])
                 targets[hub], unwanted = targets[hub] + more, unwanted - more
         return unwanted

@@ -11,14 +11,16 @@ from dataclasses import dataclass, field
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING, UNLIMITED, Rights
 from skerry.models.size import Size
-from skerry.quota.exposure import UNREPORTED_FALL, UNREPORTED_GROWTH
+from skerry.quota.exposure import MOST_WITHOUT_SERVERS, UNREPORTED_FALL, UNREPORTED_GROWTH
+from skerry.quota.idle.map import key_of
 from skerry.quota.notes import Ask, Report
 from skerry.quota.picture import ONE_OF_EACH
 from skerry.quota.policy import Policy
-from skerry.quota.step import Site
+from skerry.quota.step import Site, Step
+from skerry.quota.warnings import Sign, Wariness, usual_draw
 
 MAX_DRAWS_A_REPORT, MAX_CHANGES_KEPT = 16, 96
-MOST_TIMES_ASKED, MOST_HOLDERS_ASKED = 4, 16
+MOST_TIMES_ASKED, MOST_HOLDERS_ASKED, MOST_HOLDERS_KEPT = 4, 16, 128
 _ENDLESS = Size(UNLIMITED, UNLIMITED, UNLIMITED)
 # By then, a holder that was drained has been topped up.
 REFILL_S = 0.5
@@ -43,7 +45,9 @@ class Habits:
     """Launches less deletes, fading: what had to be in hand for the last launch not to wait."""
     drawn_at_ms: int = 0
     draws: deque[Size] = field(default_factory=lambda: deque(maxlen=MAX_DRAWS_A_REPORT))
-    hints: list[tuple[str, Size]] | None = None
+    holders: list[tuple[str, Size]] = field(default_factory=list)
+    """The nearest first, by the map of idle rights as it was at `looked_at`."""
+    looked_at: float = -math.inf
     asked: dict[str, Size] = field(default_factory=dict)
     asked_at: float = -math.inf
     believed: Size = NOTHING
@@ -52,6 +56,7 @@ class Habits:
     is_believed_used: bool = False
     has_said_empty: bool = False
     orders: list[int] = field(default_factory=list)
+    wariness: Wariness = field(default_factory=Wariness)
     has_missed: bool = False
     report_at: float = math.inf
     least_used: Size = _ENDLESS
@@ -79,6 +84,7 @@ class Habits:
                 self.draws.append(Size(round(instances), round(cores), round(ram_mb)))
                 self.demand = self.demand_at(at_ms, policy) + stands_for
                 self.launched_at_ms = at_ms
+                self.wariness.note_launch(at_ms)
         self.draw, self.changes_dropped = (instances, cores, ram_mb), 0
 
     def demand_at(self, now_ms: int, policy: Policy) -> float:
@@ -122,6 +128,30 @@ class Habits:
         is_emptied = self.is_believed_used and not used
         return policy.low_patience_s if is_emptied or not is_use_known else math.inf
 
+    def look_up_holders(self, site: Site, project_id: str, now: float) -> None:
+        if now > self.looked_at + REFILL_S:
+            held = site.idle_map.holders(key_of(project_id))
+            self.holders = site.atlas.nearest_first(site.name, held)[:MOST_HOLDERS_KEPT]
+            self.looked_at = now
+
+    def fetch_ahead(self, sign: Sign, rights: Rights, site: Site, step: Step) -> dict[str, Ask]:
+        """By holder. No launch waits yet, so none of them passes its ask on."""
+        self.learn(site.policy)
+        wanted = usual_draw(site.idle_map, rights.project_id)
+        if not self.wariness.heeds(sign, step.tx.now_ms) or rights.idle.covers(wanted):
+            return {}
+        self.look_up_holders(site, rights.project_id, step.now)
+        share = site.policy.most_fetched if rights.used else MOST_WITHOUT_SERVERS
+        most = sum((size for _, size in self.holders), rights.idle).part(share)
+        lacking = wanted.at_most(most).beyond(rights.idle)
+        ask = Ask(site.name, rights.incarnation, lacking, lacking, ticket=1)
+        parts = [each for each in self.choose_holders(ask, site, step.now) if each[1].need]
+        # The launch must be free to ask the same holders for more.
+        self.asked.clear()
+        if parts:
+            self.wariness.note_fetch(sign, step.tx.now_ms)
+        return {name: replace(part, amount=part.need, need=NOTHING) for name, part, _ in parts}
+
     def pass_over(self, silent: Iterable[str], now: float) -> None:
         """The next ask goes to others."""
         self.asked, self.asked_at = dict.fromkeys(silent, _ENDLESS), now
@@ -132,12 +162,12 @@ class Habits:
             self.asked.clear()
         policy, self.asked_at, need, wanted = site.policy, now, ask.need, ask.amount
         sought, count = ask.amount + ask.need.part(policy.margin - 1), 0
-        for holder, planned in self.hints or ():
+        for holder, planned in self.holders:
             if count == MOST_HOLDERS_ASKED or (count >= policy.least_asked and not sought):
                 return
             asked = self.asked.get(holder, NOTHING)
             left = planned.beyond(asked)
-            is_useful = left.at_most(sought or ask.need) and holder != ask.site
+            is_useful = left.at_most(sought or ask.need)
             if is_useful and not site.atlas.is_out_of_reach(holder):
                 part, needed = wanted.at_most(left), need.at_most(left)
                 # It is asked for everything, as those before it may have less than was planned.

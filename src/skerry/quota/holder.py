@@ -24,6 +24,7 @@ from skerry.quota.rights import Purse, last_restore
 from skerry.quota.step import Site, Step
 from skerry.quota.turn import Memory, Turn
 from skerry.quota.waiting import Line, Waiter, unreachable
+from skerry.quota.warnings import Sign, draw_name
 from skerry.runtime.errors import Conflict, Overloaded
 
 MAX_WAITING = 2048
@@ -105,6 +106,13 @@ class Holder:
             turn.receive(sender, envelope)
             turn.close()
 
+    def expect_launch(self, step: Step, project_id: str, sign: Sign) -> None:
+        if step.tx.row(Project, project_id) and not self._site.is_in_doubt(step.tx):
+            turn = Turn(self._site, step, project_id, self._memory_of(project_id))
+            if turn.expect_launch(sign):
+                self._runtime.counts["quota_fetches_ahead"] += 1
+                turn.close()
+
     def wake(self, step: Step, project_id: str) -> None:
         if self._site.is_in_doubt(step.tx):
             step.wakes[project_id] = step.now + DOUBT_CHECK_S
@@ -118,6 +126,8 @@ class Holder:
             step.resumes[project_id] = NOTHING
             return None
         del self._memories[project_id]
+        for name in (project_id, draw_name(project_id)):
+            self._site.announce(name, NOTHING)
         step.wakes[project_id] = None
         purse, has_totals = Purse(step.tx, project_id), step.tx.get(Rights, project_id)
         if not purse.rights.used and (not has_totals or self._site.may_forget(project_id)):

@@ -28,12 +28,13 @@ from skerry.models.quota import (
 )
 from skerry.models.size import Size
 from skerry.quota.atlas import Atlas
+from skerry.quota.exposure import DRAWS_WITH_SERVERS
 from skerry.quota.notes import (
     Appoint,
     Ask,
     Count,
     Envelope,
-    Hints,
+    Greeting,
     Note,
     Notice,
     Recount,
@@ -250,7 +251,7 @@ class Books:
                 self._census[sender] = note.census
                 for account in self._accounts() if note.repeats else ():
                     self._notify(account.site)
-            case Hints():
+            case Greeting():
                 self._census.setdefault(sender, 0)
             case Recount() if self.ledger.is_counting:
                 self.remind()
@@ -320,6 +321,7 @@ class Books:
         for site, census in self._census.items():
             sites = [account.site for account in self._accounts()]
             standing = Standing(census, ledger.limit, self._free, ledger.reserves, sites)
+            standing.order = max((order for order, _ in self._notices.values()), default=0)
             if census:
                 standing.uncounted = tuple(uncounted_sites(self._tx, ledger)[:MAX_SITES_NAMED])
             mail.setdefault(site, []).append(standing)
@@ -343,7 +345,7 @@ class Books:
         amount = ask.amount
         if not self._atlas.is_site(self.ledger.centre.site):
             # The first site to ask for a launch is likely to ask again.
-            amount = amount.at_least(self._free.part(0.5))
+            amount = amount.at_least(self._free.part(0.5).at_most(amount * DRAWS_WITH_SERVERS))
             self._appoint(ask.site)
         paid = self._mint(ask.site, ask.incarnation, amount)
         self._notices[ask.site] = ask.order, ask.amount if ask.order else NOTHING

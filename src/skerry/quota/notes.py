@@ -29,8 +29,7 @@ class Ask(_Note):
     order: int = 0
     """Set if the centre has booked this payment."""
     hops: int = 0
-    is_blind: bool = False
-    """The site knew of no holder, so its hub may try those that it knows."""
+    unused: bool = False
     is_hedged: bool = False
     """The site has asked the centre too."""
     is_stuck: bool = False
@@ -62,15 +61,13 @@ class Report(_Note):
     draws: list[Size]
     orders: list[int]
     """The booked payments, to it or from it, that are new in these figures."""
-    has_hints: bool = True
-    """A new leader has none, whatever its site was told."""
 
 
-class Hints(_Note):
-    """The nearest sites that are meant to have spare rights, and how many."""
+class Greeting(_Note, tag="Hints"):
+    """The centre asks where a site stands."""
 
-    holders: list[tuple[str, Size]]
-    wants_report: bool = False
+    unused: list[tuple[str, Size]] = []
+    wants_report: bool = True
 
 
 class Count(_Note):
@@ -103,6 +100,8 @@ class Standing(_Note):
     sites: list[str]
     uncounted: tuple[str, ...] = ()
     """Some of the sites that its recount is waiting for."""
+    order: int = 0
+    """The booked payment that it has just made, if any. Later ones are not yet out of `free`."""
 
 
 class Verdict(_Note):
@@ -175,7 +174,7 @@ Note = (
     Ask
     | Pay
     | Report
-    | Hints
+    | Greeting
     | Count
     | Counted
     | Standing

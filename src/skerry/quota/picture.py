@@ -1,7 +1,6 @@
 """What a project's centre believes about who holds its spare rights. It may be wrong or lost."""
 
 import math
-from collections import defaultdict
 from dataclasses import dataclass, field
 
 from skerry.mapper import replace
@@ -18,9 +17,6 @@ MOST_SPARE = Size(instances=2**20, cores=2**23, ram_mb=2**35)
 ONE_OF_EACH = Size(1, 1, 1)
 DRAWS_KEPT, MANY_BOOKINGS = 128, 12
 
-# A round trip, the holder at its end, and what was planned for that.
-Hint = tuple[float, str, float]
-
 
 @dataclass(slots=True)
 class Entry:
@@ -36,12 +32,6 @@ class Entry:
     target: Size = NOTHING
     low: Size = NOTHING
     """It is topped up to its target when it has less than this."""
-    planned: float = 0.0
-    """Its target, as a multiple of the project's least draw."""
-    odds: float = 0.0
-    """The share of the project's launches that it will make, or pass on as a hub."""
-    hints: list[Hint] = field(default_factory=list)
-    """As it was last told."""
     stuck_at: float = -math.inf
     heard_at: float = -math.inf
     bookings: dict[int, tuple[Size, float]] = field(default_factory=dict)
@@ -66,14 +56,8 @@ class Picture:
         self.limit: Size | None = None
         self.reserves: dict[str, Size] = {}
         self.draws: list[Size] = []
-        self.ladder: list[tuple[float, float]] = []
-        """Some draws, as multiples of the least, and the share of launches that each stands for."""
         self.weight = 0.0
         """Of all the sites, in launches, at the last deal."""
-        self.launches = 0
-        """That it has heard of since the last deal."""
-        self.holders: dict[str, list[Entry]] = defaultdict(list)
-        """By region, those with the largest targets first."""
         self.spare = NOTHING
         """Of all the entries."""
         self.orders = 0
@@ -107,7 +91,6 @@ class Picture:
         entry.is_known, entry.incarnation, entry.used = True, report.incarnation, report.used
         entry.may_hold = bool(report.used or report.spare or entry.bookings)
         entry.demand, entry.heard_at = report.demand, now
-        self.launches += len(report.draws)
         for draw in report.draws:
             self._sample(draw)
         return entry
@@ -116,7 +99,9 @@ class Picture:
         entry, self.limit = self.entry(self.ledger), standing.limit
         self.reserves, at_sites = standing.reserves, self.spare - entry.spare
         entry.is_known, entry.heard_at = True, now
-        self._set_spare(entry, standing.free.at_most(MOST_SPARE.beyond(at_sites)))
+        later = (change for n, (change, _) in entry.bookings.items() if n > standing.order)
+        free = sum(later if standing.order in entry.bookings else (), standing.free)
+        self._set_spare(entry, free.at_least(NOTHING).at_most(MOST_SPARE.beyond(at_sites)))
 
     def book(self, payer: str, ask: Ask, now: float) -> Ask:
         """The ask, as an order to that payer."""

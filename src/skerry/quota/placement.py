@@ -25,8 +25,6 @@ MAX_PAYERS, MAX_PAYEES = 8, 16
 # A project gets a share at every site only if it uses one in so many.
 SITES_A_USER = 8
 MOST_LOTS, LOTS_A_SITE = 48, 4
-# Hints are judged by the draws at these quantiles, times a factor, which stand for these shares.
-LADDER = ((0.3, 1, 0.5), (0.7, 1, 0.3), (0.92, 1, 0.15), (1.0, 1, 0.04), (1.0, 4, 0.01))
 
 
 def _weight(entry: Entry, now: float, policy: Policy) -> float:
@@ -61,14 +59,11 @@ def deal(picture: Picture, spare: Size, now: float) -> Generator[int, None, Size
         shares[only.name] = min(share, 1 - everywhere * len(shares))
     strays = {r: policy.strays * rarities * len(regions[r]) / len(fleet) for r in regions}
     known = {region: sum(sites[region].values()) for region in regions}
-    picture.weight = total = sum(known.values()) + sum(strays.values())
+    picture.weight = sum(known.values()) + sum(strays.values())
     pools = _pools(picture, known, strays)
     parts = yield from auction(1 - sum(shares.values()), MOST_LOTS, pools, had, cover, policy)
     for region, part in parts.items():
         hub, near = picture.hub_of(region), sites[region]
-        for name, weight in near.items():
-            picture.entry(name).odds = weight / total
-        picture.entry(hub).odds = (strays[region] + near.get(hub, 0.0)) / total
         if only and only.name in near:
             others = (site for site in regions[region] if site != only.name)
             near = {min(others, key=partial(atlas.round_trip_ms, only.name), default=hub): 1.0}
@@ -125,7 +120,7 @@ def _set_targets(
     unwanted, overfull = amounts.pop(picture.ledger), exposure.overfull_regions()
     mainstays = picture.centre, max(picture.known(), key=lambda entry: entry.used.instances).name
     for entry in picture.entries.values():
-        entry.share, entry.planned, entry.target, entry.low = 0.0, 0.0, NOTHING, NOTHING
+        entry.share, entry.target, entry.low = 0.0, NOTHING, NOTHING
     for name, target in amounts.items():
         entry = picture.entry(name)
         entry.share = share = shares.get(name) or target.share_of(spare)
@@ -140,14 +135,6 @@ def _set_targets(
             entry.target, entry.low = target, target - target.part(slack)
         yield 6
     picture.entry(picture.ledger).target = awaited
-    picture.holders.clear()
-    draws, least = cover.draws, min(picture.draws, key=lambda draw: draw.share_of(spare))
-    picture.ladder = [
-        (times * draws[int(at * (len(draws) - 1))] / draws[0], odds) for at, times, odds in LADDER
-    ]
-    for entry in sorted((e for e in picture.known() if e.target), key=lambda e: -e.target.cores):
-        entry.planned = 1 / (least.share_of(entry.target) or 1)
-        picture.holders[picture.atlas.region_of(entry.name)].append(entry)
     return unwanted
 
 
@@ -180,7 +167,7 @@ def transfers(picture: Picture, unwanted: Size) -> Iterator[tuple[Entry, Entry, 
         excess = payer.spare.beyond(payer.target)
         if payer is ledger:
             # A launch that needed the ledger's would wait for a region's commit.
-            is_astray = any(picture.holders.values()) and not unwanted.covers(ONE_OF_EACH)
+            is_astray = any(e.target for e in picture.known()) and not unwanted.covers(ONE_OF_EACH)
             excess = excess.beyond(unwanted)
         else:
             is_astray = exposure.holds_too_much(payer) or picture.is_provided_for(payer)

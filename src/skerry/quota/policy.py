@@ -33,10 +33,14 @@ class Policy:
     hope: float = 0.45
     # A holder that is rich pays more than it is asked: this part of its spare, up to a multiple.
     generosity: float = 0.45
-    # A site with no hints also asks the hubs of other regions that are this near.
+    # A site whose map shows no holder also asks the hubs of other regions that are this near.
     hubs_within_ms: float = 65.0
-    # Hints are sent when they should save this much waiting before the next deal.
-    hint_price_ms: float = 0.08
+    # A site corrects the map of idle rights when that is wrong by this factor.
+    map_step: float = 3.0
+    # On a warning, a site fetches enough for this share of the project's launches.
+    foreseen: float = 0.9
+    # One that has servers fetches at most this part of all that is idle.
+    most_fetched: float = 0.6
 
     # A holder is topped up when it would otherwise miss this share of the project's launches.
     tolerance: float = 0.014

@@ -8,6 +8,7 @@ memory decides nothing.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from contextvars import Context
 from functools import partial
 from itertools import islice
 from typing import Generic, TypeVar
@@ -77,6 +78,10 @@ class Runner(Generic[P]):
             # Event loops round to a millisecond, and an early wake would be wasted.
             ring = asyncio.get_running_loop().call_later(delay_s + 0.001, self._ring, project_id)
             self._timers[project_id] = at, ring
+
+    def run_soon(self, project_id: str, work: Callable[[Step], None]) -> None:
+        """Apart from the request that is being served, whose turn and deadline it must not use."""
+        asyncio.get_running_loop().call_soon(self._run, project_id, work, context=Context())
 
     def follow_up(self, step: Step) -> None:
         """For a step that ends a transaction which other code commits."""

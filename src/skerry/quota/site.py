@@ -1,7 +1,7 @@
 """The quota service of a site's node: what transactions spend, and what the API asks."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -20,6 +20,8 @@ from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
 from skerry.quota.forgetting import Forgetting
 from skerry.quota.holder import Holder, project_deleted
+from skerry.quota.idle.gossip import Gossip
+from skerry.quota.lookout import Lookout
 from skerry.quota.policy import Policy
 from skerry.quota.region import SET_LIMITS, LimitChange
 from skerry.quota.rights import read_rights
@@ -35,6 +37,7 @@ from skerry.quota.usage import (
     site_view,
     watch,
 )
+from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, SkerryError, Unavailable
 
 ROWS_A_TURN = 100
@@ -53,26 +56,32 @@ class SiteQuota:
         self._early: dict[str, list[Parked]] = {}
         ledger_of = partial(project_region, homes.topology)
         self._atlas = Atlas(homes.topology, ledger_of, homes.rpc.is_out_of_reach)
+        policy = Policy()
+        self._gossip = Gossip(homes, policy.map_step)
         site = Site(
             homes.group,
             self._atlas,
-            Policy(),
+            policy,
             homes.runtime,
             knows_its_use,
             self._lag_s,
             partial(is_open, homes),
             is_in_doubt,
             Forgetting(homes, lambda project_id: self._runner.wake_by(project_id)).may_forget,
+            self._gossip.map,
+            self._gossip.announce,
         )
         self._runner: Runner[Holder] = Runner(
             homes,
             lambda: Holder(site, self._runner.wake_by, self._await_record),
             self._await_record,
         )
+        self.lookout = Lookout(homes, self._expect_launch)
         view = partial(site_view, tokens, homes.group, knows_its_use)
         homes.serve_read(READ_SITE, view, nodes_and_operators)
         homes.before_leading(upgrade.convert_site)
         homes.while_leading(partial(self._runner.lead, self._take_up))
+        homes.while_leading(self._join_the_map)
 
     def spend(self, tx: Transaction, project_id: str, size: Size) -> None:
         """Charge the project, once in a transaction.
@@ -199,6 +208,10 @@ class SiteQuota:
             )
         return limits
 
+    def _expect_launch(self, project_id: str, sign: Sign) -> None:
+        runner = self._runner
+        runner.run_soon(project_id, lambda step: runner.party.expect_launch(step, project_id, sign))
+
     def _lag_s(self) -> float:
         return self._runner.lag_s()
 
@@ -221,12 +234,27 @@ class SiteQuota:
             else:
                 waiting.refuse(refusal)
 
-    async def _take_up(self) -> None:
-        """Find the rights of deleted projects, a restore's inherited use, and unfilled reserves."""
+    async def _join_the_map(self) -> None:
+        """An earlier leader may not have announced all that the site holds."""
+        await self._gossip.catch_up()
+        async for rows in self._all_rights():
+            for row in rows:
+                rights = read_rights(self._homes.local, row.project_id)
+                self._gossip.announce(row.project_id, rights.idle - rights.idle_reserve)
+
+    async def _all_rights(self) -> AsyncIterator[list[Rights]]:
         homes, after = self._homes, ""
         while (
             rows := homes.local.query(Rights).where(project_id__gt=after).limit(ROWS_A_TURN).all()
         ):
+            yield rows
+            after = rows[-1].project_id
+            await asyncio.sleep(CHECK_EVERY_S)
+
+    async def _take_up(self) -> None:
+        """Find the rights of deleted projects, a restore's inherited use, and unfilled reserves."""
+        homes = self._homes
+        async for rows in self._all_rights():
             for rights in rows:
                 is_restored = rights.incarnation != homes.local.restored_at
                 is_deleted = homes.local.row(Project, rights.project_id) is None
@@ -237,8 +265,6 @@ class SiteQuota:
             if new := [h for h in holders if not homes.local.row(ReserveHolder, h.project_id)]:
                 with suppress(SkerryError):
                     await homes.write_now(partial(_put_all, new))
-            after = rows[-1].project_id
-            await asyncio.sleep(CHECK_EVERY_S)
 
 
 def _put_all(holders: list[ReserveHolder], tx: Transaction) -> None:

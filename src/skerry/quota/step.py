@@ -12,6 +12,7 @@ from typing import Protocol
 from skerry.mapper import Transaction
 from skerry.models.size import Size
 from skerry.quota.atlas import Atlas
+from skerry.quota.idle.map import IdleMap
 from skerry.quota.notes import Envelope
 from skerry.quota.policy import Policy
 from skerry.runtime import Runtime
@@ -34,6 +35,9 @@ class Site:
     """True while its hosts may yet show that it has forgotten what it spent and paid."""
     may_forget: Callable[[str], bool] = lambda _: True
     """Whether no restore can bring back that deleted project's ledger."""
+    idle_map: IdleMap = field(default_factory=IdleMap)
+    announce: Callable[[str, Size], None] = lambda *_: None
+    """Is told of a project's spare rights at this site, for the other sites' maps."""
 
 
 @dataclass(slots=True)

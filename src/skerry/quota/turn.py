@@ -18,7 +18,7 @@ from skerry.quota.notes import (
     Count,
     Counted,
     Envelope,
-    Hints,
+    Greeting,
     Note,
     Notice,
     Pay,
@@ -30,6 +30,7 @@ from skerry.quota.notes import (
 from skerry.quota.rights import Purse, last_restore
 from skerry.quota.step import Site, Step, only_advice
 from skerry.quota.waiting import Line, unreachable
+from skerry.quota.warnings import Sign, draw_name
 
 # For a reserve that the ledger has yet to fill, and inherited use that it has yet to count.
 SLOW_RETRY_S = 3.0
@@ -84,6 +85,19 @@ class Turn:
         for note in envelope.notes:
             self._hear(sender, envelope.era, note)
 
+    def expect_launch(self, sign: Sign) -> bool:
+        """True if it has asked for rights."""
+        site, memory, rights = self._site, self._memory, self._purse.rights
+        if (
+            not (memory.line or rights.idle_reserve)
+            and rights.keeps is Keeps.ALL
+            and site.is_open()
+        ):
+            with only_advice(site.runtime):
+                for name, ask in memory.habits.fetch_ahead(sign, rights, site, self._step).items():
+                    self._send(name, ask, is_urgent=True)
+        return bool(self._mail)
+
     def close(self) -> None:
         step, memory, purse, site = self._step, self._memory, self._purse, self._site
         is_resuming = self._deliberate()
@@ -96,6 +110,10 @@ class Turn:
             self._send(self._ledger, purse.statement(site.knows_its_use()), purse.owes_statement)
             memory.state_at = step.now + SLOW_RETRY_S if rights.awaits_ledger else math.inf
         purse.save()
+        with only_advice(site.runtime):
+            site.announce(self._project_id, self._spare())
+            if memory.centre:
+                site.announce(draw_name(self._project_id), memory.centre.usual_draw)
         restored_at = last_restore(step.tx, self._project_id) if self._mail else 0
         for group, notes in self._mail.items():
             envelope = Envelope(
@@ -154,10 +172,7 @@ class Turn:
                 self._be_paid(sender, purse.take(sender, era, note), note)
             case Notice() if is_ledger and are_totals(note.minted, note.reserve):
                 self._be_paid(sender, purse.hear(era, note), note)
-            case Hints():
-                holders = [hint for hint in note.holders if self._atlas.is_site(hint[0])]
-                if holders or not note.wants_report:
-                    self._memory.habits.hints = holders or None
+            case Greeting():
                 self._owes_report |= note.wants_report
             case Count() if not is_ledger:
                 self._be_counted(sender, note)
@@ -179,6 +194,7 @@ class Turn:
         if self._centre_name != site.name:
             if former := memory.centre:
                 memory.centre = None
+                site.announce(draw_name(self._project_id), NOTHING)
                 former.hand_over(self._centre_name, now, self._send)
             return None
         if memory.centre is None:
@@ -215,7 +231,6 @@ class Turn:
         name, spare, draws = self._site.name, self._spare(), list(habits.draws)
         used = rights.used + rights.idle - self._unneeded()
         report = Report(name, rights.incarnation, spare, used, demand, draws, habits.orders)
-        report.has_hints = habits.hints is not None
         if self._centre_name != self._ledger:
             habits.draws.clear()
         habits.note_report(report, not self._atlas.is_out_of_reach(self._centre_name))
@@ -240,15 +255,8 @@ class Turn:
         )
         habits.note_order(ask.order, NOTHING - ask.amount)
         self._owes_report |= bool(ask.order) and paid != ask.amount
-        if not (need := ask.need.beyond(paid)):
-            return
-        rest = replace(ask, amount=ask.amount.beyond(paid), need=need, order=0)
-        rest.is_blind = False
-        if ask.is_blind:
-            with only_advice(self._site.runtime):
-                rest = self._ask_for_another(rest)
-        if rest.need and not ask.is_hedged:
-            self._pass_to_centre(rest)
+        if (need := ask.need.beyond(paid)) and not ask.is_hedged:
+            self._pass_to_centre(replace(ask, amount=ask.amount.beyond(paid), need=need, order=0))
 
     def _pay(self, ask: Ask, amount: Size, is_direct: bool = False) -> Size:
         purse = self._purse
@@ -358,7 +366,7 @@ class Turn:
             return self._pass_to_centre(ask)
         with only_advice(self._site.runtime):
             ask = self._ask_nearby(ask, asking)
-        if ask.need or self._memory.habits.hints is None:
+        if ask.need or not self._memory.habits.holders:
             asking.note_far_ask(self._step.now)
         if ask.need:
             self._site.runtime.counts["quota_far_waits"] += 1
@@ -367,7 +375,8 @@ class Turn:
     def _ask_nearby(self, ask: Ask, asking: Asking) -> Ask:
         """Returns what must be asked of the centre as well."""
         site, habits, need = self._site, self._memory.habits, ask.need
-        if habits.hints is None:
+        habits.look_up_holders(site, self._project_id, self._step.now)
+        if not habits.holders:
             return self._ask_hubs(ask)
         habits.learn(site.policy)
         # A burst is likely to go on for as long as it has.
@@ -391,14 +400,5 @@ class Turn:
             return ask
         # The ledger is slow, and the hub may know the centre.
         is_hedged = centre != self._ledger
-        self._send(hub, replace(ask, is_blind=True, is_hedged=is_hedged), is_urgent=True)
+        self._send(hub, replace(ask, is_hedged=is_hedged), is_urgent=True)
         return ask if is_hedged else replace(ask, need=NOTHING)
-
-    def _ask_for_another(self, ask: Ask) -> Ask:
-        """As a hub, for a site that knows of no holder. Returns what is left for the centre."""
-        habits, need = self._memory.habits, ask.need
-        wanted = replace(ask, amount=ask.amount + need.part(0.5))
-        for holder, part, _ in habits.choose_holders(wanted, self._site, self._step.now):
-            self._send(holder, part, is_urgent=True)
-            need -= part.need
-        return replace(ask, amount=need, need=need)

@@ -3,6 +3,7 @@ from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, SITES,
 RIGHTS = {
     # Inside one group.
     "quota.to_leader": PEER,
+    "quota.warn": PEER,
     # For an admin.
     "quota.change_limits": NODES | ADMIN,
     "quota.set_reserve": NODES | OPERATOR | ADMIN,
@@ -13,4 +14,7 @@ RIGHTS = {
     "quota.await_deposit": NODES | OPERATOR,
     "quota.post": NODES,
     "quota.ended_projects": SITES,
+    # Advice, which a site passes on for others.
+    "quota.spread_map": PEER | SITES,
+    "quota.copy_map": PEER | SITES,
 }

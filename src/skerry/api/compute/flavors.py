@@ -31,6 +31,7 @@ from skerry.directory.editor import not_found
 from skerry.mapper import replace
 from skerry.models.directory import MAX_PROPERTIES, Flavor, LongText, Project
 from skerry.models.servers import Server
+from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 _FlavorId = Annotated[str, Meta(max_length=255, pattern=r"\A(?! )[a-zA-Z0-9. _-]*(?<! )\Z")]
@@ -121,6 +122,7 @@ async def list_detail(call: Call) -> Response:
 
 
 async def show(call: Call) -> Response:
+    call.services.quota.lookout.warn(call.request.caller, Sign.FLAVOR)
     return json_response({"flavor": _detail(call, await _fetch(call))})
 
 

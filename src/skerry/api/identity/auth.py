@@ -16,6 +16,7 @@ from skerry.directory.accounts import Account
 from skerry.directory.passwords import MAX_PASSWORD_CHARS
 from skerry.directory.sign_in import Login, no_role, wrong_credentials
 from skerry.models.directory import Name, Project, User
+from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Invalid, NotFound, Unauthenticated
 
 Secret = Annotated[str, msgspec.Meta(max_length=MAX_PASSWORD_CHARS)]
@@ -83,7 +84,7 @@ class AuthRoutes:
     def __init__(self, services: Services) -> None:
         self._runtime = services.homes.runtime
         self._tokens, self._directory = services.tokens, services.directory
-        self._accounts = services.directory.accounts
+        self._accounts, self._lookout = services.directory.accounts, services.quota.lookout
         # The users of the logins that lately succeeded, by a digest of the request's body.
         self._known: dict[bytes, str] = {}
         self._digest_key = self._runtime.secret_bytes(32)
@@ -98,6 +99,7 @@ class AuthRoutes:
 
     async def _issue(self, request: Request) -> Response:
         caller = await self._directory.sign_in.issue(await self._login(request.json(_Body).auth))
+        self._lookout.warn(caller, Sign.LOGIN)
         if digest := self._digest(request):
             self._known.pop(digest, None)
             self._known[digest] = caller.claims.login.user_id

@@ -7,5 +7,6 @@ from skerry.api.services import Services
 
 
 def add_routes(routes: Routes, services: Services) -> None:
-    ImageRoutes(services.directory.images, services.homes.runtime.long_work).add_to(routes)
+    images, long_work = services.directory.images, services.homes.runtime.long_work
+    ImageRoutes(images, long_work, services.quota.lookout).add_to(routes)
     DataRoutes(services).add_to(routes)

@@ -12,6 +12,8 @@ from skerry.directory.catalog import Images
 from skerry.directory.placement import UUID_ID
 from skerry.mapper import replace
 from skerry.models.directory import Image
+from skerry.quota.lookout import Lookout
+from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Forbidden, Invalid, NotFound
 from skerry.runtime.long_work import LongWork
 
@@ -19,8 +21,8 @@ IMAGES = "/image/v2/images"
 
 
 class ImageRoutes:
-    def __init__(self, images: Images, long_work: LongWork) -> None:
-        self._images, self._long_work = images, long_work
+    def __init__(self, images: Images, long_work: LongWork, lookout: Lookout) -> None:
+        self._images, self._long_work, self._lookout = images, long_work, lookout
 
     def add_to(self, routes: Routes) -> None:
         one = f"{IMAGES}/{{id}}"
@@ -74,6 +76,7 @@ class ImageRoutes:
         return json_response(document.view(image), 201, location)
 
     async def _show(self, request: Request) -> Response:
+        self._lookout.warn(request.caller, Sign.IMAGE)
         request.take_only()
         image = await self._images.get(request.caller, request.params["id"])
         return json_response(document.view(image))

@@ -19,6 +19,7 @@ from skerry.models.plans import Interface, Network
 from skerry.models.ports import NicOrder
 from skerry.models.servers import Server
 from skerry.networks import edits, subnets
+from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 _FIRST_PORT = "the port of a plain launch. Boot on a port that was made first"
@@ -73,6 +74,8 @@ async def create(services: Services, request: Request) -> Response:
     except NotFound:
         raise edits.not_found(Network.noun(), body.network_id) from None
     site = site or await sites.site_for_new_port(services, request, project_id, nic)
+    if site == services.homes.site:
+        services.quota.lookout.warn(request.caller, Sign.PORT)
     order = orders.MakePort(project_id, nic, fields, networks.names(project_id).sequence)
     made = (await sites.send(services, request, site, order)).port
     assert made is not None

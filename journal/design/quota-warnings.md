@@ -1,0 +1,33 @@
+# A site fetches rights on the calls that come before a launch
+
+**Decision.** A member's login, look-up of one image or flavor, or new port makes that site fetch what nine in ten of the project's launches have needed. The centre puts that amount on
+[the map](quota-map.md). Each sign that proves false is ignored for eight times longer (`quota/warnings.py`).
+
+**Result.** In the event model, one warning 20 ms before each burst or lone launch took the mean p99 of three kinds from 74 ms to 65, on the tuning seed.
+
+## The problem
+
+No placement avoids a miss for the slowest 1% of launches, but a client that warns lets the round trip begin sooner. The `openstack` command and its SDK log in 65 to 125 ms before
+a launch, look up the image 14 to 23 ms before, and the flavor 4 to 8. A distant client adds its round trip to each call.
+
+## Options
+
+These are the mean of `mixed`, `drift` and `large` at 300 sites on seed 811, with 20 ms of warning and a map 10 s old.
+
+| Variant | p99, ms | Notes a launch |
+|---|---|---|
+| No warnings | 74 | 3.5 |
+| Fetch the 90th percentile of the draws. The launch then asks other holders. | 67 | 5.2 |
+| That, with the largest draw | 65 | 8.7 |
+| The 90th percentile. The launch counts on the fetch, and asks only for the rest. | 69 | 4.2 |
+| **The 90th percentile. The launch asks as if there had been no fetch.** | 65 | 5.1 |
+
+A first try, before the map, gained 2 ms for 60% more notes on `mixed`, `tight` and `drift`. It guessed twice the site's last launch, and asked only hubs and hinted holders.
+A site that is new to a project has no last launch, and those are the sites that miss.
+
+A fetch is never passed on to the centre, so a false warning cannot start a census. A site with no server takes at most 40% of what its map shows to be idle.
+
+## False warnings
+
+Every command of the stock client logs in, and `server show` reads an image. So each sign has its own doubt, and logins that prove false do not deafen a site to a new port. A launch
+within 2 s of a sign ends its doubt, even if the site had ignored that sign. Otherwise a few reads would turn fetching off for hours.

@@ -1,0 +1,54 @@
+"""A site fetches rights on the calls that come before a launch, unless they keep proving false."""
+
+import pytest
+
+from skerry.quota.warnings import Sign, Wariness
+from tests.quota.probes import FAR, NEAR, count, fill, idle_cores, settle_at
+
+LOOK_UPS = {"/image/v2/images/cirros": 404, "/compute/v2.1/flavors/c1": 200}
+
+
+@pytest.fixture
+def tenant(fleet):
+    """Its spare rights are far from the site that is warned."""
+    tenant = fleet.new_tenant("web", instances=8, cores=8)
+    settle_at(tenant, NEAR)
+    fleet.world.run_for(30)
+    assert not idle_cores(tenant, FAR)
+    return tenant.at(FAR)
+
+
+@pytest.mark.parametrize("path", LOOK_UPS)
+def test_a_launch_that_follows_a_look_up_finds_its_rights_there(fleet, tenant, path):
+    tenant.get(path).expect(LOOK_UPS[path])
+    fleet.world.run_for(0.3)
+    tenant.launch(1, FAR).expect(202)
+    assert count(fleet, FAR, "quota_waits") == 0
+    assert len(fill(tenant, FAR)) == 8 - 3
+
+
+def test_a_dashboard_is_heeded_seven_times_a_day_and_deafens_the_site_to_nothing_else():
+    wariness, fetches = Wariness(), 0
+    for now_ms in range(0, 86_400_000, 5000):
+        if wariness.heeds(Sign.FLAVOR, now_ms):
+            wariness.note_fetch(Sign.FLAVOR, now_ms)
+            fetches += 1
+    assert fetches == 7
+    assert wariness.heeds(Sign.IMAGE, now_ms)
+    wariness.note_launch(now_ms + 3000)
+    assert not wariness.heeds(Sign.FLAVOR, now_ms + 4000)
+    wariness.note_launch(now_ms + 4020)
+    assert wariness.heeds(Sign.FLAVOR, now_ms + 5000)
+
+
+def test_dashboards_at_every_site_soon_leave_the_rights_where_they_are_used(fleet, tenant):
+    def fetches_in(seconds):
+        before = sum(count(fleet, site, "quota_fetches_ahead") for site in fleet.sites)
+        for _ in range(seconds // 3):
+            for site in fleet.sites:
+                tenant.at(site).get("/compute/v2.1/flavors/c1").expect(200)
+            fleet.world.run_for(3)
+        return sum(count(fleet, site, "quota_fetches_ahead") for site in fleet.sites) - before
+
+    assert 0 < fetches_in(90) <= 3 * len(fleet.sites)
+    assert idle_cores(tenant, NEAR) >= 2
