@@ -66,6 +66,9 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Where spare rights rest, and whom a short site asks](design/quota-placement.md). *Partly superseded.*
 - [Taking the detours out of the wait for rights](design/quota-detours.md)
 - [An urgent note goes ahead as a sealed datagram](design/quota-datagrams.md)
+- [A site holds rights by demand, and no region holds them all](design/quota-exposure.md)
+- [A map of idle rights replaces the centre's hints](design/quota-map.md)
+- [A site fetches rights on the calls that come before a launch](design/quota-warnings.md)
 - [The race for a quota, and the slow 403](design/quota-census.md)
 - [Reserves, and quota as seen during a cut](design/reserves-and-use-in-a-cut.md)
 - [The default quota class is copied into a project when it is made](design/default-quota-class.md)
