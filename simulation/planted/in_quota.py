@@ -38,12 +38,6 @@ async def restore_a_region_without_asking_the_others(_run, _search):
     pass
 
 
-@plant("quota.ledger._as_recorded", "reserves fit in the limit")
-def take_a_limit_back_without_its_reserves(as_recorded, reader, ledger):
-    recorded = as_recorded(reader, ledger)
-    return replace(recorded, reserves=ledger.reserves) if ledger.awaits_record else recorded
-
-
 @plant("quota.ledger._as_recorded", "an acknowledged limit is in force")
 def lose_the_reserves_in_a_restore(as_recorded, reader, ledger):
     return replace(as_recorded(reader, ledger), reserves={})
