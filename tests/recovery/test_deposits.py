@@ -4,6 +4,7 @@ from functools import partial
 
 import pytest
 
+from simulation.fleet import COMPUTE
 from simulation.knobs import deposits_lost
 from skerry.models.quota import Account, Ledger, Rights
 from skerry.models.recovery import Deposit, DepositedRow, Trustees
@@ -117,6 +118,16 @@ def restore_with_a_slow_directory(fleet, go_back, monkeypatch):
     stall_feeds(fleet, monkeypatch, for_s=15)
     go_back()
     fleet.world.run_until(lambda: not DEPOSITS.is_pending(store_of(fleet, REGION)), 5)
+
+
+def test_a_user_that_it_has_yet_to_take_back_is_not_called_a_forger(fleet, monkeypatch):
+    go_back = by_restore(fleet, REGION)
+    tenant = fleet.new_tenant("late", cores=4)
+    restore_with_a_slow_directory(fleet, go_back, monkeypatch)
+    url = f"{COMPUTE}/os-quota-sets/{tenant.project_id}/detail"
+    assert tenant.get(url).status in (200, 503)
+    fleet.world.run_for(25)
+    assert tenant.get(url).expect(200).json["quota_set"]["cores"]["limit"] == 4
 
 
 def test_a_group_that_it_has_yet_to_take_back_is_not_called_absent(fleet, monkeypatch):

@@ -274,7 +274,8 @@ class Copy:
                 return
             if self.cursors([home]) == cursors:
                 raise Unavailable("it is behind a region that this copy has read from.")
-        await homes.sync(STEP_TIMEOUT_S)
+        if log.is_restoring(await homes.sync(STEP_TIMEOUT_S)):
+            raise Unavailable("it was restored, and is taking back its later changes.")
 
     def _apply(self, tx: Transaction, batches: list[LogBatch], adopts: bool = False) -> None:
         is_region = self._group.kind == "region"
