@@ -26,8 +26,8 @@ REHEARSED_WAIT_S = 0.004
 # Up to this many cost the leader less than its calls to have them rehearsed would.
 UNREHEARSED_PER_S, UNREHEARSED_BURST = 800, 400
 REHEARSING_FOR_S = 0.25
-# Their scripts fit one answer, and their writes one transaction.
-MOST_REHEARSED = 200
+# So many scripts fit one answer, and the writes of so many one transaction.
+MOST_REHEARSED, MOST_REPLAYED = 1000, 200
 
 
 class _Batch:
@@ -117,7 +117,7 @@ class Reports:
             if not (script and finish_report(books, tx, script)):
                 doubted += bool(script)
                 engine.take_report(tx, books, report)
-            elif (rehearsed := rehearsed + 1) == MOST_REHEARSED:
+            elif (rehearsed := rehearsed + 1) == MOST_REPLAYED:
                 break
         if rehearsed or doubted:
             self._counts.update(store_prepared_reports=rehearsed, store_doubted_reports=doubted)

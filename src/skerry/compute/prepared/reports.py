@@ -16,7 +16,7 @@ from skerry.net.topology import Identity
 from skerry.runtime.errors import SkerryError
 
 # A follower that takes longer, or is of 0.6.0, is left alone for a while.
-ANSWER_WITHIN_S, LEFT_ALONE_S = 0.15, 2.0
+ANSWER_WITHIN_S, LONGER_FOR_EACH_S, LEFT_ALONE_S = 0.15, 0.0005, 2.0
 # About a millisecond's work, after which a node sees to its log and its clients.
 REPORTS_A_TURN = 8
 REPORTS_A_WORKER = 32
@@ -30,6 +30,11 @@ Done = tuple[int, list[bytes]]
 Job = tuple[int, Asked]
 NEXT_JOB: Method[Done, Job] = Method("compute.next_rehearsal", Done, Job)
 _NO_JOB: Job = 0, (0, [])
+
+
+def _patience_s(reports: list[Report]) -> float:
+    """Batches grow as a leader's turns get long, which is when it can least afford to give up."""
+    return ANSWER_WITHIN_S + len(reports) * LONGER_FOR_EACH_S
 
 
 class Rehearsers:
@@ -55,7 +60,7 @@ class Rehearsers:
         if able := list(filter(rpc.is_connected, rested)):
             name, asked = able[next(self._numbers) % len(able)], (homes.local.revision, reports)
             try:
-                return await rpc.call(name, REHEARSE, asked, ANSWER_WITHIN_S)
+                return await rpc.call(name, REHEARSE, asked, _patience_s(reports))
             except SkerryError:
                 self._failed_at[name] = self._now()
         return [b""] * len(reports)
@@ -65,7 +70,7 @@ class Rehearsers:
 
     async def _here(self, revision: int, reports: list[Report]) -> list[bytes]:
         if self._homes.local.revision < revision:
-            await self._homes.sync(ANSWER_WITHIN_S)
+            await self._homes.sync(HOLD_S)
         scripts: list[bytes] = []
         each_turn = REPORTS_A_WORKER if self._homes.is_worker else REPORTS_A_TURN
         for start in range(0, len(reports), each_turn):
@@ -82,7 +87,9 @@ class Rehearsers:
             worker.set_result((number, (revision, share)))
             self._jobs[number] = worker.get_loop().create_future()
         if shares:
-            await asyncio.wait([self._jobs[number] for number in shares], timeout=ANSWER_WITHIN_S)
+            await asyncio.wait(
+                [self._jobs[number] for number in shares], timeout=_patience_s(reports)
+            )
         scripts = []
         for number, share in shares.items():
             job = self._jobs.pop(number)
