@@ -2,7 +2,8 @@
 
 A busy site rehearses launches, deletes and agents' reports on copies of its state. Its leader checks each rehearsal's
 script in C, adds its counters and stamps it. By itself that took 21% off the leader's CPU for a server's life in the
-simulator. The targets of 180 µs a life and 3,000 launches a second are **not met**.
+simulator. Together with other changes, a real leader is now full at about 1,700 launches a second and 570 µs a life. The
+targets of 3,000 and 180 µs are **not met**.
 [The manual](../../docs/internals/prepared-writes.md) says how it works.
 
 ## The problem
@@ -56,6 +57,50 @@ Guests that take time to boot changed that. With 64 hosts and `--per-s 800 --sec
 
 Taking a follower's batch in one step, with no future or context for each write, went from 476 µs to 442 in a sampled
 profile at 3,000 a second. Those are single runs at different times, so the gain is no larger than their noise.
+
+With 1,700 lives a second and pipes slowed to 40 ms, the leader ran 45% of the reports itself, as batches outgrew their limit
+of 200 and their 0.15 s. With 1,000, and time in proportion, it ran 15%. That is one simulated run each, and it came after
+the runs below.
+
+## Real processes
+
+These are from `experiments/leader_profile/show.py --seconds 8 --cores 8 --senders 4 --agents 2`, with the whole mix of calls,
+on a quiet machine of 32 cores. Each later commit also has changes to workers' reads, so no column shows this design alone.
+The first two ran alternately.
+
+| | `4c59688`, before | `431721e`, with the replay in C | `759772c` |
+|---|---|---|---|
+| Launches offered a second | 1,200 | 1,200 | 2,000, of which 1,787, 1,698 and 1,698 were served |
+| The leader's µs for a life | 890, 847, 810 | 745, 729, 710 | 555, 580, 570 |
+| Launch p50, ms | 148, 122, 69 | 23, 19, 19 | 97, 120, 111 |
+| Launch p99, ms | refused, 706, 602 | 103, 63, 49 | |
+| The site's ms of CPU for a life | 7.87, 7.31, 7.01 | 8.51, 7.74, 7.67 | 7.44, 7.81, 7.71 |
+
+The last commit also rehearses reports at workers, and gives agents fewer answers while the leader is full. Neither was timed
+alone. Rehearsals cost the workers 606 µs a life, which is twice what the same bodies cost the leader.
+
+A leader and then a worker were killed at 600 launches a second on four crowded cores, with one status read for each launch
+and no pages. No answer was wrong, and the closing audit found every server. About 97% of the scripts were replayed. Most
+doubts were of deletes. An earlier such run had quotas cut to as few as 15 servers, and counted 190 refusals for quota as wrong.
+Its deletes were seconds behind, so those refusals were probably true, but that was not checked.
+
+## What is left
+
+The 570 µs of the last run were spread as follows, so no one change would halve them.
+
+| Part | µs |
+|---|---|
+| Transactions that still ran at the leader: reports that were not rehearsed in time, doubts and quota's own | 89 |
+| Replay, and then tokens, quota and deletions | 29 and 51 |
+| Calls, TLS and the event loop | 107 |
+| Applying, receipts and trimming | 76 |
+| Agents' sessions | 65 |
+| Its own workers | 64 |
+| The frame around each transaction, and Raft | 41 and 18 |
+| The rest | 30 |
+
+A paced project's writes go to the leader alone and without their scripts. For 3,000 a second the site would also need
+about 23 cores at today's cost. The next design to try is a site of several groups, each with its own leader.
 
 ## What failed, and wrong guesses
 
