@@ -66,6 +66,7 @@ it when taken away. A larger size did not finish in ten minutes. The model's fir
 - A site followed a move to the heir, and then waited for the *old* home to confirm the record. It answered 404 for a confirmed key pair.
 - A closure had one row for each slot, and a repeat rewrote them all. A rebooted giver then never finished filling its trustees' copies. It is now one row.
 - With the simulator's smallest limits, a trustee's copy was out of date before it was filled, and never counted again. A filled copy now counts at once, and an heir waits for it without beginning again.
+- A site that had room for only part of a batch still paused as if it were level, so with those limits it took a minute to copy a move.
 - A region that rebooted during a takeover waited for the lost region, which waited for it. The command now tells every region to give the lost one up.
 - A site that had joined another region got 403 from a relay that had not heard. That is now a reason to try another way.
 - A lost heir left its giver's slots closed, and the entry that would retire the heir was homed in one of them. A `Handover` now names the regions that were lost, and that frees the slots.

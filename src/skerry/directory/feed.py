@@ -238,10 +238,15 @@ class FeedReader:
             if not (batches := await read(self._copy.cursors(subscription.origins, wants_preview))):
                 return
             await self._copy.store(batches)
-            if batches[-1].settled is not None:
+            if batches[-1].settled is not None and not any(map(self._was_cut_short, batches)):
                 return await asyncio.sleep(PACE_S)
             if not any(batch.early for batch in batches):
                 return
+
+    def _was_cut_short(self, batch: LogBatch) -> bool:
+        """A site stores only as many unconfirmed changes at once as fit in a transaction."""
+        reached = log.position(self._homes.local, batch.origin).sequence
+        return bool(batch.entries) and batch.after < reached < batch.entries[-1].sequence
 
     async def _pause(self) -> None:
         await asyncio.sleep(RETRY_S * self._homes.runtime.random.uniform(0.5, 1.5))
