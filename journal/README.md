@@ -153,6 +153,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [API workers](design/api-workers.md)
 - [A follower's writes in batches](design/batches.md)
 - [Agents' exchanges through followers](design/couriers.md)
+- [Memory that a node shares with its workers](design/commons.md)
 - [Prepared writes](design/prepared-writes.md)
 - [A large store that does not stall](design/large-store.md)
 - [A cheaper leader](design/cheaper-leader.md)

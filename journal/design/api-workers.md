@@ -1,6 +1,6 @@
 # API workers
 
-*A status read [no longer waits twice](request-path.md).*
+*A status read [no longer waits twice](request-path.md), and a very busy node [posts in shared memory](commons.md).*
 
 **Decision.** A busy node starts workers, each with a copy of the store that it pulls from the replica. A request waits
 for one exchange with the node that began after it arrived.
