@@ -85,18 +85,25 @@ def test_one_trustee_cannot_change_a_tenants_rule(region, forge, stolen):
 
 @pytest.mark.parametrize("is_endless", [False, True], ids=["refused", "endless"])
 def test_one_trustee_cannot_hold_up_the_reading(request, monkeypatch, is_endless):
+    """The thief has whichever site is read first, as that depends on who answers soonest."""
+
     def read(reader, place, honest=trustee._read):
-        if not reader.get(Deposit, "stolen"):
+        asked.append(reader.get(Deposit, "marked").trustees)
+        if asked[-1] != asked[0]:
             return honest(reader, place)
-        asked.append(place)
         if is_endless:
             return [(b"", b"")]
         raise Conflict("No.")
 
+    def mark_each_site():
+        for site in region.fleet.sites:
+            mark = Deposit(region="marked", trustees=(site,))
+            write_at(region.fleet, site, lambda tx, _, mark=mark: tx.put(mark))
+
     monkeypatch.setattr(trustee, "_read", read)
-    region, mark, asked = request.getfixturevalue("region"), Deposit(region="stolen"), []
-    check_a_rule_outlives(region, lambda: write_at(region.fleet, FIRST, lambda tx, _: tx.put(mark)))
-    assert asked
+    region, asked = request.getfixturevalue("region"), []
+    check_a_rule_outlives(region, mark_each_site)
+    assert len(set(asked)) > 1
 
 
 @pytest.mark.parametrize("unaware", [["site-002"], ["site-002", "site-003"]])
