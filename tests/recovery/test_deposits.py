@@ -176,6 +176,24 @@ def test_a_second_reboot_finds_the_copies_whole(fleet, monkeypatch, gap_s):
     assert {key: fleet.tenant.at(OTHER).launch(key=key).expect(202).id for key in first} == first
 
 
+@pytest.mark.parametrize("after_s", [0, 1, 4])
+def test_the_first_refusals_already_name_the_trustees_that_it_lacks(make_fleet, after_s):
+    fleet = make_fleet(sites=4)
+    fleet.world.run_for(2)
+    each_node(fleet, ["site-003", CUT], "pause")
+    fleet.tenant.begin_launch(key="first")
+    fleet.world.run_for(after_s)
+    assert b"at site-003, site-004" in fleet.tenant.launch(key="k").expect(503).body
+
+
+def test_a_refused_limit_names_the_region_that_is_restoring(fleet, monkeypatch):
+    go_back = by_restore(fleet, REGION)
+    fleet.new_tenant("late")
+    restore_with_a_slow_directory(fleet, go_back, monkeypatch)
+    reply = fleet.admin.set_limits(fleet.tenant.project_id, cores=5).expect(503)
+    assert f"{REGION} was restored" in reply.body.decode()
+
+
 def test_nothing_counts_that_fewer_than_three_trustees_have_stored(fleet):
     tenant, group = fleet.new_tenant("web", cores=4).at(CUT), new_group(fleet.tenant, "affinity")
     fleet.tenant.boot(1, CUT)

@@ -158,10 +158,10 @@ class DirectoryHome:
         return kind
 
 
-def require_restored(reader: Reader) -> None:
+def require_restored(reader: Reader, region: str = "The home region") -> None:
     if log.is_restoring(reader):
         raise Unavailable(
-            "The home region was restored or lost its power, and is taking back its later changes "
+            f"{region} was restored or lost its power, and is taking back its later changes "
             "from other groups. Nothing was done. Try again; `skerry doctor` says whom it awaits.",
             is_restoring=True,
         )

@@ -198,7 +198,7 @@ class RegionQuota:
             self._change(tx, change.project_id, edit)
 
     def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
-        require_restored(tx)
+        require_restored(tx, self._homes.group)
         self._require_project(tx, project_id)
         if read_ledger(tx, project_id).taken_back_at >= tx.restored_at:
             DEPOSITS.require(tx)
@@ -228,7 +228,7 @@ class RegionQuota:
 
     def _require_project(self, reader: Reader, project_id: str) -> None:
         if not is_open(reader, project_id):
-            require_restored(reader)
+            require_restored(reader, self._homes.group)
         tenure.require_home(self._homes, reader, project_id)
         if reader.get(Project, project_id) is None:
             raise NotFound(f"There is no project {project_id[:100]!r}.")

@@ -1,7 +1,8 @@
-from tests.operations.rights.callers import REGIONS
+from tests.operations.rights.callers import NODES, REGIONS
 
 RIGHTS = {
     "deposits.can_deposit": REGIONS,
+    "deposits.obstacle": NODES,
     # A region reaches only its own deposit.
     "deposits.open": REGIONS,
     "deposits.store": REGIONS,

@@ -18,6 +18,7 @@ from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.servers import KeyClaim, LaunchKey
 from skerry.net.topology import Identity
 from skerry.recovery import Deposits, tenure
+from skerry.recovery.deposits.service import explain
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
 
 CLAIM_TIMEOUT_S, FIND_TIMEOUT_S, WITHDRAW_TIMEOUT_S = 5.0, 2.0, 1.5
@@ -108,8 +109,9 @@ class KeyClaims:
         try:
             return await self._homes.write(region, CLAIM, Claiming(wanted, ended), CLAIM_TIMEOUT_S)
         except (Unavailable, OutcomeUnknown) as error:
+            cause = await explain(self._homes, region, error)
             raise Unavailable(
-                f"Cannot ask {region} whether this key was used through another site: {error} "
+                f"Cannot ask {region} whether this key was used through another site: {cause} "
                 "Nothing was created. Try again. If the launch is new, you can name an "
                 "availability_zone instead."
             ) from None

@@ -30,6 +30,7 @@ from skerry.models.hosts import Claim
 from skerry.models.servers import AffinityExit, AffinityPin, GroupRule
 from skerry.net.rpc import any_node
 from skerry.recovery import Deposits, tenure
+from skerry.recovery.deposits.service import explain
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import (
     Invalid,
@@ -216,8 +217,9 @@ class Affinity:
         try:
             return await self._homes.write(home, procedure, argument, PIN_TIMEOUT_S)
         except OutcomeUnknown as error:
+            cause = await explain(self._homes, home, error)
             raise Unavailable(
-                f"Cannot learn the site of the affinity group: {error} Nothing was created."
+                f"Cannot learn the site of the affinity group: {cause} Nothing was created."
             ) from None
 
     def _leave(self, tx: Transaction, ask: Leave) -> Leaving:

@@ -12,7 +12,7 @@ from skerry.mapper import Homes, Procedure, Reader, Record, RecordChange, Transa
 from skerry.mapper.ages import some_of
 from skerry.models.moves import Closure, Uncounted
 from skerry.models.recovery import Trustees
-from skerry.net.rpc import Allow, Method, regions
+from skerry.net.rpc import Allow, Method, any_node, regions
 from skerry.recovery.deposits.estate import Estate, as_they_are
 from skerry.recovery.deposits.quorums import MOST_TRUSTEES, Sites, candidates, is_retired, to_store
 from skerry.recovery.deposits.sender import Sender, clear_copy
@@ -31,8 +31,19 @@ REVIEW_EVERY_S = 20.0
 RETRY_S = 0.5
 MOST_CANDIDATES = 3 * MOST_TRUSTEES
 FAILURES_OF_THE_SILENT = 3
+EXPLAIN_TIMEOUT_S = 1.0
 
 _CAN_DEPOSIT = Method[None, None]("deposits.can_deposit", None, None)
+# It writes nothing, but only the leader knows the answer.
+_OBSTACLE = Procedure[None, str]("deposits.obstacle", None, str)
+
+
+async def explain(homes: Homes, home: str, failure: SkerryError) -> str:
+    """Why a write to that home failed. A region that holds back its result only seems silent."""
+    if isinstance(failure, OutcomeUnknown) and homes.topology.group(home).kind == "region":
+        with suppress(SkerryError):
+            return await homes.write(home, _OBSTACLE, None, EXPLAIN_TIMEOUT_S) or str(failure)
+    return str(failure)
 
 
 class Deposits:
@@ -50,6 +61,7 @@ class Deposits:
         self._tickets = count()
         self._news = asyncio.Event()
         homes.rpc.serve(_CAN_DEPOSIT, _know_the_question, regions)
+        homes.serve_write(_OBSTACLE, lambda *_: self._obstacle(failures=1), any_node)
         homes.topology.watch(lambda _: self._news.set())
         homes.while_leading(self._lead)
         self.estate = Estate(doubts=[Uncounted])
@@ -95,7 +107,8 @@ class Deposits:
         def run(tx: Transaction, argument: A) -> R:
             result = transaction(tx, argument)
             DEPOSITS.require(tx)
-            self._require_trustees()
+            if obstacle := self._obstacle(FAILURES_OF_THE_SILENT):
+                raise Unavailable(obstacle)
             return result
 
         self._homes.serve_write(procedure, run, allow)
@@ -107,13 +120,13 @@ class Deposits:
         heapq.heappush(self._waiting, (revision, next(self._tickets), self._now(), then))
         self._release()
 
-    def _require_trustees(self) -> None:
+    def _obstacle(self, failures: int) -> str:
+        """Names the trustees that have failed so often in a row, if the others are too few."""
         senders = self._live_senders()
-        silent = [site for site in senders if senders[site].failures >= FAILURES_OF_THE_SILENT]
+        silent = [site for site in senders if senders[site].failures >= failures]
         if silent and len(senders) - len(silent) < to_store(self._sites):
-            raise Unavailable(
-                f"{self._homes.group} cannot store its decisions at {some_of(silent)}."
-            )
+            return f"{self._homes.group} cannot store its decisions at {some_of(silent)}."
+        return ""
 
     def _note_changes(self, changes: list[RecordChange[Record]] | None) -> None:
         revision = changes[-1].revision if changes else self._homes.local.revision
