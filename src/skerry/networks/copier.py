@@ -208,9 +208,16 @@ class Copier:
     async def _find_holder(self, _: Identity, inquiry: Inquiry) -> str | None:
         homes, project_id = self._homes, inquiry.project_id
         await self._admit(inquiry.token, project_id)
-        if (shares.copy_of(homes.local, project_id) or Plan()).version < inquiry.version:
-            await homes.write_now(lambda tx: shares.join(tx, project_id))
-            await self._exchange(project_id)
+
+        def is_behind() -> bool:
+            return (shares.copy_of(homes.local, project_id) or Plan()).version < inquiry.version
+
+        if is_behind():
+            async with self._turn(project_id):
+                # The exchange before this one has usually brought that version.
+                if is_behind():
+                    await homes.write_now(lambda tx: shares.join(tx, project_id))
+                    await self._exchange_in_turn(project_id, None)
         self._holders.require_all_known(reader := await homes.sync(STEP_S))
         uses = reader.query(Use).where(project_id=project_id)
         found = (uses.where(item_id=item_id).first() for item_id in inquiry.item_ids)
@@ -229,32 +236,38 @@ class Copier:
             raise Elsewhere("This node does not lead its site.", self._homes.leader)
 
     async def _exchange(self, project_id: str, want: Want | BlockWant | None = None) -> Standing:
+        async with self._turn(project_id):
+            return await self._exchange_in_turn(project_id, want)
+
+    def _turn(self, project_id: str) -> asyncio.Lock:
+        return self._turns.setdefault(project_id, asyncio.Lock())
+
+    async def _exchange_in_turn(self, project_id: str, want: Want | BlockWant | None) -> Standing:
         """Tell the region of the site's share, and store its answer."""
         homes = self._homes
-        async with self._turns.setdefault(project_id, asyncio.Lock()):
-            share = shares.share_of(homes.local, project_id)
-            if share.turn < homes.local.restored_at:
-                share = await homes.write_now(
-                    lambda tx: tx.put(shares.share_of(tx, project_id), turn=tx.revision)
-                )
-            join = shares.as_join(share, homes.site)
-            copy = shares.copy_of(homes.local, project_id)
-            statement = Statement(
-                join,
-                want if isinstance(want, Want) else None,
-                copy.version if copy else None,
-                share.used,
-                want if isinstance(want, BlockWant) else None,
-                self._low(share, copy),
+        share = shares.share_of(homes.local, project_id)
+        if share.turn < homes.local.restored_at:
+            share = await homes.write_now(
+                lambda tx: tx.put(shares.share_of(tx, project_id), turn=tx.revision)
             )
-            region = project_region(homes.topology, project_id)
-            try:
-                standing = await homes.write(region, protocol.STATE, statement, STEP_S)
-            except SkerryError as error:
-                raise Unavailable(
-                    f"{homes.site} cannot ask {region} about the project's networks: {error}"
-                ) from None
-            await homes.write_now(partial(take, share.turn, standing))
+        join = shares.as_join(share, homes.site)
+        copy = shares.copy_of(homes.local, project_id)
+        statement = Statement(
+            join,
+            want if isinstance(want, Want) else None,
+            copy.version if copy else None,
+            share.used,
+            want if isinstance(want, BlockWant) else None,
+            self._low(share, copy),
+        )
+        region = project_region(homes.topology, project_id)
+        try:
+            standing = await homes.write(region, protocol.STATE, statement, STEP_S)
+        except SkerryError as error:
+            raise Unavailable(
+                f"{homes.site} cannot ask {region} about the project's networks: {error}"
+            ) from None
+        await homes.write_now(partial(take, share.turn, standing))
         return standing
 
     def _low(self, share: Share, copy: Plan | None) -> tuple[str, ...]:
