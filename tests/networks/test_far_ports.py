@@ -15,7 +15,7 @@ from tests.compute.test_real_hosts import SOUND, real_image, set_drivers
 from tests.compute.test_restore import back_up
 from tests.networks.neutron import in_groups, on
 
-EAST, WEST = "site-002", "site-004"
+EAST, NORTH, WEST = "site-002", "site-003", "site-004"
 
 
 def end_of(host):
@@ -55,7 +55,7 @@ class Guest:
 
 @pytest.fixture
 def boot(fleet):
-    sites = {name: Site(fleet, name) for name in (EAST, WEST)}
+    sites = {name: Site(fleet, name) for name in (EAST, NORTH, WEST)}
     for name, site in sites.items():
         ends = (end_of(f"{name}-host-0{number}") for number in (1, 2))
         set_drivers(site, *(replace(SOUND, tunnel_address=end) for end in ends))
@@ -153,3 +153,21 @@ def test_a_restored_site_believes_nothing_that_it_had_heard(fleet, boot, neutron
     fleet.heal()
     fleet.world.run_for(15)
     assert (west.reaches(), later.reaches()) == ({later.way}, {west.way})
+
+
+@pytest.mark.parametrize(("giver", "taker"), [(EAST, NORTH), (NORTH, EAST)])
+def test_an_address_that_two_sites_have_shown_is_the_later_ones(fleet, boot, neutron, giver, taker):
+    network = neutron.network()
+    west, old, *_ = (boot(site, network) for site in (WEST, giver, giver, taker))
+    wanted = [{"ip_address": old.port.nic.address}]
+    fleet.cut(WEST)
+    neutron.destroy(old.id)
+    port = neutron.at(taker).port(network, fixed_ips=wanted, security_groups=[])
+    new = boot(taker, port)
+    fleet.heal()
+    fleet.cut(giver)
+    fleet.world.run_for(10)
+    assert new.way in west.reaches() and not west.admits(new)
+    fleet.cut(WEST)
+    fleet.world.run_for(2 * MEMBERS_LAST_S)
+    assert new.way in west.reaches()

@@ -199,15 +199,15 @@ class ProjectFilters:
 def _far_ports(
     reader: Reader, project_id: str, plan: Plan, own: list[Port]
 ) -> defaultdict[str, list[FarPort]]:
-    """By network. An address may have moved, so this site counts first, and a silent one last."""
+    """By network. An address may have moved, so this site counts first, and then newer news."""
     found, seen = defaultdict(list), {port.mac for port in own}
-    sites = reader.query(FarSite).where(project_id=project_id)
-    for far in sorted(sites, key=lambda far: not far.is_heard):
-        for page in reader.query(FarPage).where(project_id=project_id, site=far.site):
-            if page.revision > reader.restored_at and page.network_id in plan.items:
-                for port in (port for port in ports_in(page.ports) if port.way.nic.mac not in seen):
-                    seen.add(port.way.nic.mac)
-                    found[page.network_id].append(
-                        port if far.is_heard else replace(port, groups=())
-                    )
+    heard = {far.site for far in reader.query(FarSite).where(project_id=project_id) if far.is_heard}
+    pages = reader.query(FarPage).where(project_id=project_id)
+    for page in sorted(pages, key=lambda page: (page.site not in heard, -page.revision)):
+        if page.revision > reader.restored_at and page.network_id in plan.items:
+            for port in (port for port in ports_in(page.ports) if port.way.nic.mac not in seen):
+                seen.add(port.way.nic.mac)
+                found[page.network_id].append(
+                    port if page.site in heard else replace(port, groups=())
+                )
     return found
