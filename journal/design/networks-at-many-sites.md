@@ -39,6 +39,7 @@ three waves 3 s apart. It is one run of each, in simulated seconds, and the chan
 | 4, or an eighth; two large holders, then all. Chosen. | 0.65, 0, 0 | 0.37, 0, 0 | 4.2, 3.8, 2.9 |
 
 A subnet is called full only when each holder has twice shown the same blocks, no idle address and the same newest port. One reading would not do, as an address can be freed at a site that has answered and another taken at one that has yet to.
+At first that was the newest port of the whole network, so a site that was busy with other addresses kept a request waiting for its 409. Now only the addresses that would do count, and one reading is enough for a named address.
 
 ## Between hosts
 
@@ -62,6 +63,7 @@ The listing index already carries each server's ports. But its rows lack hosts' 
 A lossy hint makes that prompt, and a reading every 5 to 10 s renews it. One reading covers all that two sites share, so an idle site makes at most one for each other site in that time.
 
 A stale way is harmless, as a VXLAN id never passes to another project at its site. A stale membership admits too much. So ways last through any silence, and memberships lapse after 30 s.
+Two sites' pages can then show one address. At first, of two silent sites the one with the lower name won, so a cut turned a working way back into a dead one. Now the page that was stored later wins.
 
 At first a lapse was only a write. But a site whose disks were full went on answering its hosts from its old rows, and so admitted a former member for ever. Its leader now renews one row every 8 s, and a replica that sees no renewal names no far member.
 

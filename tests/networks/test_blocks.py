@@ -93,6 +93,23 @@ def test_a_named_address_comes_from_the_site_that_has_it_idle(fleet, neutron):
     assert sorted(each.result().status for each in sent) == [201, 409, 409]
 
 
+@pytest.mark.parametrize("named", ["ip_address", "subnet_id"])
+def test_what_is_taken_gets_409_while_its_site_makes_other_ports(fleet, neutron, named):
+    network = neutron.network(cidr="192.168.1.0/30")
+    (taken,) = make(neutron, network, FAR)["fixed_ips"]
+    neutron.make("subnet", network_id=network["id"], cidr="172.16.0.0/16", ip_version=4)
+    fleet.world.run_for(5)
+    for _ in range(100):  # Its allowance is then so large that it need not pause for more.
+        make(neutron, network, FAR)
+    fields = {"availability_zone_hints": [NEAR], "fixed_ips": [{named: taken[named]}]}
+    sent = neutron.begin("port", network_id=network["id"], **fields)
+    for _ in range(30):
+        make(neutron, network, FAR)
+        fleet.world.run_for(0.02)
+    assert sent.done
+    sent.result().expect(409)
+
+
 def test_a_large_launch_gathers_addresses_from_other_sites(fleet, neutron):
     network = neutron.network(cidr=SMALL)
     for site in fleet.sites:

@@ -3,11 +3,14 @@
 from collections.abc import Iterator
 
 from skerry.mapper import Reader, Transaction
-from skerry.models.plans import Blocks, Network, Plan, Share, Spans
+from skerry.models.plans import Blocks, Network, Plan, Share, Spans, Use
 from skerry.models.ports import Port, PortRow
 from skerry.networks import shares, subnets
 from skerry.networks.blocks import spans
 from skerry.networks.protocol import Lack
+
+# A few milliseconds of work.
+MAX_PORTS_READ = 1024
 
 
 def fitting(plan: Plan, lack: Lack) -> Spans:
@@ -42,6 +45,16 @@ def idle_runs(reader: Reader, network_id: str, held: Spans) -> Iterator[tuple[in
         elif taken < stop - start:
             middle = (start + stop) // 2
             yield from idle_runs(reader, network_id, ((start, middle), (middle, stop)))
+
+
+def newest_port(reader: Reader, project_id: str, network_id: str, held: Spans) -> str:
+    """Of those addresses, so that ports elsewhere change nothing. If many, of the whole network."""
+    if spans.size(held) <= MAX_PORTS_READ:
+        ports = reader.query(PortRow).where(network_id=network_id)
+        runs = (ports.where(number__gte=start, number__lt=stop) for start, stop in held)
+        return max((row.id for run in runs for row in run), default="")
+    uses = reader.query(Use).where(project_id=project_id, item_id=network_id)
+    return use.holder_id if (use := uses.order_by("-holder_id").first()) else ""
 
 
 def running_low(reader: Reader, share: Share, plan: Plan, site: str) -> Iterator[str]:

@@ -75,7 +75,10 @@ class Seeker:
         return None
 
     async def _search(self, token: str, project_id: str, lack: Lack, requests: int) -> None:
-        """None is free only if every holder was full before and after the region answered."""
+        """None is free only if every holder was full before and after the region answered.
+
+        For one address, a single sight of its port is enough.
+        """
         homes, now = self._homes, self._homes.runtime.clock.monotonic
         seen, silent = dict[str, Full | None](), set[str]()
         ends_at, is_wide = now() + errands.TIMEOUT_S, False
@@ -103,7 +106,8 @@ class Seeker:
             full = {
                 s for s, f in seen.items() if f and f == before.get(s) and f.version == holders[s]
             }
-            if is_level and full == holders.keys():
+            is_taken = lack.address and any(f and f.newest_port_id for f in seen.values())
+            if is_taken or (is_level and full == holders.keys()):
                 raise none_free(lack)
             if is_level and full | silent >= holders.keys():
                 raise _may_be_held(lack, sorted(silent))
@@ -143,9 +147,7 @@ class Seeker:
             holding.keep_only(tx, project_id, share.blocks | {key: left})
         if idle or share.confirmed < share.turn:
             return None
-        uses = tx.query(Use).where(project_id=project_id, item_id=key)
-        newest = uses.order_by("-holder_id").first()
-        return Full(share.blocks_version, newest.holder_id if newest else "")
+        return Full(share.blocks_version, holding.newest_port(tx, project_id, key, held))
 
     async def _keep_awhile(self, network_id: str) -> None:
         await asyncio.sleep(KEEP_S)
