@@ -99,6 +99,7 @@ def test_what_is_taken_gets_409_while_its_site_makes_other_ports(fleet, neutron,
     (taken,) = make(neutron, network, FAR)["fixed_ips"]
     neutron.make("subnet", network_id=network["id"], cidr="172.16.0.0/16", ip_version=4)
     fleet.world.run_for(5)
+    make(neutron, network, NEAR)
     for _ in range(100):  # Its allowance is then so large that it need not pause for more.
         make(neutron, network, FAR)
     fields = {"availability_zone_hints": [NEAR], "fixed_ips": [{named: taken[named]}]}
