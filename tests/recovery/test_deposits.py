@@ -6,6 +6,7 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.knobs import deposits_lost
+from skerry.compute.server_groups.pin_sweeping import SWEEP_AFTER_S
 from skerry.models.quota import Account, Ledger, Rights
 from skerry.models.recovery import Deposit, DepositedRow, Trustees
 from skerry.models.servers import AffinityPin, KeyClaim
@@ -141,7 +142,6 @@ def test_a_group_that_it_has_yet_to_take_back_keeps_its_site(fleet, monkeypatch)
     here, there = fleet.tenant.at(OTHER), fleet.tenant.at(CUT)
     old = new_group(fleet.tenant, "affinity")
     go_back = by_restore(fleet, REGION)
-    # Pinning a group sweeps the pins that follow it.
     while (new := new_group(fleet.tenant, "affinity")) < old:
         pass
     boot_member(there, new, availability_zone=CUT)
@@ -149,6 +149,23 @@ def test_a_group_that_it_has_yet_to_take_back_keeps_its_site(fleet, monkeypatch)
     boot_member(here, old)
     fleet.world.run_for(25)
     assert site_of(here, boot_member(here, new)) == CUT
+
+
+def test_a_deleted_group_keeps_its_pin_for_a_restore_while_it_has_members(fleet):
+    give_up_sites(fleet)
+    here, there = fleet.tenant.at(OTHER), fleet.tenant.at(CUT)
+    later, used, emptied = sorted(new_group(fleet.tenant, "affinity") for _ in range(3))
+    go_back = by_restore(fleet, REGION)
+    boot_member(there, used, availability_zone=CUT)
+    remove(there, [boot_member(there, emptied, availability_zone=CUT)])
+    for group in (used, emptied):
+        fleet.tenant.delete(f"{COMPUTE}/os-server-groups/{group}").expect(204)
+    boot_member(here, later)
+    fleet.world.run_for(SWEEP_AFTER_S + 1)
+    assert [pin.group_id for pin in store_of(fleet, REGION).query(AffinityPin)] == [later, used]
+    go_back()
+    fleet.world.run_for(25)
+    assert site_of(here, boot_member(here, used)) == CUT
 
 
 def test_a_rebooted_region_pays_while_another_is_lost(make_fleet):

@@ -18,12 +18,12 @@ from skerry.compute.launching.search import Search
 from skerry.compute.orders import Launched
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.pin_recovery import PINS, recover_pins
+from skerry.compute.server_groups.pin_sweeping import sweep_pins
 from skerry.compute.server_groups.restored_members import MEMBERS, RestoredMembers
 from skerry.compute.site.host_admin import SETTINGS
 from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
 from skerry.directory.home import require_restored
-from skerry.directory.log import is_restoring
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import ServerGroup
 from skerry.models.hosts import Claim
@@ -44,7 +44,7 @@ from skerry.runtime.errors import (
 A = TypeVar("A")
 R = TypeVar("R")
 
-# Each new pin or exit looks at this many others, and drops those of deleted groups.
+# Each new exit looks at this many others, and drops those of deleted groups.
 SWEPT = 4
 # Longer than a region takes to replace its leader.
 PIN_TIMEOUT_S = 5.0
@@ -96,10 +96,6 @@ def serve_pins(homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
             return held.site, held.turn
         if ask.only_looks:
             return "", 0
-        for other in tx.query(AffinityPin).where(group_id__gt=ask.group_id).limit(SWEPT).all():
-            # Pins come back from the trustees sooner than their groups come back from the sites.
-            if not (tx.row(ServerGroup, other.group_id) or is_restoring(tx)):
-                tx.delete(other)
         turn = held.turn + 1 if held else 0
         tx.put(AffinityPin(group_id=ask.group_id, site=ask.site, turn=turn))
         return ask.site, turn
@@ -107,6 +103,7 @@ def serve_pins(homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
     deposits.serve_write(PIN, lambda tx, ask: move(tx, ask)[0], any_node)
     deposits.serve_write(MOVE, move, any_node)
     recover_pins(homes, deposits)
+    sweep_pins(homes)
 
 
 def check_turn(reader: Reader, site: str, group_id: str, turn: int) -> None:
