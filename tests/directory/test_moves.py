@@ -1,5 +1,6 @@
 """A hash slot's projects work at its new home as before, and its old home decides nothing more."""
 
+import asyncio
 from contextlib import ExitStack
 from dataclasses import dataclass
 
@@ -11,6 +12,7 @@ from simulation.fleet.fleet import PASSWORD
 from simulation.scenarios.homes import KEY_PAIRS, PROJECTS, PUBLIC_KEY, GrownLayout, insist
 from simulation.world import World
 from skerry.directory import belongings
+from skerry.directory.copy import Copy
 from skerry.directory.moves.heir import INHERIT, Order
 from skerry.directory.placement import hex_id_in, home_of
 from skerry.models.moves import Closure
@@ -329,3 +331,18 @@ def test_a_credential_of_the_last_release_still_ends_with_its_user(make_fleet, m
     robot.list().expect(401)
     after(enabled=False).expect(401)
     after(enabled=True).expect(401)
+
+
+@pytest.mark.parametrize("leaving", [ONE, TWO, THREE])
+def test_a_retirement_ends_although_one_heir_hears_late_of_the_others_share(
+    make_fleet, monkeypatch, leaving
+):
+    async def store_late(copy, batches, *more, store=Copy.store):
+        await asyncio.sleep(1.5 * (copy._group.kind == "region"))
+        await store(copy, batches, *more)
+
+    fleet = make_fleet()
+    monkeypatch.setattr(Copy, "store", store_late)
+    once(fleet, homes.retire, leaving)
+    fleet.world.run_for(10)
+    assert fleet.leader("site-001").program.homes.topology.group(leaving).retired

@@ -7,6 +7,8 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from skerry.directory.moves.heir import INHERIT, STANDING, Order, Standing
+from skerry.directory.placement import home_of
+from skerry.directory.procedures import COPY_NOW
 from skerry.directory.taking_back import GIVE_WORD, Word
 from skerry.net.slots import Slots
 from skerry.net.topology import Group, IndexPart
@@ -188,6 +190,7 @@ async def _strike_off(crew: Crew, names: Sequence[str]) -> None:
     orphans = [group for group in crew.groups() if group.kind == "site" and group.region in names]
     if still := topology.slots.homes().intersection(names):
         raise Conflict(f"{listed(still)} has been given slots meanwhile. Run the command again.")
+    await _tell_of_moves(crew, {home_of(topology, name).name for name in names})
     with crew.register.transaction():
         for site in orphans:
             crew.save(replace(site, region=topology.nearest(site.name, others)[0].name))
@@ -199,6 +202,18 @@ async def _strike_off(crew: Crew, names: Sequence[str]) -> None:
     await crew.publish()
     if orphans:
         await crew.brief(*(site.name for site in orphans), whole_map=True)
+
+
+async def _tell_of_moves(crew: Crew, regions: Collection[str]) -> None:
+    """The home of a region's record lets it retire only once it has heard from every heir."""
+    operator = crew.operator
+
+    async def tell(region: str, heir: Group) -> None:
+        with suppress(SkerryError):
+            await operator.homes.rpc.call_group(region, COPY_NOW, heir.name, MAP_TIMEOUT_S)
+
+    heirs = operator.topology.homes()
+    await asyncio.gather(*(tell(region, heir) for region in sorted(regions) for heir in heirs))
 
 
 def _region(crew: Crew, name: str) -> Group:
