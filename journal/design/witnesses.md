@@ -56,6 +56,31 @@ it still has every awaited replica to record that. The price is that a site whos
 - One awaited follower stayed lazy, so every commit waited for the 5 ms hedge. The median was 11.6 to 12.3 ms against
   4.2 to 4.8. A test of admission had noticed, and was first eased by mistake. The benchmark found the cause.
 
+## Witnesses that are there, but of no use
+
+At first a witness counted as present if it polled. But it writes only once a replica has failed, so a bad disk lay
+unnoticed until then. The table gives the seconds from a leader's loss of power to the next write, in one simulated run each.
+Two witnesses of three had been ill for 40 s.
+
+| their disks | polls alone | with a trial write every 5 s |
+|---|---|---|
+| sound | 0.70 | 0.70 |
+| 100 ms a write | 0.94 | 0.94 |
+| 400 ms a write | 2.33 | 0.70 |
+| 2 s a write, hung, or full | no write in 40 s | 0.70 |
+
+An ill witness could simply stop polling, but disks are slowest after a power cut, when its word is needed. So it says
+that it is ill, and goes on answering. With writes of 1.5 s the replicas then recovered, but held 48 elections in 33 s, as
+each new term made the witnesses start again. A candidate with a majority now waits in its term. That alone changed
+nothing, until it also asked its voters again every heartbeat to keep them from standing.
+
+The witnesses were also the first three hosts by name, which tend to share a rack with the first node. They now come from
+each third of the names. Hosts that are numbered across the racks in turn may do worse by this rule.
+
+A vouch given while the witnesses are down leaves them with evidence that is no longer true. With one disk put back to
+before the vouch, a site resumed on it and lost a write. Any host that knows of later witnesses now refutes the proof, which
+waits 0.6 s for that, up from 0.25. With no such host in reach, the machines' disks are those of a plain power cut.
+
 ## The model
 
 `verification/recovery/witnesses.pml` holds in these exhaustive searches, each with two elections. The larger ones run

@@ -135,12 +135,12 @@ def test_a_replica_that_lost_its_disk_copies_the_others_and_founds_nothing(real_
     tenant.wait_for(name, server_id, "ACTIVE")
 
 
-def test_a_restart_needs_no_dead_peer_but_a_reboot_does(real_fleet):
+def test_a_restart_needs_no_dead_peer_but_a_reboot_with_no_witness_does(real_fleet):
     lab = real_fleet.lab
     lab.kill("site-002/node-1", "site-002/node-2")
     lab.start("site-002/node-2")
     eventually(lambda: real_fleet.health("site-002/node-2") == "ok")
-    lab.kill("site-002/node-2")
+    lab.kill("site-002/node-2", "site-002/agent")
     lab.start("site-002/node-2", rebooted=True)
     eventually(lambda: real_fleet.health("site-002/node-3") == "no leader")
     assert real_fleet.health("site-002/node-2") == "recovering"

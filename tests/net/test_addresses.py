@@ -1,8 +1,10 @@
-"""Names that stand for addresses of both families. Every address here is on loopback."""
+"""Names that stand for addresses of both families. No address here leaves this machine."""
 
 import asyncio
 import contextlib
 import socket
+import subprocess
+import sys
 
 import psutil
 import pytest
@@ -78,3 +80,17 @@ def test_a_machine_enrolled_by_name_listens_on_both_families(port):
             return [await reached(address) for address in (f"{V4}:{port}", f"[{V6}]:{port}")]
 
     assert uvloop.run(reach_both()) == [V4, V6]
+
+
+@pytest.mark.parametrize("nonlocal_bind", [0, 1])
+def test_a_second_address_in_a_subnet_is_the_machines_own(nonlocal_bind):
+    unshared = ["unshare", "--map-root-user", "--net", "sh", "-ec"]
+    if subprocess.run([*unshared, "ip link add type veth"], capture_output=True).returncode:
+        pytest.skip("This user may not make a network namespace.")
+    script = f"""
+        ip link set lo up; ip link add v0 up type veth
+        ip address add 10.9.0.1/24 dev v0; ip address add 10.9.0.2/24 dev v0
+        echo {nonlocal_bind} > /proc/sys/net/ipv4/ip_nonlocal_bind; exec "$0" -c "$1"
+    """
+    ask = "from skerry.net.addresses import *; print(*(is_own(f'10.9.0.{n}:1') for n in '123'))"
+    assert subprocess.check_output([*unshared, script, sys.executable, ask]) == b"True True False\n"

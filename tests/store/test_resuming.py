@@ -181,6 +181,32 @@ def test_losing_a_replica_and_the_witnesses_at_once_holds_writes_up(site, role, 
     assert site.add_within(10) == 2
 
 
+@pytest.mark.parametrize("stop", ["shut_down", "power_off"])
+def test_later_witnesses_outweigh_those_that_a_vouch_dismissed_in_their_absence(world, stop):
+    site = WitnessedSite(world, hosts=4)
+    leader, forgetful, behind = site.roles()
+    dismissed = [host for host in site.hosts if host.name in site.account().witnesses]
+    if stop == "shut_down":
+        site.shut_down(forgetful)
+    site.operator.kill()
+    site.lose_power(forgetful, behind, *dismissed)
+    image = forgetful.drive.image()
+    forgetful.start()
+    site.operator.start()
+    world.run_for(2)
+    for node in (leader, forgetful):
+        site.ask(VOUCH, Vouch(), node)
+    assert site.add_within(10) == 2
+    world.run_for(3)
+    site.lose_power(leader, forgetful)
+    forgetful.drive.restore(image)
+    for machine in (forgetful, behind, *dismissed):
+        machine.start()
+    assert site.add_within(20) is None
+    leader.start()
+    assert site.add_within(10) == 3
+
+
 def test_a_replica_of_the_last_release_is_no_evidence_and_ends_the_witnessing(site, monkeypatch):
     leader, _, old = site.roles()
     send = Replica._send

@@ -34,9 +34,16 @@ def facing(nodes: list[str]) -> str:
 
 def is_own(address: str) -> bool:
     """Whether it is this machine's. Loopback is not counted: a lab's machines all share it."""
-    own = ipaddress.ip_address(facing([address]))
-    found = socket.getaddrinfo(*split_address(address), 0, socket.SOCK_DGRAM)
-    return not own.is_loopback and any(ipaddress.ip_address(each[4][0]) == own for each in found)
+    for family, kind, *_, target in socket.getaddrinfo(
+        *split_address(address), 0, socket.SOCK_DGRAM
+    ):
+        if not ipaddress.ip_address(target[0]).is_loopback:
+            with suppress(OSError), socket.socket(family, kind) as probe:
+                probe.bind((target[0], 0, *target[2:]))
+                # With `ip_nonlocal_bind`, only this fails for another machine's. Nothing is sent.
+                probe.connect(target)
+                return True
+    return False
 
 
 async def connect(address: str, source_host: str | None) -> socket.socket:

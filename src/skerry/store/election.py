@@ -17,6 +17,8 @@ MAX_BACKOFF_DOUBLINGS = 5
 class Campaign:
     is_pre_vote: bool
     votes: set[str] = field(default_factory=set)
+    # Once it has a majority: until when it waits in this term for the witnesses.
+    waits_until: float | None = None
 
 
 class ElectionTimer:

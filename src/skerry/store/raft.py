@@ -59,6 +59,7 @@ MAX_READ_INDEXES = 1024
 # Past this, a follower answers the leader without waiting for its sync.
 ACK_WAIT_S = 0.1
 READ_RETRY_S = 0.2
+LONGEST_WITNESS_WAIT_S = 10.0
 # If the work itself is too much, each successor is starved in turn, and moving only adds to it.
 STARVED_HAND_OVER_EVERY_S = 30.0
 # Its successor may have a reason of its own to hand back.
@@ -161,7 +162,12 @@ class Raft:
             return
         if self._timer.has_expired(now, self.is_late):
             self._set_leader(None)
-            self._campaign(now, is_pre_vote=True)
+            if self.campaign and now < (self.campaign.waits_until or now):
+                # Asking again keeps its voters from standing.
+                self._timer.deadline = now + self.timing.heartbeat_s
+                self._ask_for_votes(is_pre_vote=False)
+            else:
+                self._campaign(now, is_pre_vote=True)
         if self.recovery and now >= self.recovery.deadline:
             self.recovery.tick(now, has_leader=self.leader is not None)
 
@@ -542,7 +548,7 @@ class Raft:
         return self.name in self.log.config.voters or has_refused or has_won_pre_vote
 
     def _campaign(self, now: float, is_pre_vote: bool) -> None:
-        state, voters = self.state, self.log.config.voters
+        state = self.state
         is_stalled = self.stable.stalled_s(now) > self.timing.slow_disk_s
         if self.recovery or is_stalled or not self._may_stand(is_pre_vote):
             self.campaign = None
@@ -555,6 +561,10 @@ class Raft:
                 self.panel.ask(self.witnessing)
         self.campaign = Campaign(is_pre_vote)
         self._timer.await_votes(now, is_pre_vote)
+        self._ask_for_votes(is_pre_vote)
+
+    def _ask_for_votes(self, is_pre_vote: bool) -> None:
+        state, voters = self.state, self.log.config.voters
         send = self.stable.send if is_pre_vote else self.stable.promise
         for voter in dict.fromkeys((*voters, *self.witnessing.awaited, self.name)):
             if voter == self.name:
@@ -630,6 +640,11 @@ class Raft:
             witnessing.awaited.keys() - campaign.votes and self.panel.testimony(witnessing) is None
         ):
             self._unconfirmed_since = min(self._unconfirmed_since, now)
+            if campaign.waits_until is None:
+                # Slow witnesses would have to start again with each new term, so the wait doubles.
+                wait_s = max(now - self._unconfirmed_since, self.timing.election_s[0])
+                campaign.waits_until = now + min(wait_s, LONGEST_WITNESS_WAIT_S)
+                self._timer.deadline = now + self.timing.heartbeat_s
         else:
             self.panel.close()
             self.campaign, self._owes_ack = None, False

@@ -219,15 +219,17 @@ class Recovery:
             panel.ask(witnessing)
         if left_out is None or not (proof := self._prove(config, left_out)):
             return False
-        # A replica that is only a moment late makes the proof needless.
+        # A replica that is only a moment late makes the proof needless, and a host may refute it.
         self._proven_since = min(self._proven_since, now)
-        if now - self._proven_since >= self._timing.heartbeat_s:
+        if now - self._proven_since >= self._timing.election_s[0]:
             self.proof = proof
         return self.proof is not None
 
     def _prove(self, config: Config, left_out: dict[str, int]) -> Proof | None:
         stable, own = self._stable, self._stable.log.config
         witnessing = in_force(config, stable.state)
+        if self._panel.latest_since > witnessing.since:
+            return None  # A vouch dismissed these witnesses, and no survivor remembers it.
         survivors = {
             name: Survivor(reply.recovering, reply.damaged)
             for name, reply in self._replies.items()

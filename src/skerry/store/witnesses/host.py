@@ -2,11 +2,16 @@
 
 It says nothing that is not on its disk. A host that has lost the file, or cannot read it, takes a
 new token, and so counts as a stranger until its site's leader names it again.
+
+It is needed just when a replica has died, which is too late to find that its disk is full or hung.
+So it rewrites the file now and then, and asks to be replaced if that goes badly.
 """
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -29,6 +34,12 @@ ANSWER_MARGIN_S = 2.0
 FIRST_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 0.5
 UNFIT_PAUSE_S = 60.0
+TRY_DISK_EVERY_S = 5.0
+RETRY_DISK_S = 1.0
+# An election waits for one write, and has about this much of its second to spare.
+SLOW_WRITE_S = 0.25
+MAX_SLOW_WRITES = 3
+HUNG_WRITE_S = 2.0
 
 # Whether this machine also runs one of the site's nodes; None if that cannot be told just now.
 RunsANode = Callable[[], Awaitable[bool | None]]
@@ -71,11 +82,15 @@ class ReplicaWitness:
         self._storing = asyncio.Lock()
         self._polled: set[str] = set()
         self._has_news = asyncio.Event()
+        # In a row. A write that fails counts as the most.
+        self._slow_writes = 0
+        self._writing_since = math.inf
 
     async def run(self) -> None:
         rpc, backoff = self._rpc, self._backoff()
         self._file = await self._load() or self._blank()
         rpc.topology.watch(lambda _: self._has_news.set())
+        self._runtime.spawn(self._keep_trying_the_disk(), "try the witness's disk")
         while True:
             self._has_news.clear()
             # Its disk would go back together with that node's, and so prove nothing about it.
@@ -90,6 +105,19 @@ class ReplicaWitness:
                 await self._exchange(None, 0, backoff)
             else:
                 await asyncio.sleep(UNFIT_PAUSE_S)
+
+    async def _keep_trying_the_disk(self) -> None:
+        while True:
+            is_in_doubt = 0 < self._slow_writes < MAX_SLOW_WRITES
+            await asyncio.sleep(RETRY_DISK_S if is_in_doubt else TRY_DISK_EVERY_S)
+            if self._polled or self._slow_writes:
+                async with self._storing:
+                    with suppress(OSError):
+                        await self._write(self._file)
+
+    def _has_disk_trouble(self) -> bool:
+        writing_s = self._runtime.clock.monotonic() - self._writing_since
+        return self._slow_writes >= MAX_SLOW_WRITES or writing_s > HUNG_WRITE_S
 
     def _attend_every_node(self) -> None:
         for node in self._rpc.topology.names_in(self._rpc.site):
@@ -106,7 +134,8 @@ class ReplicaWitness:
 
     async def _exchange(self, node: str | None, nonce: int, backoff: Backoff) -> int:
         """With that node, or else the leader. Returns the nonce of its last stored question."""
-        rpc, poll = self._rpc, Poll(self._file.token, self._file.stored, nonce)
+        rpc = self._rpc
+        poll = Poll(self._file.token, self._file.stored, nonce, self._has_disk_trouble())
         try:
             if node:
                 asked = await rpc.call(node, POLL, poll, HOLD_S + ANSWER_MARGIN_S)
@@ -127,9 +156,21 @@ class ReplicaWitness:
         async with self._storing:
             file = replace(self._file, stored=merged(self._file.stored, told))
             if file != self._file:
-                writer = FrameWriter(self._runtime.secret_bytes(SALT_BYTES))
-                await self._disk.replace(FILE_NAME, [writer.header(MAGIC), writer.frame(file)])
+                await self._write(file)
                 self._file = file
+
+    async def _write(self, file: _File) -> None:
+        writer = FrameWriter(self._runtime.secret_bytes(SALT_BYTES))
+        began = self._writing_since = self._runtime.clock.monotonic()
+        try:
+            await self._disk.replace(FILE_NAME, [writer.header(MAGIC), writer.frame(file)])
+        except OSError:
+            self._slow_writes = MAX_SLOW_WRITES
+            raise
+        finally:
+            self._writing_since = math.inf
+        is_slow = self._runtime.clock.monotonic() - began > SLOW_WRITE_S
+        self._slow_writes = self._slow_writes + 1 if is_slow else 0
 
     async def _load(self) -> _File | None:
         try:

@@ -3,7 +3,7 @@
 import math
 from random import Random
 
-from skerry.store.messages import VOUCHED, Config, HardState, Statement, Witnessing
+from skerry.store.messages import VOUCHED, Config, HardState, Position, Statement, Witnessing
 
 UNWITNESSED = Witnessing()
 
@@ -28,6 +28,8 @@ class Panel:
         self.question: Statement | None = None
         self.nonce = 0
         self._answers: dict[str, Statement] = {}
+        # The latest set of witnesses that any host has spoken of. Its naming has committed.
+        self.latest_since: Position = (0, 0)
         # Kept by the caller: until when each host that could be a witness counts as present.
         self.present_until: dict[str, float] = {}
 
@@ -57,6 +59,7 @@ class Panel:
 
     def hear(self, seat: str, nonce: int, stored: Statement) -> bool:
         """Returns whether it answers the open question."""
+        self.latest_since = max(self.latest_since, stored.since)
         question = self.question
         if question and (nonce, stored.since) == (self.nonce, question.since) and self.awaits(seat):
             self._answers[seat] = stored

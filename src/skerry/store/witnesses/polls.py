@@ -33,6 +33,8 @@ class Poll(Struct, frozen=True, array_like=True):
     stored: Statement
     # The last question of this node's that it has stored.
     nonce: int = 0
+    # It then counts as absent, but is still asked for as long as it has its seat.
+    has_disk_trouble: bool = False
 
 
 # The reply is a nonce and what to store, or None if there is no question.
@@ -71,10 +73,11 @@ class WitnessPolls:
             hold_s = OFFERS_HOLD_S
         else:
             raise Elsewhere(f"{self._rpc.name} does not lead its site.", raft.leader)
-        if seat not in panel.present_until:
+        if seat not in panel.present_until or poll.has_disk_trouble:
             for former in self._seats_of(host.name):
                 del panel.present_until[former]
-        panel.present_until[seat] = self._now() + hold_s + RETURN_S
+        if not poll.has_disk_trouble:
+            panel.present_until[seat] = self._now() + hold_s + RETURN_S
         self._hear(seat, poll.nonce, poll.stored)
         if not self._question_for(seat, poll):
             self._held[seat] = held = asyncio.get_running_loop().create_future()

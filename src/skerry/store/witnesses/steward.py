@@ -9,19 +9,22 @@ Leaving a replica out cannot wait for a commit, as that replica is holding commi
 first store that its ticket is void.
 """
 
+import re
+
 from msgspec.structs import replace
 
 from skerry.store.leadership import MAX_LAZY_ENTRIES, Leadership
 from skerry.store.messages import Stage, Statement, Witnessing
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
-from skerry.store.witnesses.panel import Panel, highest, in_force
+from skerry.store.witnesses.panel import Panel, highest, host_of, in_force
 
 SEATS = 3
 MIN_VOTERS = 3
 NEXT_STEP_S = 0.02
 # While most of the witnesses are there, one that is away is given this long to come back.
 ABSENCE_S = 10.0
+SPREAD_EVERY_S = 60.0
 MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
 # A replica that is left out has delayed writes, so one that often does so waits longer.
 FIRST_REJOIN_S = 1.0
@@ -30,13 +33,24 @@ LONGEST_REJOIN_S = 60.0
 LONG_OUT_S = 2 * LONGEST_REJOIN_S
 
 
+def spread(present: list[str], seated: tuple[str, ...]) -> tuple[str, ...]:
+    """One from each third of the hosts, as those with neighbouring names tend to share a rack."""
+    ordered = sorted(present, key=lambda s: re.sub(r"\d+", lambda n: n[0].zfill(20), host_of(s)))
+    # A majority of two is both, which is less likely to be there than one.
+    count, chosen = SEATS if len(ordered) >= SEATS else min(len(ordered), 1), []
+    for n in range(count):
+        part = ordered[n * len(ordered) // count : (n + 1) * len(ordered) // count]
+        chosen.append(next((seat for seat in part if seat in seated), part[(len(part) - 1) // 2]))
+    return tuple(sorted(chosen))
+
+
 class Steward:
     def __init__(
         self, stable: Stable, timing: Timing, leadership: Leadership, panel: Panel, now: float
     ) -> None:
         self._stable, self._log, self._timing = stable, stable.log, timing
         self._leadership, self._panel = leadership, panel
-        self._all_present_at = self._all_in_sync_at = now
+        self._all_present_at = self._all_in_sync_at = self._spread_at = now
         # Tickets that some witness holds to be void, perhaps on an earlier leader's word.
         self._void: dict[str, int] = {}
         # By each replica that was left out: the index of that, its wait, and when the wait ends.
@@ -122,13 +136,16 @@ class Steward:
             return ()
         if not witnessing.seats and any(f.is_old is None and f.is_heard for f in followers):
             return ()
-        present = sorted(self._panel.present(now), key=lambda seat: seat not in witnessing.seats)
+        present = self._panel.present(now)
         if set(witnessing.seats) <= set(present):
             self._all_present_at = now
+            if len(witnessing.seats) == SEATS and now - self._spread_at < SPREAD_EVERY_S:
+                return witnessing.seats
         elif now - self._all_present_at < ABSENCE_S and self._panel.is_quorate(witnessing, now):
             return witnessing.seats
-        # A majority of two is both, which is less likely to be there than one.
-        return tuple(sorted(present[: SEATS if len(present) >= SEATS else 1]))
+        if (seats := spread(present, witnessing.seats)) == witnessing.seats:
+            self._spread_at = now
+        return seats
 
     def _fit_to_await(self, now: float) -> list[str]:
         log, leadership, fit = self._log, self._leadership, []
