@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from simulation.fleet.desk import Desk
 from skerry.directory.taking_back import Word
-from skerry.node.repair import backups
+from skerry.net.topology import Group
+from skerry.node.repair import backups, versions
 from skerry.node.repair.restarts import RollingRestart
 from skerry.node.version import OLDEST_BESIDE, is_older
-from skerry.runtime.errors import Conflict
+from skerry.runtime.errors import Conflict, Unavailable
 from tests.lab.waiting import eventually
 from tests.operations import last_release
 from tests.operations.simulated import either_way
@@ -55,6 +56,20 @@ def test_a_site_goes_back_beside_the_last_release_but_not_on_it(runs, make_offic
             office.run(backups.restore, SITE, file, even_if_serving=True)
     runs[f"{REGION}/node-1"] = "0.6.0"
     office.run(backups.restore, SITE, file, even_if_serving=True)
+
+
+def test_an_import_splits_the_index_only_once_every_node_is_upgraded(runs, make_office):
+    office, plain = make_office(), Group("new", "region", 9, "new", ())
+    splitting = [replace(plain, index_parts=((REGION, 0),))]
+    runs["site-002/node-2"] = "0.6.0"
+    office.run(versions.require_ready_for_split, [plain])
+    with pytest.raises(Conflict, match=r"0\.6\.0 at site-002/node-2"):
+        office.run(versions.require_ready_for_split, splitting)
+    office.stop("site-002")
+    office.run(versions.require_ready_for_split, splitting)
+    office.fleet[f"{REGION}/node-3"].kill()
+    with pytest.raises(Unavailable, match=f"{REGION}/node-3 did not answer"):
+        office.run(versions.require_ready_for_split, splitting)
 
 
 def test_no_group_is_restarted_while_another_is_two_releases_behind(runs, make_office):

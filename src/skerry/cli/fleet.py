@@ -115,10 +115,10 @@ def import_(fleet_dir: Path, inventory: Path, dry_run: bool) -> None:
     """
     wanted = read_inventory(inventory)
     with Register(fleet_dir) as register:
+        groups, machines = plan_additions(register.groups(), register.machines(), wanted)
         if dry_run:
-            return _echo_machines(
-                plan_additions(register.groups(), register.machines(), wanted)[1], {}
-            )
+            return _echo_machines(machines, {})
+        with_crew(fleet_dir, lambda crew: versions.require_ready_for_split(crew, groups))
         resized = resized_hosts(register.machines(), wanted)
         added = register.add(wanted)
     for machine in resized:

@@ -12,7 +12,7 @@ from skerry.node.install.inventory import Machine
 from skerry.node.operator import STATUS_TIMEOUT_S
 from skerry.node.repair.crew import Crew, listed
 from skerry.node.version import OLDEST_BESIDE, VERSION, is_older
-from skerry.runtime.errors import Conflict
+from skerry.runtime.errors import Conflict, Unavailable
 
 
 async def of_nodes(crew: Crew, groups: Iterable[Group] = ()) -> dict[str, str]:
@@ -50,6 +50,23 @@ def require_present(versions: dict[str, str], operation: str) -> None:
             f"{operation} is safe only with version {VERSION}, and found {old}. Nothing was "
             "changed. Install this version there and run `skerry restart`. If a group is not "
             "serving, restart its nodes with their service manager."
+        )
+
+
+async def require_ready_for_split(crew: Crew, added: Iterable[Group]) -> None:
+    """An older node drops the index's parts from its map, and a split cannot be undone.
+
+    A region's silent node is not passed over, as an old index could list a part as the whole.
+    """
+    groups = crew.register.groups()
+    if any(g.index_parts for g in groups) or not any(g.index_parts for g in added):
+        return
+    nodes = [machine for machine in crew.machines(groups) if machine.group]
+    require_present(found := await of_machines(crew, nodes), "An import that splits the index")
+    if silent := [node.name for node in nodes if node.role == "region" and node.name not in found]:
+        raise Unavailable(
+            "An import that splits the index must check the version of every region's node, and "
+            f"{listed(silent)} did not answer. Nothing was changed. Start or replace those first."
         )
 
 
