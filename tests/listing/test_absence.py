@@ -1,7 +1,10 @@
 """A cut site never says that a server is absent unless it knew so when it was cut."""
 
+import asyncio
+
 import pytest
 
+from skerry.listing import SiteListing
 from skerry.listing.endpoint import keeper
 from skerry.listing.indexing import archive, provisions
 from skerry.net.topology import Group, Member
@@ -136,6 +139,25 @@ def test_a_search_is_refused_while_every_index_has_forgotten_a_cut_sites_rows(fl
     assert found(tenant.list("name=shop&freshness=true")) == {"shop": "ACTIVE"}
     for query in ("", "name=shop", "name=till", "name=till&freshness=true"):
         assert CUT.encode() in tenant.list(query).expect(503).body
+
+
+@pytest.mark.usefixtures("rare_saves")
+def test_a_page_ages_while_later_pages_are_searched_for_its_name(fleet, monkeypatch):
+    for name in ("db", "db-2"):
+        fleet.tenant.at("site-001").boot(site="site-001", name=name)
+    open_till(fleet)
+    fleet.world.run_for(1)
+    fleet.cut(CUT)
+    reboot_every_index_node(fleet)
+    read = SiteListing._page
+
+    async def read_slowly(listing, caller, query, *rest):
+        await asyncio.sleep(2 if query.marker else 0)
+        return await read(listing, caller, query, *rest)
+
+    monkeypatch.setattr(SiteListing, "_page", read_slowly)
+    body = fleet.tenant.at("site-002").list("name=db&limit=1&freshness=true").expect(200).json
+    assert body["freshness"]["age_ms"] >= body["servers"][0]["skerry:age_ms"] > 2000
 
 
 def test_a_site_that_has_yet_to_enrol_holds_up_no_search_and_no_poll(fleet):

@@ -5,6 +5,9 @@ from collections.abc import Callable, Sequence
 from typing import Any, Generic, TypeVar
 
 import msgspec
+from msgspec.structs import replace
+
+from skerry.runtime.errors import Unavailable
 
 # No answer is older than this, except for the sites that it names as unavailable.
 BOUND_MS = 5000
@@ -37,6 +40,20 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
     wall: float | None = None
     # In an order in which rows move: a cursor that no row ever comes after.
     end: str | None = None
+
+
+def held_up(page: AgedPage[Item], waited_ms: int) -> AgedPage[Item]:
+    """With a wait since it was made added to its ages. An exact row stays exact."""
+    freshness = page.freshness
+    if freshness.age_ms and freshness.age_ms + waited_ms > freshness.bound_ms:
+        raise Unavailable("This node was held up until the page was past its bound. Try again.")
+
+    def age_of(row_id: str) -> tuple[int, bool]:
+        age_ms, is_unavailable = page.age_of(row_id)
+        return age_ms and age_ms + waited_ms, is_unavailable
+
+    later = replace(freshness, age_ms=freshness.age_ms and freshness.age_ms + waited_ms)
+    return replace(page, freshness=later, age_of=age_of)
 
 
 def at_most_ms(seconds: float) -> int:

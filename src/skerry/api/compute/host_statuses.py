@@ -8,13 +8,11 @@ import asyncio
 from collections.abc import Awaitable
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from skerry.api.compute.calls import Call
 from skerry.api.compute.server_view import Detail
-from skerry.mapper.ages import BOUND_MS, AgedPage, at_most_ms
+from skerry.mapper.ages import BOUND_MS, AgedPage, at_most_ms, held_up
 from skerry.models.servers import Server
-from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.runtime.errors import SkerryError
 
 MAX_WAIT_S = 1.0
 # Kept between a page's age and the bound, for a timer that fires late.
@@ -36,7 +34,7 @@ async def add_to(call: Call, row: Detail, server: Server) -> None:
 async def beside(
     call: Call, reading: Awaitable[AgedPage[Server]], zone: str | None
 ) -> tuple[list[str], AgedPage[Server]]:
-    """Each row's, and the page with any more wait added to its ages. An exact row stays exact."""
+    """Each row's, and the page with any more wait added to its ages."""
     now = call.services.homes.runtime.clock.monotonic
     asking = asyncio.ensure_future(_at_site(call, zone) if zone else _at_every_site(call))
     try:
@@ -50,17 +48,9 @@ async def beside(
         known = asking.result() if asking.done() else {}
     finally:
         asking.cancel()
-    if freshness.age_ms and freshness.age_ms + waited_ms > freshness.bound_ms:
-        raise Unavailable("This node was held up until the page was past its bound. Try again.")
-
-    def age_of(server_id: str) -> tuple[int, bool]:
-        age_ms, is_unavailable = page.age_of(server_id)
-        return age_ms and age_ms + waited_ms, is_unavailable
-
     known = {site: known[site] for site in known.keys() - set(freshness.unavailable_sites)}
-    later = replace(freshness, age_ms=freshness.age_ms and freshness.age_ms + waited_ms)
     statuses = [_status_of(server, known) for server in page.rows]
-    return statuses, replace(page, freshness=later, age_of=age_of)
+    return statuses, held_up(page, waited_ms)
 
 
 async def _at_site(call: Call, site: str) -> _Known:

@@ -35,7 +35,7 @@ from skerry.listing.rounds import ROUND_S
 from skerry.listing.streams.feed import Feed
 from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import Homes, Reader
-from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms, some_of
+from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms, held_up, some_of
 from skerry.mapper.fleet import FleetReader, Source
 from skerry.mapper.plan import Plan
 from skerry.models.servers import Server, site_number_of
@@ -123,8 +123,11 @@ class SiteListing:
                 page = self._of_restored_site(page, query, showing)
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
+                made_at = self._clock.monotonic()
                 if why := await self._why_refused(caller, page, query, filters, showing):
                     raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
+                if page.is_blind:  # Its other pages may have been searched meanwhile.
+                    page = held_up(page, at_most_ms(self._clock.monotonic() - made_at))
         return with_end(page, query)
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
