@@ -159,6 +159,24 @@ def test_a_site_and_its_index_node_that_missed_the_split_give_no_partial_list(wh
     assert set(found(reply).values()) == {"ACTIVE"} and held(whole) == [2] * 6
 
 
+def test_a_second_opinion_does_not_blame_the_sound_link_of_a_parts_other_node(fleet):
+    node, peer = index_nodes(fleet, REGION_OF[1])
+    collection = node.program.listing.collection
+    collection.lateness.stalled = lambda: {(6, b""): peer.name}
+    fleet.world.run_for(5)
+    assert not collection.lateness.failed_others_at
+
+
+@pytest.mark.xfail(strict=True, reason="The split waits for a part's region to enrol, not to run.")
+def test_lists_go_on_until_a_parts_only_region_has_started(whole):
+    nodes = tuple(replace(member(f"region-04/node-{n}", FAR), keeps_index=True) for n in (1, 2, 3))
+    parts = ("region-01", 0), ("region-02", 1), ("region-03", 1), ("region-04", 2)
+    region = Group("region-04", "region", 4, "region-04", nodes, index_parts=parts)
+    whole.operator.run(Memberships(whole.operator.program).put(None, region))
+    whole.world.run_for(10)
+    assert found(whole.tenants[2].at(FAR).list()) == both(2)
+
+
 def test_a_pull_of_the_last_release_asks_for_no_part():
     sent = [7, None, 0, 0, b"", [], 1, True]
     assert PULL.decode_request(msgspec.msgpack.encode(sent)).part is None

@@ -43,7 +43,8 @@ class SecondOpinions:
             self._intake.lateness,
             self._intake.index.version(*key),
         )
-        pull = Pull(key[0], held.revision if held else None, project=key[1])
+        since, part = held.revision if held else None, self._intake.index.part
+        pull = Pull(key[0], since, project=key[1], part=part)
         for member in rpc.topology.group(rpc.group).members:
             if member.site not in (rpc.site, lateness.site_of(peer)):
                 with suppress(SkerryError):
