@@ -170,6 +170,8 @@ class NetworkTenant:
                 raise Wrong("quota", f"the project has {len(counted)} of the kind {kind}")
         for evidence in _contradictions(found):
             raise Wrong("hosts", evidence)
+        # A late launch makes the lab audit again, and these are about to be deleted.
+        self._made.clear()
         yield from _delete_all(found)
         network_id = self._random.choice(list(self._site_networks.values()))
         statuses = []
