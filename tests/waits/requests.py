@@ -164,9 +164,11 @@ def _(stage: Stage) -> Trial:
         stage.settle()
         idle = sorted((idle_cores(tenant, site), site) for site in (stage.entry, stage.other))
         (least, short), (most, rich) = idle
-        if least < 8 <= least + most:
-            return asking(stage, tenant.at(short), 202, launching(cores=8, site=short), home=rich)
-    raise AssertionError("No project kept its spare rights at its own two sites.")
+        # Of the eight spare cores, some may have to rest outside both of their regions.
+        if most > 8 - least - most:
+            send = launching(site=short, min_count=least + most)
+            return asking(stage, tenant.at(short), 202, send, home=rich)
+    raise AssertionError("No project needed the spare rights of its other site.")
 
 
 @situation("a project's first launch")

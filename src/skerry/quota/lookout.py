@@ -29,7 +29,7 @@ class Lookout:
         if (span := int(runtime.clock.monotonic() / SPAN_S)) != self._span:
             self._span, self._projects = span, set()
         has_room = project_id not in self._projects and len(self._projects) < MOST_PROJECTS
-        if has_room and "member" in caller.roles and not runtime.strain.late_s:
+        if has_room and "member" in caller.roles and not runtime.strain.was_late_lately:
             self._projects.add(project_id)
             if homes.is_leader:
                 self._heed(project_id, sign)
@@ -41,5 +41,5 @@ class Lookout:
             await self._homes.rpc.call(leader, WARN, (project_id, sign), TIMEOUT_S)
 
     async def _hear(self, _peer: Identity, warning: tuple[str, Sign]) -> None:
-        if self._homes.is_leader and not self._runtime.strain.late_s:
+        if self._homes.is_leader and not self._runtime.strain.was_late_lately:
             self._heed(*warning)

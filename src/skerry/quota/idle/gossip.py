@@ -29,6 +29,8 @@ Reply = TypeVar("Reply")
 # Rights often move on at once, so a change waits this long to be announced.
 SETTLE_S = 0.5
 CALL_EVERY_S, TIMEOUT_S, AWAY_S, COPY_EVERY_S = 2.0, 3.0, 15.0, 60.0
+# A node that is short of CPU has better things to do.
+STRAINED_PAUSE_S = 10.0
 MOST_QUEUED, BULLETINS_A_TURN = 4096, 256
 # Or a cut site would try the whole fleet.
 MOST_PASSED_OVER = 4
@@ -128,6 +130,8 @@ class Gossip:
     async def _empty_outbox(self, name: str) -> None:
         outbox = self._outboxes[name]
         while (outbox.queue or outbox.has_gap) and name in self._neighbours(self._homes.group):
+            if self._runtime.strain.was_late_lately:
+                await asyncio.sleep(STRAINED_PAUSE_S * self._runtime.random.uniform(0.5, 1.5))
             bulletins = list(outbox.queue)
             outbox.queue.clear()
             if not await self._deliver(name, outbox, bulletins):
