@@ -3,7 +3,9 @@
 **Decision.** Each site announces its idle rights for a project when they have changed threefold. The news floods a tree of the sites' leaders, and a short site asks the nearest
 holders on its map (`quota/idle/`). The centre's hints are gone, and so is a hub's passing on of asks.
 
-**Result.** In the event model at 300 sites, the mean p99 of `mixed`, `drift`, `wide` and `large` fell from 91 ms to 86 on the tuning seed, 811.
+**Result.** In the event model at 300 sites, on the unseen seed 921, the family's mean p99 fell from 87 ms to 80, and its notes a launch from 4.0 to 3.8. `tight` (128) and `wide` (119) still miss
+the target of 115. At 1,000 sites on seed 811, which was tuned on only at 300, it fell from 114 to 96, against a target of 90. Each is one run of a quarter of each load, with a map 17 s old.
+Both gains include the three small fixes below, and the second also includes [the bounds on idle rights](quota-exposure.md).
 
 ## The problem
 
@@ -12,12 +14,14 @@ took a detour. Hints also died with the centre. A project that lost its centre a
 
 ## Options
 
+The figures are for `mixed`, `drift`, `wide` and `large` at 300 sites on seed 811, with a map 10 s old. Hints gave a mean p99 of 91 ms.
+
 | Option | Verdict |
 |---|---|
 | The centre publishes each project's largest holders | Not built. A project on 300 sites needs its nearest holders, and the map would die with the centre again. |
 | Regions gather the news and hand it out | Not built. Each of 250 regions would talk to all the others, and a lost region would blind its neighbours. |
 | Random gossip with a version for each site | Not built. Each exchange would cost 20 kB at 5,000 sites. |
-| **Each site speaks of itself, along a tree** | A site has at most seven neighbours, and two on average. |
+| **Each site speaks of itself, along a tree** | 86 ms. A site has at most seven neighbours, and two on average. |
 | That, asking three holders and four times the need | The same 86 ms, for 12% more notes. |
 | That, with more weight on sites that a project has not used | No gain on three kinds: 47, 83 and 90 against 53, 80 and 89. |
 
@@ -40,10 +44,20 @@ The generated peers of `verification/scale` send no bulletins, so that check doe
 
 The map's memory is not flat. It takes eight bytes for each holder of each project, and a row for each project, so it grows as the directory's copy does.
 
+## The slowest launches on real processes
+
+These are single runs of 45 s on nine sites in three regions, on four shared cores, with seed 922. So small a fleet has far regions and small quotas, and its p99 says little about a large one.
+
+| Load | p99, ms | The slowest 23 of about 2,270 launches |
+|---|---|---|
+| Stated | 150 | Eleven were true 403s, which need a census. Eleven waited 145 to 166 ms for rights, and one 680. All ended within 7 ms of that wait. |
+| Tools' | 361 | All named a tenant's own network, and 17 never waited for rights. The likely cause is that a network's first port at a site waits for the region to grant addresses. |
+
 ## What is left
 
 - A leader that dies loses up to 2 s of bulletins for those beyond it. When a whole region returns from a cut, only the site at its edge copies a map. Both gaps close only
   as holders change, or as they repeat one old level for every four new ones.
+- A neighbour that is out of reach is tried about every 18 s, even in an idle fleet. One such try made 33 attempts in a simulation.
 - Most slow launches now find that no rights were planned near them. That is placement, which the map does not change.
 
 ## What went wrong

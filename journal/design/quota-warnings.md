@@ -3,7 +3,16 @@
 **Decision.** A member's login, look-up of one image or flavor, or new port makes that site fetch what nine in ten of the project's launches have needed. The centre puts that amount on
 [the map](quota-map.md). Each sign that proves false is ignored for eight times longer (`quota/warnings.py`).
 
-**Result.** In the event model, one warning 20 ms before each burst or lone launch took the mean p99 of three kinds from 74 ms to 65, on the tuning seed.
+**Result.** In the event model, one warning 20 ms before each burst or lone launch gains 5 ms, for 45% more notes. These are the mean of `mixed`, `drift` and `large` at 300 sites, in one run on the unseen seed 921.
+
+| | p99, ms | Launches that wait, % | Notes a launch |
+|---|---|---|---|
+| No warnings | 76 | 8.6 | 2.8 |
+| 20 ms of warning (`--warn-ms 20`) | 71 | 8.3 | 4.1 |
+| 100 ms | 66 | 4.1 | 3.4 |
+| Only false ones, from two dashboards for each project in their first three minutes (`--poll-s 5`) | 78 | 8.5 | 3.4 |
+
+A bound that knew each launch's size had promised 23 ms from a warning of 20, and nearly no wait from one of 100. My guess is that the slowest launches need more than the usual draw.
 
 ## The problem
 
@@ -31,3 +40,5 @@ A fetch is never passed on to the centre, so a false warning cannot start a cens
 
 Every command of the stock client logs in, and `server show` reads an image. So each sign has its own doubt, and logins that prove false do not deafen a site to a new port. A launch
 within 2 s of a sign ends its doubt, even if the site had ignored that sign. Otherwise a few reads would turn fetching off for hours.
+
+In a simulated fleet, dashboards at ten sites cause at most 30 fetches in 90 s. With a fixed pause of 2 s they caused 255.

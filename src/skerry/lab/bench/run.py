@@ -18,7 +18,7 @@ from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
 from skerry.lab.bench.full_hosts import choose_hosts, empty_hosts, fill_hosts
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.shares import Shares, divide, spread
-from skerry.lab.bench.tools import ToolsDriver
+from skerry.lab.bench.tools import OWN_NETWORK, ToolsDriver
 from skerry.lab.bench.traced import check_room, trace_workload
 from skerry.lab.bench.workload import (
     FULLNESS,
@@ -213,7 +213,13 @@ async def _audit_hosts(fleet: Fleet, access: Access, figures: Figures, plan: Pla
             figures.counts["full hosts"] += used[host["name"]] == host["vcpus"]
             if used[host["name"]] > host["vcpus"]:
                 figures.wrong(f"{host['name']} holds {used[host['name']]} cores")
-        addresses = [a["addr"] for row in rows for net in row["addresses"].values() for a in net]
+        addresses = [
+            # Tenants' own networks may overlap.
+            (each["addr"], network.endswith(OWN_NETWORK) and (row["tenant_id"], network))
+            for row in rows
+            for network, on_it in row["addresses"].items()
+            for each in on_it
+        ]
         if len(set(addresses)) != len(addresses):
             figures.wrong(f"two VMs at {site['name']} share an address")
         figures.counts["VMs at the end"] += len(rows)

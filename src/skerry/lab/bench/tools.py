@@ -17,6 +17,8 @@ from skerry.lab.bench.workload import Launch
 from skerry.lab.catalog import IMAGES
 
 NETWORK = "/network/v2.0"
+# Ends the name of each tenant's.
+OWN_NETWORK = "inside"
 LOGIN_SHARE, PORT_SHARE, OWN_NETWORK_SHARE = 0.1, 0.25, 0.5
 # The `openstack` command and its SDK were traced, and take about this long between calls.
 AFTER_LOGIN_S, BETWEEN_CALLS_S = 0.01, 0.004
@@ -38,7 +40,7 @@ class ToolsDriver(Driver):
             group = await make("security_group", name=f"{books.tenant.prefix}web")
             rule = {"direction": "ingress", "protocol": "tcp", "remote_ip_prefix": "0.0.0.0/0"}
             await make("security_group_rule", security_group_id=group, **rule)
-            network = await make("network", name=f"{books.tenant.prefix}inside")
+            network = await make("network", name=books.tenant.prefix + OWN_NETWORK)
             await make("subnet", network_id=network, ip_version=4, cidr="172.16.0.0/12")
             self._owned[books] = group, network
 
