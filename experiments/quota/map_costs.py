@@ -2,6 +2,8 @@
 
 It runs the real announcers at the fleet's whole rate of changes, and one site hears them all. The
 time to spread comes from the real gossip of every site, with fewer bulletins and no network.
+
+    PYTHONPATH=. python experiments/quota/map_costs.py
 """
 
 import argparse

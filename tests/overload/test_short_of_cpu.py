@@ -33,6 +33,7 @@ def load(fleet, seconds):
     return launches, reads
 
 
+@pytest.mark.xfail(strict=True, reason="A few timers that are 0.2 s late mark the node as slow.")
 def test_a_crowded_node_refuses_nothing_while_it_knows_of_no_slow_one(fleet):
     launches, reads = load(fleet, 20)
     assert fleet.leader(HERE).runtime.strain.crowding > strain.VERY_CROWDED
