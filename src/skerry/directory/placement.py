@@ -6,7 +6,6 @@ and a generated id is drawn until it falls in its owner's slot, with which it th
 
 import re
 import uuid
-from itertools import count
 
 from skerry.directory import log
 from skerry.mapper import Homes, Reader
@@ -43,26 +42,20 @@ def home_position(topology: Topology, reader: Reader, id_or_name: str) -> LogPos
 
 def hex_id_beside(homes: Homes, id_or_name: str) -> str:
     """A fresh id in Keystone's spelling, in the same slot as that id or name."""
-    return _draw(homes, _fresh(homes).hex, {homes.topology.slots.slot_of(id_or_name)})
+    slots = homes.topology.slots
+    return slots.nudged(_fresh(homes).hex, {slots.slot_of(id_or_name)})
 
 
 def hex_id_in(homes: Homes, home: Group) -> str:
     if not (slots := homes.topology.slots.of(home.name)):
         raise Unavailable(f"{home.name} is no longer the home of anything.")
-    return _draw(homes, _fresh(homes).hex, set(slots))
+    return homes.topology.slots.nudged(_fresh(homes).hex, set(slots))
 
 
 def uuid_beside(homes: Homes, id_or_name: str, prefix: str = "") -> str:
-    drawn = prefix + str(_fresh(homes))[len(prefix) :]
-    return _draw(homes, drawn, {homes.topology.slots.slot_of(id_or_name)})
+    drawn, slots = prefix + str(_fresh(homes))[len(prefix) :], homes.topology.slots
+    return slots.nudged(drawn, {slots.slot_of(id_or_name)})
 
 
 def _fresh(homes: Homes) -> uuid.UUID:
     return uuid.UUID(bytes=homes.runtime.secret_bytes(16), version=4)
-
-
-def _draw(homes: Homes, drawn: str, slots: set[int]) -> str:
-    """Count its last eight digits up, until it falls in one of those slots."""
-    head, slot_of = drawn[:-8], homes.topology.slots.slot_of
-    tries = (f"{head}{number % 2**32:08x}" for number in count(int(drawn[-8:], 16)))
-    return next(each for each in tries if slot_of(each) in slots)

@@ -44,6 +44,14 @@ class Slots:
     def slot_of(self, text: str) -> int:
         return slot_among(self.count, text)
 
+    def nudged(self, drawn: str, slots: set[int]) -> str:
+        """That id, with its last eight hex digits counted up until it falls in one of the slots."""
+        head, number = drawn[:-8], int(drawn[-8:], 16)
+        so_far = zlib.crc32(head.encode())
+        while zlib.crc32(b"%08x" % number, so_far) % self.count not in slots:
+            number = (number + 1) % 2**32
+        return f"{head}{number:08x}"
+
     def home(self, slot: int) -> str:
         done = self._done.get(slot)
         return done[-1].heir if done else self.founders[slot % len(self.founders)]
