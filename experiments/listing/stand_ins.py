@@ -79,7 +79,7 @@ class OneReplicaStore:
     def serve_write(self, name: str, run, _allow) -> None:
         self._procedures[name] = run
 
-    async def write(self, _group: str, name: str, argument: bytes, _timeout_s: float) -> bytes:
+    async def write(self, _group: str, name: str, argument: bytes, _timeout_s, _script) -> bytes:
         return await self.write_now(lambda writes: self._procedures[name](writes, None, argument))
 
     def while_leading(self, duty) -> None:

@@ -43,11 +43,8 @@ def state(fleet):
 @pytest.mark.slow
 @pytest.mark.parametrize("case", CHANGES, ids=str)
 def test_a_change_that_is_shed_part_way_is_refused_only_if_nothing_was_done(
-    make_fleet, case, monkeypatch, request
+    make_fleet, case, monkeypatch
 ):
-    if str(case) == "POST /network/v2.0/ports":
-        reason = "Its network has no hint, and is first given a site"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     replicas = 3 if "{staged_image}" in case.path else 1  # An upload needs two machines.
     fleet = make_fleet(sites=4, regions=2, replicas=replicas, workers=1)
     enter, turns_left = Admission.enter, math.inf

@@ -23,6 +23,8 @@ HARMLESS_FROM_OLD = {
     "Omissions.outages: list is unknown",
     # Renamed.
     "Statement.witnesses: is given bench",
+    # Hints about idle rights, which this release ignores.
+    *("Ask.unused: is given is_blind", "Greeting.unused: is given holders"),
 }
 HARMLESS_FROM_NEW = {
     # It is 0 until the upgrade has ended.
@@ -31,16 +33,18 @@ HARMLESS_FROM_NEW = {
     # It is not sent until the upgrade has ended.
     "Act.action: Snapshot is unknown",
     # It is None, or what a node of 0.6.0 put there.
-    "LogBatch.gaps: any is unknown",
+    *("LogBatch.gaps: any is unknown", "Change.sets: any is unknown"),
+    # They have the same types and defaults.
+    *("Ask.is_blind: is given unused", "Hints.holders: is given unused"),
     # The empty tuple is an empty list on the wire.
     "Omissions.outages: array is unknown",
     "Statement.bench: is given witnesses",
     # This release only reads these records.
     *(f"Gap.{name}: missing" for name in ("floor", "reached", "taken")),
 }
+# A node and its own workers are always of one release.
+WITHIN_A_NODE = {"listing.kept", "listing.note_contact", "listing.is_crowded", "store.Piece"}
 NO_LONGER_SERVED = {
-    # Only a node and its own workers exchange these.
-    *("listing.kept", "listing.note_contact"),
     # The caller goes on as if that node were down.
     *("compute.note_key", "listing.last_contact", "listing.leftovers", "listing.told"),
     *("listing.page_end", "listing.page_ended", "directory.milestone"),
@@ -56,7 +60,8 @@ NO_LONGER_SERVED = {
 
 def shapes_of(release):
     environment = os.environ | {"PYTHONPATH": str(release)}
-    return json.loads(subprocess.check_output([sys.executable, shapes.__file__], env=environment))
+    found = json.loads(subprocess.check_output([sys.executable, shapes.__file__], env=environment))
+    return {name: shape for name, shape in found.items() if WITHIN_A_NODE.isdisjoint(name.split())}
 
 
 def between(sender, reader):
