@@ -134,3 +134,25 @@ def test_more_resizes_than_a_host_keeps_are_a_gap(
         delete(site, server_id)
     go_back(site, backup)
     assert b"may lack usage" in report(site.admin).expect(503).body
+
+
+@pytest.mark.parametrize("since", ["runs", "stopped", "resized", "moved", "deleted"])
+def test_a_server_that_was_still_booting_in_the_backup_counts_from_its_boot(site, since):
+    site.misbehave(boot_ms=500)
+    server_id = site.admin.launch(1, f"{site.name}:{HOST_1}").expect(202).id
+    backup = back_up(site)
+    assert site.admin.show(server_id).server["status"] == "BUILD"
+    site.admin.wait_for(server_id, "ACTIVE")
+    site.world.run_for(100)
+    if since == "stopped":
+        do(site, server_id, "os-stop", status="SHUTOFF")
+    elif since == "resized":
+        do(site, server_id, "resize", {"flavorRef": "c2"}, "VERIFY_RESIZE")
+    elif since == "moved":
+        migrate(site, server_id, HOST_2)
+    elif since == "deleted":
+        delete(site, server_id)
+    so_far = between(0, now_ms(site.fleet))
+    total = core_seconds(site.admin, so_far)
+    go_back(site, backup)
+    assert core_seconds(site.admin, so_far) == pytest.approx(total, abs=1)

@@ -37,11 +37,13 @@ def follow(tx: Transaction, books: Books, server: Server, host: str, guest: Gues
         tx.delete(Stranded(server_id=server.id))
     if server.has_setup and guest.generation >= server.generation:
         erase_password(tx, server)
+    # A boot that a restore has forgotten was far nearer to the launch than to today.
+    booted_at = server.created_at if claims.is_unheard(tx, host) else tx.now_ms
     server = replace(
         server,
         power=guest.power,
         generation=max(server.generation, guest.generation),
-        launched_at=server.launched_at or tx.now_ms,
+        launched_at=server.launched_at or booted_at,
         fault=None,
     )
     return settled(tx, books, server, host, flavor)
