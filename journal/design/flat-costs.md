@@ -15,7 +15,7 @@ A whole simulated fleet of 1,000 sites takes 8 GB. So one region and six of its 
 | CPU time | The same code gave an index node 122 and 207 ms a second in two runs on a busy machine. It is shown, and not checked. |
 | Lines of the product that were run | Chosen, as it is the same in every run. It does not see loops in C, such as the copy of the watermarks that each page still makes. |
 
-It leaves out the directory's copy, as only the real region is a home, and the real nodes are kept from following the others' logs, which in a real fleet they do. It also leaves out other sites' quota, calls and kept rows. Links are counted from the fleet map.
+It leaves out the directory's copy, as only the real region is a home. The real nodes follow the other regions' logs, but those are empty, and no other region follows theirs. For a while the check skipped that following, which hid three misses at 5,000 sites. It also leaves out other sites' quota, calls and kept rows. Links are counted from the fleet map.
 
 ## What changed
 

@@ -23,7 +23,7 @@ These are an index node's costs, from one run each. Lines and bytes are in thous
 | Split, with quiet sites dated in bulk, and saved sites taken in turn | 5,000 | the same | 598 | the same | the same | the same |
 
 The split alone did little for work at 5,000 sites, as nine updates in ten there only move a watermark, and every part needs those. Of the last step, about 40,000 lines came from the archive,
-which had looked at every site to choose one. A site pays for feeding three parts: its nodes' messages rose from 13 a second to 16. Later changes, probably the wider spread of quota rights, made that 14 and 18, which just misses the target at 1,000 sites.
+which had looked at every site to choose one. A site pays for feeding three parts: its nodes' messages rose from 13 a second to 16. Later changes, probably the wider spread of quota rights, made that 14.3 and 17.6, which only just meets the target at 1,000 sites.
 
 ## The options
 
@@ -52,5 +52,8 @@ makes a third of its far calls wait for one when that door dies. None of these w
 
 I appended the part to a pull. Release 0.6.0 sends two more fields there, which had since been deleted, and the first of them is 1. An old index that pulled from a new node was given part 1, with a
 digest that fitted, and listed it as the whole site. Every simulated test passed, and the upgrade of real processes caught it. A new field must be placed by the last release's layout.
+
+Only the manual kept an import from splitting a half-upgraded fleet. In a real lab with lowered thresholds, such a split named healthy sites and refused polls until the upgrade ended, and one admin's list lacked six
+running servers. `skerry fleet import` now asks every node's version first. It passes over a site's silent node, as some site is always away in a fleet that large, but not a region's.
 
 I expected `listing/` to shrink. The split replaces no rule, and added about 300 lines.

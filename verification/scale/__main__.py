@@ -3,11 +3,9 @@
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
-from unittest.mock import patch
 
 from simulation.world import World
-from skerry.net.topology import Topology
-from verification.scale.trial import INDEX, RELAY, SITE, Costs, Trial
+from verification.scale.trial import INDEX, RELAY, Costs, Trial
 
 
 class Size(NamedTuple):
@@ -28,16 +26,18 @@ UNCHECKED = "CPU ms a second"
 # The costs that miss their target, each with the multiples that it must not pass meanwhile.
 # See journal/design/split-index.md.
 KNOWN_MISSES: dict[tuple[str, str], tuple[float, float]] = {
-    (SITE, "WAN messages a second"): (1.4, 2),
+    (INDEX, "lines for a changed group"): (1.35, 2),
     (INDEX, "links"): (2.4, 5.6),
     (RELAY, "links"): (4.8, 3.3),
+    # Its leader polls every other region's log.
+    (RELAY, "WAN bytes a second"): (1.25, 3.2),
+    (RELAY, "WAN messages a second"): (1.25, 4),
+    (RELAY, "lines run a second"): (1.25, 7.8),
 }
 
 
 def measure(size: Size) -> Costs:
-    # Generated regions have no directory log to follow, so that cost is left out.
-    only_real = patch.object(Topology, "possible_homes", Topology.homes)
-    with only_real, World(seed=1) as world:
+    with World(seed=1) as world:
         return Trial(world, size.sites, size.servers, size.projects).measure()
 
 

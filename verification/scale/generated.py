@@ -12,6 +12,7 @@ from functools import partial
 from msgspec import Raw
 
 from simulation.world import Process, World
+from skerry.directory import feed
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy
@@ -41,6 +42,7 @@ from skerry.net.posts import POST
 from skerry.net.routes import RELAY, Relayed
 from skerry.net.rpc import Rpc, any_node
 from skerry.net.topology import Group, Identity, Topology, group_of
+from skerry.quota.idle.gossip import SPREAD
 from skerry.runtime.errors import SkerryError, Unavailable
 
 FLAVOR = ServerFlavor("c2", "c2", 2, 2048, 20)
@@ -67,6 +69,8 @@ class Surroundings:
         rpc = Rpc(process.runtime, process.network, self._topology)
         rpc._dialer.kept = list
         rpc.serve(RELAY, partial(_relay, rpc), any_node)
+        rpc.serve(feed.POLL, lambda *_: asyncio.sleep(feed.HOLD_S, []), any_node)
+        rpc.serve(SPREAD, lambda *_: asyncio.sleep(0), any_node)
         if sites or process.name in self._keepers.indexes:
             process.runtime.spawn(self._publish(rpc, sites, follows), "publish generated rows")
         await rpc.listen(process.name.replace("/", ".") + ":1")
@@ -158,8 +162,9 @@ class Surroundings:
 
 
 async def _relay(rpc: Rpc, peer: Identity, call: Relayed) -> Raw:
-    """Most of its sites have no process, so it signs for their posts, as a generated site would."""
-    return Raw(encode(None)) if call.method == POST.name else await rpc._relay(peer, call)
+    """Most of its sites have no process, so it signs for their posts and bulletins."""
+    is_signed = call.method in (POST.name, SPREAD.name)
+    return Raw(encode(None)) if is_signed else await rpc._relay(peer, call)
 
 
 async def _provide_nothing(_peer: Identity, request: Provide) -> Provided:

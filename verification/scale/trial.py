@@ -20,7 +20,7 @@ from skerry.net.mesh import Mesh
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Group, Topology, group_of
 from verification.scale.generated import Surroundings
-from verification.scale.meter import metered
+from verification.scale.meter import Counts, metered
 
 SITES_PER_REGION, REGION_NODES = 20, 5
 PAGES_PER_S = 2000
@@ -29,6 +29,8 @@ SERVER_SHARE = 0.05
 MEASURED_S = 10
 # A rotation of keys changes every group. This share of them changes in one batch.
 CHANGED_SHARE = 0.02
+# A batch's cost is a small difference of two large counts, so small batches are repeated.
+FEWEST_CHANGES = 60
 SITE, INDEX, RELAY = "a site's node", "an index node", "a region's other node"
 
 # By the kind of node and what is measured.
@@ -73,9 +75,12 @@ class Trial:
             self._use_the_site(MEASURED_S)
         with metered(self._world, self._kinds, counts_lines=False) as timed:
             self._use_the_site(MEASURED_S)
-        changed = self._change_the_map()
-        with metered(self._world, self._kinds, counts_lines=True) as changing:
-            self._use_the_site(MEASURED_S)
+        quiet, changing = (defaultdict[str, Counter[str]](Counter) for _ in range(2))
+        changed, batches = list[Group](), 0
+        while len(changed) < FEWEST_CHANGES:
+            self._count_into(quiet)
+            changed += self._change_the_map(version=(batches := batches + 1))
+            self._count_into(changing)
         for name in self._kinds:
             assert self._fleet[name].program.homes.topology.group(changed[-1].name) == changed[-1]
         for kind, count in nodes.items():
@@ -84,10 +89,16 @@ class Trial:
             costs[kind, "CPU ms a second"] = timed[kind]["cpu_ns"] / 1e6 / node_s
             costs[kind, "WAN messages a second"] = tally["messages"] / node_s
             costs[kind, "WAN bytes a second"] = tally["bytes"] / node_s
-            extra = changing[kind]["lines"] - tally["lines"]
+            extra = changing[kind]["lines"] - quiet[kind]["lines"]
             costs[kind, "lines for a changed group"] = extra / count / len(changed)
         held = len(self._fleet[self._indexes[0]].program.listing.index)
         return costs | {(INDEX, "rows held"): held / SERVER_SHARE}
+
+    def _count_into(self, totals: Counts) -> None:
+        with metered(self._world, self._kinds, counts_lines=True) as counts:
+            self._use_the_site(MEASURED_S)
+        for kind, tally in counts.items():
+            totals[kind].update(tally)
 
     def _grow(self, servers: int, projects: int) -> None:
         fleet, topology = self._fleet, self._map
@@ -110,7 +121,9 @@ class Trial:
             feeds = [site.members[0].name for site in sites if site.name in fleet.groups]
             return around.add(name, [], feeds + self._indexes)
 
-        started = [start(n) for n in dict.fromkeys([*publishes, *dialled]) if n not in real]
+        with_logs = (member.name for region in topology.regions() for member in region.members)
+        names = dict.fromkeys([*publishes, *dialled, *with_logs])
+        started = [start(name) for name in names if name not in real]
         self._world.run_for(20)
         fleet.cut(cut.name)
         reader = next(process for process in started if process.identity.role == "site")
@@ -140,9 +153,9 @@ class Trial:
             self._world.run_for(max(began_at + second - self._world.now, 0))
         assert reply.headers["skerry-unavailable-sites"] == "1"
 
-    def _change_the_map(self) -> list[Group]:
+    def _change_the_map(self, version: int) -> list[Group]:
         sites = [site for site in self._map.sites() if site.name not in self._fleet.groups]
-        changed = [replace(s, version=1) for s in sites[: int(len(sites) * CHANGED_SHARE)]]
+        changed = [replace(s, version=version) for s in sites[: int(len(sites) * CHANGED_SHARE)]]
 
         def change(tx: Transaction) -> None:
             for group in changed:
