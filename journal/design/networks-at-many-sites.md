@@ -41,6 +41,20 @@ three waves 3 s apart. It is one run of each, in simulated seconds, and the chan
 A subnet is called full only when each holder has twice shown the same blocks, no idle address and the same newest port. One reading would not do, as an address can be freed at a site that has answered and another taken at one that has yet to.
 At first that was the newest port of the whole network, so a site that was busy with other addresses kept a request waiting for its 409. Now only the addresses that would do count, and one reading is enough for a named address.
 
+### Many named addresses at once
+
+Terraform makes ten ports at a time, often with fixed addresses. Each took several exchanges with the region, and a site made those one after another. Each grant also voided the site's other wants,
+undid any return that it had yet to report, and made it keep all its idle addresses for 0.4 s. Now all who wait share one exchange, a want for a named address outlasts other grants, returns stay, and a site keeps only what it sought.
+
+The table has ports whose addresses a hinted site held idle, asked for at once at a near site and then at a far one. It is one run of each in a sound fleet of six simulated sites, and the changes were not measured apart.
+
+| Ports at each site | Made before | Made now |
+|---|---|---|
+| 10 | 10 in 4.2 s, and 3 | All, in 0.7 and 1.7 s |
+| 60 | 3, and none | All, in 1.3 and 2.7 s |
+
+Six clients that keep overfilling a /28 still get 503 for about 2% of their ports, as before.
+
 ## Between hosts
 
 | Option | Why not, or why |
@@ -73,6 +87,17 @@ for longer than the lapse would mend that, but would add a row to every plain de
 ## What it cost
 
 A cut site used to list a network's ports, as it had them all. It now cannot tell whether another site has made one, so that list gets 503 unless the caller sends `freshness=true`.
+
+## A port does not follow its server
+
+kubespray makes its ports before it names a zone, so its plan over several zones gets 400. Two ways to mend that were weighed on paper, and neither is built.
+
+| Option | What it lacks |
+|---|---|
+| The port's site lends it, and keeps its address and quota | A restore of that site forgets the loan, and gives the address out again. |
+| The port moves with its address and allowance | Its id names its first site, so the region must record where it went, or that site's restore or retirement gives 404 for a port in use. The region must also pass the address on without ever freeing it. |
+
+The second is the sound one. kubespray makes its floating addresses with no site too, and those cannot move, as each belongs to a site's own network. So it would help only nodes that have none.
 
 ## A frozen region
 

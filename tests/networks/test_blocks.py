@@ -10,7 +10,7 @@ from skerry.networks.blocks import spans
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
-from tests.networks.neutron import address_of, on, path_of
+from tests.networks.neutron import Neutron, address_of, on, path_of
 from tests.networks.test_restores import lose_every_deposit as lose_every_deposit
 
 NEAR, FAR = "site-002", "site-004"
@@ -109,6 +109,16 @@ def test_what_is_taken_gets_409_while_its_site_makes_other_ports(fleet, neutron,
         fleet.world.run_for(0.02)
     assert sent.done
     sent.result().expect(409)
+
+
+def test_many_named_addresses_change_hands_at_once(make_fleet):
+    neutron = Neutron(make_fleet(sites=6, regions=2).tenant)
+    network = neutron.network(site="site-001")
+    make(neutron, network, "site-001", "192.168.1.2")
+    wanted = [f"192.168.1.{number}" for number in range(10, 70)]
+    sites = ["site-003", "site-006"] * 30
+    sent = [ask(neutron, network, *place) for place in zip(sites, wanted, strict=True)]
+    assert [address_of(each.result().expect(201).json["port"]) for each in sent] == wanted
 
 
 def test_a_large_launch_gathers_addresses_from_other_sites(fleet, neutron):

@@ -70,10 +70,19 @@ class _Round:
     outcome: asyncio.Future[SkerryError | None] = field(default_factory=asyncio.Future)
 
 
+@dataclass
+class _Batch:
+    """All who wait for a project's next exchange with its region."""
+
+    wants: list[BlockWant] = field(default_factory=list)
+    outcome: Standing | SkerryError | None = None
+
+
 class Copier:
     def __init__(self, homes: Homes, tokens: Tokens, holders: Holders) -> None:
         self._homes, self._tokens, self._holders = homes, tokens, holders
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._batches: dict[str, _Batch] = {}
         self._next_rounds: dict[tuple[str, Allowed | Lack | None], _Round | None] = {}
         # The latest round, until `KEEP_S` after its end.
         self._awaited: dict[tuple[str, Allowed | Lack | None], _Round] = {}
@@ -217,7 +226,7 @@ class Copier:
                 # The exchange before this one has usually brought that version.
                 if is_behind():
                     await homes.write_now(lambda tx: shares.join(tx, project_id))
-                    await self._exchange_in_turn(project_id, None)
+                    await self._exchange_in_turn(project_id)
         self._holders.require_all_known(reader := await homes.sync(STEP_S))
         uses = reader.query(Use).where(project_id=project_id)
         found = (uses.where(item_id=item_id).first() for item_id in inquiry.item_ids)
@@ -236,13 +245,33 @@ class Copier:
             raise Elsewhere("This node does not lead its site.", self._homes.leader)
 
     async def _exchange(self, project_id: str, want: Want | BlockWant | None = None) -> Standing:
+        """Callers share one that begins after they have all come, unless they want allowances."""
+        if isinstance(want, Want):
+            async with self._turn(project_id):
+                return await self._exchange_in_turn(project_id, want)
+        batch = self._batches.get(project_id)
+        if batch is None or len(batch.wants) == protocol.MAX_BLOCK_WANTS:
+            batch = self._batches[project_id] = _Batch()
+        if want and want not in batch.wants:
+            batch.wants.append(want)
         async with self._turn(project_id):
-            return await self._exchange_in_turn(project_id, want)
+            if self._batches.get(project_id) is batch:
+                del self._batches[project_id]
+            if batch.outcome is None:
+                try:
+                    batch.outcome = await self._exchange_in_turn(project_id, None, *batch.wants)
+                except SkerryError as error:
+                    batch.outcome = error
+        if isinstance(batch.outcome, SkerryError):
+            raise batch.outcome
+        return batch.outcome
 
     def _turn(self, project_id: str) -> asyncio.Lock:
         return self._turns.setdefault(project_id, asyncio.Lock())
 
-    async def _exchange_in_turn(self, project_id: str, want: Want | BlockWant | None) -> Standing:
+    async def _exchange_in_turn(
+        self, project_id: str, want: Want | None = None, *block_wants: BlockWant
+    ) -> Standing:
         """Tell the region of the site's share, and store its answer."""
         homes = self._homes
         share = shares.share_of(homes.local, project_id)
@@ -254,10 +283,10 @@ class Copier:
         copy = shares.copy_of(homes.local, project_id)
         statement = Statement(
             join,
-            want if isinstance(want, Want) else None,
+            want,
             copy.version if copy else None,
             share.used,
-            want if isinstance(want, BlockWant) else None,
+            block_wants,
             self._low(share, copy),
         )
         region = project_region(homes.topology, project_id)
@@ -267,7 +296,7 @@ class Copier:
             raise Unavailable(
                 f"{homes.site} cannot ask {region} about the project's networks: {error}"
             ) from None
-        await homes.write_now(partial(take, share.turn, standing))
+        await homes.write_now(partial(take, join, standing))
         return standing
 
     def _low(self, share: Share, copy: Plan | None) -> tuple[str, ...]:

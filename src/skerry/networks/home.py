@@ -127,8 +127,8 @@ class PlanHome:
             raise Forbidden("A site speaks only for itself.")
         require_upgraded(tx)
         plan = self._plan(tx, project_id)
-        if block_want := statement.block_want:
-            self._tokens.check(block_want.token).require("member", project_id)
+        for token in dict.fromkeys(each.token for each in statement.block_wants):
+            self._tokens.check(token).require("member", project_id)
         stored = {each.site: each for each in self._joins(tx, project_id)}
         join = stored.setdefault(site, Join(project_id=project_id, site=site))
         if said.turn >= join.turn:
@@ -155,7 +155,8 @@ class PlanHome:
                 joins[want.site] = replace(asker, granted=with_more(asker.granted, want.kind, more))
         grants = Grants(plan, joins)
         grants.hear(said, may_have_forgotten=stored[site].revision < tx.restored_at)
-        holders = grants.meet(block_want) if block_want else None
+        unmet = [(each, grants.meet(each)) for each in statement.block_wants]
+        holders = tuple((w.lack, held) for w, held in unmet if w.site == site and held is not None)
         spent = grants.top_up(said, statement.low)
         changed = [each for name, each in joins.items() if each != stored[name]]
         # A project that never existed gets no rows.

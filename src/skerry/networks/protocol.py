@@ -9,6 +9,8 @@ from skerry.models.plans import Allowed, Counts, Join, Plan
 from skerry.net.rpc import Method
 from skerry.networks.edits import Edit
 
+MAX_BLOCK_WANTS = 64
+
 
 class Clearance(Struct, frozen=True):
     """These sites use nothing that an edit withdraws. Each had at least this version."""
@@ -83,7 +85,7 @@ class BlockWant(Struct, frozen=True):
     lack: Lack
     count: Annotated[int, Meta(gt=0)]
     site: str
-    # Of that site's blocks. It gets none once they have changed, so a repeat does nothing.
+    # Of that site's blocks. Once they have changed, it gets only an address that it names.
     version: int
 
 
@@ -111,7 +113,7 @@ class Statement(Struct, frozen=True):
     # It is sent the plan unless it has this version.
     version: int | None = None
     used: Counts = {}
-    block_want: BlockWant | None = None
+    block_wants: Annotated[tuple[BlockWant, ...], Meta(max_length=MAX_BLOCK_WANTS)] = ()
     # The subnets of which it would like more addresses before it needs them.
     low: tuple[str, ...] = ()
 
@@ -126,8 +128,8 @@ class Standing(Struct, frozen=True):
     peers: tuple[str, ...]
     # Those of `low` of which it got none.
     spent: tuple[str, ...]
-    # If too few addresses were free: the version of each holder's blocks, from the largest down.
-    holders: dict[str, int] | None
+    # For each of its own wants that was not met: the versions of holders' blocks, largest first.
+    holders: tuple[tuple[Lack, dict[str, int]], ...]
 
 
 class Readiness(Struct, frozen=True, omit_defaults=True):

@@ -2,15 +2,15 @@
 
 from skerry.mapper import Transaction, replace
 from skerry.models.far_ports import FarPage, FarSite
-from skerry.models.plans import Group, Network, Plan, PlanCopy, Use
+from skerry.models.plans import Blocks, Group, Join, Network, Plan, PlanCopy, Use
 from skerry.networks import edits, shares
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
 from skerry.networks.protocol import Standing
 
 
-def take(turn: int, standing: Standing, tx: Transaction) -> None:
-    project_id = standing.join.project_id
+def take(said: Join, standing: Standing, tx: Transaction) -> None:
+    project_id, turn = said.project_id, said.turn
     before, old = shares.share_of(tx, project_id), tx.get(PlanCopy, project_id)
     has_left = before.turn == turn and not before.joined_at
     _set_peers(tx, project_id, set() if has_left else set(standing.peers))
@@ -21,7 +21,8 @@ def take(turn: int, standing: Standing, tx: Transaction) -> None:
     share = replace(before, confirmed=max(before.confirmed, turn), overdrawn=standing.overdrawn)
     share = replace(share, spent=standing.spent)
     if (join := standing.join).blocks_version > share.blocks_version:
-        share = replace(share, blocks=join.blocks, blocks_version=join.blocks_version)
+        blocks = _less_returns(join.blocks, said.blocks, before.blocks)
+        share = replace(share, blocks=blocks, blocks_version=join.blocks_version)
         # Only a site that has gone back can have ports in what the region has taken.
         for key, held in before.blocks.items():
             if key not in join.blocks or spans.without(held, join.blocks[key]):
@@ -35,6 +36,12 @@ def take(turn: int, standing: Standing, tx: Transaction) -> None:
         for item_id in _changed(old.plan, plan) if old else ():
             if uses.where(item_id=item_id).first():
                 shares.look_again(tx, project_id, item_id)
+
+
+def _less_returns(granted: Blocks, said: Blocks, held: Blocks) -> Blocks:
+    """What the site has given back since it spoke stays so, for its next statement to tell."""
+    returned = {key: spans.without(said[key], held[key]) for key in said.keys() & held.keys()}
+    return {key: spans.without(runs, returned.get(key, ())) for key, runs in granted.items()}
 
 
 def _set_peers(tx: Transaction, project_id: str, peers: set[str]) -> None:

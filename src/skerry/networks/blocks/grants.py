@@ -39,7 +39,7 @@ class Grants:
     def meet(self, want: BlockWant) -> dict[str, int] | None:
         """If too few are free: the version of each holder's blocks, from the largest down."""
         known, key = self._before.get(want.site), want.lack.network_id
-        if not (known and known.blocks_version == want.version and self._plan.find(Network, key)):
+        if not (known and _still_stands(want, known) and self._plan.find(Network, key)):
             return None
         if self._grant(want.site, want.lack, want.count, SPARE_SHARE) >= want.count:
             return None
@@ -96,6 +96,13 @@ class Grants:
     def _set(self, join: Join, blocks: Blocks) -> None:
         if blocks != join.blocks:
             self._joins[join.site] = with_blocks(join, blocks, after=join)
+
+
+def _still_stands(want: BlockWant, join: Join) -> bool:
+    """A later grant may have met it. But a named address cannot be granted twice."""
+    if want.lack.address and join.has_ports:
+        return want.version <= join.blocks_version
+    return want.version == join.blocks_version
 
 
 def with_blocks(join: Join, blocks: Blocks, after: Join) -> Join:

@@ -43,8 +43,8 @@ class Seeker:
         require_all_known: Callable[[Reader], None],
     ) -> None:
         self._homes, self._exchange, self._require_all_known = homes, exchange, require_all_known
-        # By network: searches whose requests have yet to come back for what was found.
-        self._awaited = Counter[str]()
+        # Searches whose requests have yet to come back for what was found.
+        self._awaited = Counter[Lack]()
 
     async def gain(self, token: str, project_id: str, lack: Lack, requests: int) -> None:
         homes, key = self._homes, lack.network_id
@@ -58,16 +58,19 @@ class Seeker:
         finally:
             if is_first:
                 homes.runtime.spawn(self._leave_if_unused(project_id, key), "await a first port")
-        self._awaited[key] += 1
-        homes.runtime.spawn(self._keep_awhile(key), "keep new addresses")
+        self._awaited[lack] += 1
+        homes.runtime.spawn(self._keep_awhile(lack), "keep new addresses")
 
     async def give(self, asked: BlockRecall) -> Full | None:
         homes, project_id, lack = self._homes, asked.project_id, asked.heir.lack
         share = await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports=True))
-        is_sure = shares.is_confirmed(homes.local, share) and share.confirmed >= share.turn
-        if not is_sure or share.blocks_version != asked.version:
+        knows_all = (
+            shares.is_confirmed(homes.local, share) and share.blocks_version >= asked.version
+        )
+        is_level = share.confirmed >= share.turn and share.blocks_version == asked.version
+        if not (knows_all and (is_level or self._at_hand(project_id, lack))):
             await self._exchange(project_id, None)
-        if lack.network_id in self._awaited and self._at_hand(project_id, lack):
+        if any(_compete(lack, own) for own in self._awaited) and self._at_hand(project_id, lack):
             return None
         if full := await homes.write_now(partial(self._give_back, project_id, asked.heir)):
             return full
@@ -89,10 +92,11 @@ class Seeker:
             standing = await self._exchange(project_id, want(version))
             if self._is_met(project_id, lack):
                 return
-            holders = {s: v for s, v in (standing.holders or {}).items() if s != homes.site}
+            known = dict(standing.holders).get(lack)
+            holders = {s: v for s, v in (known or {}).items() if s != homes.site}
             if now() > ends_at:
                 raise _may_be_held(lack, [homes.site, *holders])
-            if standing.holders is None:
+            if known is None:
                 continue
             is_level = shares.share_of(homes.local, project_id).blocks == standing.join.blocks
             sites, heir = (
@@ -149,9 +153,9 @@ class Seeker:
             return None
         return Full(share.blocks_version, holding.newest_port(tx, project_id, key, held))
 
-    async def _keep_awhile(self, network_id: str) -> None:
+    async def _keep_awhile(self, lack: Lack) -> None:
         await asyncio.sleep(KEEP_S)
-        self._awaited -= Counter([network_id])
+        self._awaited -= Counter([lack])
 
     async def _leave_if_unused(self, project_id: str, network_id: str) -> None:
         """The request for which the site joined the network may yet be refused."""
@@ -167,6 +171,10 @@ class Seeker:
         await asyncio.sleep(errands.TIMEOUT_S)
         with suppress(SkerryError):
             await self._homes.write_now(leave)
+
+
+def _compete(one: Lack, other: Lack) -> bool:
+    return one.network_id == other.network_id and len({one.address, other.address} - {""}) < 2
 
 
 def _may_be_held(lack: Lack, sites: list[str]) -> Unavailable:
