@@ -19,6 +19,8 @@ from skerry.store.witnesses.host import ReplicaWitness
 
 STOP_S = 0.05
 STEADY_S = 90.0
+# By then the witnesses have given up their polls of a node that lost power.
+STALE_POLL_S = 10.0
 
 
 class ResumptionScenario(StoreScenario):
@@ -55,6 +57,7 @@ class ResumptionScenario(StoreScenario):
     def run(self) -> Counter[str]:
         tally = super().run()
         if not self._vouches:
+            self._betray_with_a_spent_mark()
             self._lose_power_and_a_minority()
         return tally
 
@@ -78,12 +81,38 @@ class ResumptionScenario(StoreScenario):
             self.world.run_for(0.1)
             since = since if is_steady() else self.world.now
 
-    def _lose_power_and_a_minority(self) -> None:
-        group, chance = self.group, self.chance
+    def _sound_voters(self) -> list[Process]:
+        group = self.group
         self.world.run_for(max(0.0, *(n.drive.stalled_until - self.world.now for n in group.nodes)))
         self._until_all_are_in_sync()
         names = group.leader().program.replica.status().voters
-        voters = [node for node in group.nodes if node.name in names]
+        return [node for node in group.nodes if node.name in names]
+
+    def _betray_with_a_spent_mark(self) -> None:
+        """A storm seldom takes all these steps in order."""
+        group, voters = self.group, self._sound_voters()
+        if len(voters) != 3:
+            return
+        honest, traitor, behind = self.chance.sample(voters, 3)
+        traitor.run(traitor.program.replica.stop_cleanly())
+        traitor.power_off()
+        image = traitor.drive.image()
+        traitor.start()
+        group.wait_for_agreement()
+        behind.kill()
+        self.world.run_for(2)
+        group.client.run(group.bump(group.client, 2.0))
+        honest.power_off()
+        traitor.power_off()
+        traitor.drive.restore(image)
+        traitor.start()
+        behind.start()
+        self.world.run_for(STALE_POLL_S)
+        honest.start()
+        group.wait_for_agreement()
+
+    def _lose_power_and_a_minority(self) -> None:
+        group, chance, voters = self.group, self.chance, self._sound_voters()
         survivors = chance.sample(voters, len(voters) // 2 + 1)
         for machine in (*group.nodes, *self._hosts):
             machine.power_off()
