@@ -207,8 +207,7 @@ def test_later_witnesses_outweigh_those_that_a_vouch_dismissed_in_their_absence(
     assert site.add_within(10) == 3
 
 
-def test_a_replica_of_the_last_release_is_no_evidence_and_ends_the_witnessing(site, monkeypatch):
-    leader, _, old = site.roles()
+def speak_as_the_last_release(old, monkeypatch):
     send = Replica._send
 
     def send_as_before(replica, member, message, now):
@@ -217,6 +216,37 @@ def test_a_replica_of_the_last_release_is_no_evidence_and_ends_the_witnessing(si
         send(replica, member, message, now)
 
     monkeypatch.setattr(Replica, "_send", send_as_before)
+
+
+@pytest.fixture
+def behind_an_old_replica(site, monkeypatch):
+    leader, behind, old = site.roles()
+    old.kill()
+    site.world.run_for(3)
+    speak_as_the_last_release(old, monkeypatch)
+    behind.kill()
+    old.start()
+    assert site.add_within(10) == 2
+    leader.kill()
+    behind.start()
+    site.world.run_for(5)
+    return behind
+
+
+@pytest.mark.xfail(strict=True, reason="It cannot tell that the witnesses have been given up.")
+def test_a_replica_behind_one_of_the_last_release_makes_a_majority(site, behind_an_old_replica):
+    assert site.add_within(10) == 3
+
+
+def test_a_replica_behind_one_of_the_last_release_asks_for_a_vouch(site, behind_an_old_replica):
+    assert "0.6.0" in site.status(behind_an_old_replica).held_up
+    site.ask(VOUCH, Vouch(), behind_an_old_replica)
+    assert site.add_within(10) == 3
+
+
+def test_a_replica_of_the_last_release_is_no_evidence_and_ends_the_witnessing(site, monkeypatch):
+    leader, _, old = site.roles()
+    speak_as_the_last_release(old, monkeypatch)
     site.lose_power(leader)
     site.world.run_for(10)
     new = next(node for node in site.awake() if node is not old)

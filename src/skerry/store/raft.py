@@ -91,6 +91,8 @@ class Raft:
         self.resumed_by: Proof | None = None
         # Since when it has been winning elections that the witnesses have yet to confirm.
         self._unconfirmed_since = math.inf
+        # A candidate whose better log was stored by 0.6.0, and so names no witnesses.
+        self.old_rival: str | None = None
         # Asked each time, as a disk fails and is mended between ticks.
         self.disk_is_failing: Callable[[], object] = lambda: False
         # Set by the caller: its timers ran late lately; and so late, so long, that it refuses work.
@@ -355,7 +357,7 @@ class Raft:
         self.leader, self._read_sent, self.has_news = leader, self._read_answered, True
         if leader:
             self._made_way_for.clear()
-            self._unconfirmed_since = math.inf
+            self._unconfirmed_since, self.old_rival = math.inf, None
 
     def _stand_down(self, now: float) -> None:
         if self.leadership or self.campaign:
@@ -584,6 +586,10 @@ class Raft:
         if request.last < self.log.position:
             self._has_refused_a_worse_log = True
         elif not request.heeds_witnesses and self.witnessing.stage is not Stage.NAMED:
+            if request.last > self.log.position and not self.leader:
+                # Nor will it vote for this replica.
+                self._unconfirmed_since = min(self._unconfirmed_since, now)
+                self.old_rival = candidate
             return  # It would leave replicas out, and not tell them.
         elif request.is_pre_vote:
             if not (self.leader and self._timer.heard_leader_lately(now)):

@@ -343,6 +343,11 @@ class Replica:
     def _hold_up(self) -> str | None:
         if not (self.raft.is_held_up(self._now()) and (seats := self.raft.witnessing.seats)):
             return None
+        if rival := self.raft.old_rival:
+            return (
+                f"it may not vote for {rival}, whose later writes were stored by 0.6.0, and needs"
+                " the other replicas back; if that cannot be mended, run `skerry group vouch`"
+            )
         return (
             f"it has lost a replica and most of its witnesses ({', '.join(map(host_of, seats))}) at"
             " once, and needs either back; if that cannot be mended, run `skerry group vouch`"
