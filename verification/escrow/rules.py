@@ -116,7 +116,7 @@ RULES = [
     Rule("A restored ledger asks everybody", AMNESIA, UNSAFE,
          "ledger.Books.__init__", "asks_everybody=True", ""),
     Rule("A restored ledger uses no era's number again", AMNESIA, UNSAFE + STUCK,
-         "ledger.Books._begin_era", ", self._tx.revision", ", 1"),
+         "ledger.Books._begin_era", ", self._tx.revision, self._last_restore", ", 1"),
     Rule("A notice is good only in its era", AMNESIA, UNSAFE,
          "rights.Purse.hear", "era != rights.era or ", ""),
     Rule("A restored ledger learns from the site what it minted", AMNESIA, UNSAFE,
