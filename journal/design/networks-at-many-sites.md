@@ -53,7 +53,8 @@ The table has ports whose addresses a hinted site held idle, asked for at once a
 | 10 | 10 in 4.2 s, and 3 | All, in 0.7 and 1.7 s |
 | 60 | 3, and none | All, in 1.3 and 2.7 s |
 
-Six clients that keep overfilling a /28 still get 503 for about 2% of their ports, as before.
+A request that lost its address to another paused longer at each try, so newer ones kept winning. With 34 clients on a /27, 16 of 600 ports got 503. A fixed pause made that 4, and seeking enough for all who wait then made it 1.
+Six clients that keep overfilling a /28 or a quota of six, half with named addresses, still get 503 for 2 to 3% of their ports.
 
 ## Between hosts
 

@@ -1,6 +1,8 @@
 """A subnet's addresses reach many sites, and none is given twice."""
 
+import heapq
 import random
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
@@ -77,6 +79,27 @@ def test_clients_that_together_fit_into_a_subnet_never_find_it_full(fleet, neutr
         else:
             port, made = reply.expect(201).json["port"], made + 1
             calls.append(neutron.client.begin("DELETE", path_of("port", port)))
+
+
+def test_newer_requests_starve_none_that_waits_for_a_freed_address(make_fleet):
+    fleet = make_fleet(4, sites=6, regions=2)
+    neutron, world, chance = Neutron(fleet.tenant), fleet.world, random.Random(4)
+    network = neutron.network(cidr="192.168.1.0/27", availability_zone_hints=fleet.sites[:2])
+    world.run_for(5)
+    calls, held, statuses = [], [], Counter()
+    while statuses[201] < 600:
+        while len(calls) + len(held) < 34:
+            calls.append(ask(neutron, network, chance.choice(fleet.sites)))
+        world.run_for(0.02)
+        for call in [call for call in calls if call.done]:
+            calls.remove(call)
+            statuses[(reply := call.result()).status] += 1
+            if reply.status == 201:
+                port = path_of("port", reply.json["port"])
+                heapq.heappush(held, (world.now + 6 * chance.random(), port))
+        while held and held[0][0] < world.now:
+            calls.append(fleet.tenant.begin("DELETE", heapq.heappop(held)[1]))
+    assert statuses[503] <= statuses[201] / 100
 
 
 def test_a_named_address_comes_from_the_site_that_has_it_idle(fleet, neutron):

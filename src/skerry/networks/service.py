@@ -153,7 +153,8 @@ class Networks:
             try:
                 return await attempt()
             except Refused as refusal:
-                pause_s = PAUSE_S * max(tried - 1, 0)
+                # A pause that grew would let newer requests take whatever the site gains.
+                pause_s = PAUSE_S * (tried > 1)
                 is_late = pause_s and time_left(self._clock) < pause_s + 2 * LAST_TRY_S
                 if is_late or tried >= refusal.details.get("tries", 0):
                     raise

@@ -85,7 +85,8 @@ class Seeker:
         homes, now = self._homes, self._homes.runtime.clock.monotonic
         seen, silent = dict[str, Full | None](), set[str]()
         ends_at, is_wide = now() + errands.TIMEOUT_S, False
-        while not self._is_met(project_id, lack):
+        # It tries once to get enough for all who wait, and then makes do with enough for one.
+        while not self._is_met(project_id, lack, 1 if lack.address or is_wide else requests):
             count = (1 if lack.address else lack.most * requests) - self._at_hand(project_id, lack)
             version = shares.share_of(homes.local, project_id).blocks_version
             want = partial(BlockWant, token, lack, max(count, 1), homes.site)
@@ -123,7 +124,7 @@ class Seeker:
         largest = sites[:DRAWN_FROM]
         return self._homes.runtime.random.sample(largest, min(ASKED_FIRST, len(largest)))
 
-    def _is_met(self, project_id: str, lack: Lack) -> bool:
+    def _is_met(self, project_id: str, lack: Lack, requests: int = 1) -> bool:
         """Also if its network or subnets have gone, which the request will then be told."""
         local, key = self._homes.local, lack.network_id
         share, plan = shares.share_of(local, project_id), shares.copy_of(local, project_id)
@@ -131,7 +132,7 @@ class Seeker:
             return False
         if key not in share.blocks:
             return key not in plan.items
-        return not plan.subnets_of(key) or self._at_hand(project_id, lack) >= lack.most
+        return not plan.subnets_of(key) or self._at_hand(project_id, lack) >= lack.most * requests
 
     def _at_hand(self, project_id: str, lack: Lack) -> int:
         local = self._homes.local
