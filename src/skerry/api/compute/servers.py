@@ -1,6 +1,8 @@
 """One server: show, update, delete, and its addresses."""
 
+import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec import UNSET, UnsetType, field
 
@@ -19,13 +21,16 @@ from skerry.api.network import groups
 from skerry.api.routing import Access
 from skerry.compute.orders import Action, Edit
 from skerry.compute.servers.actions import visible_server
+from skerry.compute.service import SHOW_TIMEOUT_S
 from skerry.listing.query import Freshness
+from skerry.mapper.ages import at_most_ms
 from skerry.mapper.schema import decode_record
 from skerry.models.filters import FIXED_GROUPS
 from skerry.models.plans import Group
 from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import NotFound, Unavailable
 
+_ASK_AGAIN_AFTER_S = 0.25
 _CURRENT = age_headers(Freshness())
 # Clients repeat a search's `all_projects` here, where an admin sees every project anyway.
 _SHOW_TAKES = ("freshness", "complete", "all_projects", "all_tenants")
@@ -120,9 +125,13 @@ async def show(call: Call) -> Response:
         server = await call.services.compute.show(caller, request.params["id"])
     except Unavailable as error:
         return await _show_last_known(call, error)
+    return await _show_current(call, server)
+
+
+async def _show_current(call: Call, server: Server) -> Response:
     row = view_for(call).single(server)
     await _add_for_admin(call, row, server)
-    if request.query:
+    if call.request.query:
         return _with_age(call, row, 0, Freshness())
     return json_response({"server": row}, 200, _CURRENT.copy())
 
@@ -154,12 +163,21 @@ async def _show_last_known(call: Call, why: Unavailable) -> Response:
     known = await call.services.listing.last_known(request.caller, request.params["id"])
     if known is None:
         raise why
+    # After a heal, the index may reach the home again some seconds before this node does.
+    now = homes.runtime.clock.monotonic
+    found_at, age_ms = now(), known.age_ms
+    while not known.is_unavailable and age_ms < SHOW_TIMEOUT_S * 1000:
+        await asyncio.sleep(_ASK_AGAIN_AFTER_S)
+        with suppress(Unavailable):
+            server = await call.services.compute.show(request.caller, known.server.id)
+            return await _show_current(call, server)
+        age_ms = known.age_ms + at_most_ms(now() - found_at)
     row = view_for(call).single(known.server)
     row.status = "UNKNOWN"
     if host_statuses.is_shown(call):
         row.host_status = "UNKNOWN"
-    freshness = Freshness(known.age_ms, unavailable_sites=(known.server.site,))
-    return _with_age(call, row, known.age_ms, freshness)
+    freshness = Freshness(age_ms, unavailable_sites=(known.server.site,))
+    return _with_age(call, row, age_ms, freshness)
 
 
 def _with_age(call: Call, row: Detail, age_ms: int, freshness: Freshness) -> Response:
