@@ -55,6 +55,9 @@ it still has every awaited replica to record that. The price is that a site whos
   (seed 204). It is now asked for entries and votes until it is left out. Seed 119 was only the limit above.
 - One awaited follower stayed lazy, so every commit waited for the 5 ms hedge. The median was 11.6 to 12.3 ms against
   4.2 to 4.8. A test of admission had noticed, and was first eased by mistake. The benchmark found the cause.
+- A host knew that it shared a node's machine only by that node's address, which says nothing on loopback or across a
+  VM's border. A lab over three loopback addresses lost its only witness together with a node, and the site stopped.
+  Agents now have the setting `runs_a_node`, which a lab over several machines sets from its plan.
 
 ## Witnesses that are there, but of no use
 

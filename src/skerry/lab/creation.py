@@ -79,6 +79,8 @@ def enrol(
                 settings |= {"driver": "fake", "faults": Faults(boot_ms=plan.settings.boot_ms)}
             elif plan.relays:
                 settings["source_host"] = source_ips[machine.site]
+            if machine.role == "agent" and plan.is_beside_a_node(machine):
+                settings["runs_a_node"] = True
             config = await install(
                 grant, keys, directory, folder.data_dir(machine.name), **settings
             )

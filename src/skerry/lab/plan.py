@@ -71,6 +71,11 @@ class Plan(Struct):
     def on_machine(self, machine: int) -> list[Machine]:
         return [process for process in self.processes if self.machine_of[process.name] == machine]
 
+    def is_beside_a_node(self, agent: Machine) -> bool:
+        """Of its own site. On a single machine, each process stands for a machine of its own."""
+        beside = self.on_machine(self.machine_of[agent.name]) if self.settings.machines else []
+        return any(other.role == "site" and other.site == agent.site for other in beside)
+
     def source_ips(self) -> dict[str, str]:
         return {site.name: self.block.ip(n) for n, site in enumerate(self.sites, 1)}
 

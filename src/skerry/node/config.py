@@ -82,6 +82,9 @@ class AgentConfig(ProcessConfig, frozen=True, kw_only=True):
     hosts: Annotated[tuple[HostSpec, ...], Meta(min_length=1)]
     faults: Faults = Faults()
     libvirt: LibvirtSettings | None = None
+    # Keeps it from being a witness. It is off as most hosts run no node, and a shared address is
+    # noticed anyway. Set it if a node runs here at another address (journal/design/witnesses.md).
+    runs_a_node: bool = False
 
     def __post_init__(self) -> None:
         if self.driver != "libvirt" and self.libvirt is not None:

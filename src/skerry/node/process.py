@@ -229,7 +229,7 @@ async def _agent(
     identity = DirectoryIdentity(runtime, disk)
     await identity.check()
     kept = keepsakes.Keepsakes(config.data_dir / keepsakes.FILE_NAME, config.libvirt is not None)
-    runs_a_node = partial(_runs_a_node, rpc)
+    runs_a_node = partial(_runs_a_node, config, rpc)
     agent = Agent(rpc, await _open_driver(config, rpc), disk, identity, kept, runs_a_node)
     caretaker = Caretaker(rpc, network, config, path)
     runtime.spawn(take_orders(rpc, caretaker), "take orders")
@@ -266,7 +266,9 @@ async def _own_ip(config: AgentConfig, rpc: Rpc) -> str | None:
         return None
 
 
-async def _runs_a_node(rpc: Rpc) -> bool | None:
+async def _runs_a_node(config: AgentConfig, rpc: Rpc) -> bool | None:
+    if config.runs_a_node:
+        return True
     nodes = [member.lan for member in rpc.topology.group(rpc.site).members]
     try:
         return await rpc.runtime.offload(lambda: any(map(is_own, nodes)))
