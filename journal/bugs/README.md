@@ -204,6 +204,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
 - [Ports that a restore brought back were not counted](restored-ports-were-not-counted.md)
 - [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
+- [A second cut stopped the region of a small fleet](second-cut-stopped-a-small-fleet.md)
 - [Stolen keys reached far](stolen-keys-reach-far.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
 - [The console said untrue things](console-untruths.md)

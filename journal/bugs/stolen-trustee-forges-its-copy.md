@@ -35,6 +35,7 @@ A trustee with a wrong seal or wrong rows counts as having no copy, and one that
 A seal for a batch of two changed rows of 240 bytes took 82 µs of CPU (the mean of 2,000), and is about 1.3 kB. The leader makes one for each trustee.
 A mint has no new round trip, but waits for the third quickest trustee and not the second. It goes on with two of five trustees cut, where it did with three.
 So a region that is cut off with only its own sites gives nothing out in a fleet of three regions or more, where that began at five.
+In a fleet of four with one site cut, [a second cut stopped it too](second-cut-stopped-a-small-fleet.md), which is mended.
 
 ## What is left
 

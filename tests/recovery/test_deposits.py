@@ -346,3 +346,42 @@ def test_the_trustees_show_a_loss_that_no_reboot_announced(fleet, monkeypatch):
     fleet.world.run_for(15)
     tenant.launch(1, OTHER).expect(503)
     assert store_of(fleet, REGION).restored_at
+
+
+@pytest.fixture
+def three_of_four(make_fleet):
+    fleet = make_fleet(sites=4)
+    fleet.world.run_for(2)
+    fleet.cut(CUT)
+    fleet.tenant.launch(key="first").expect(202)
+    fleet.world.run_for(12)
+    return fleet
+
+
+def test_a_site_that_stays_cut_lets_no_second_one_stop_the_rest(three_of_four):
+    each_node(three_of_four, ["site-003"], "pause")
+    three_of_four.tenant.launch(key="k").expect(202)
+
+
+def test_what_only_two_have_stored_is_taken_back_from_both(three_of_four):
+    fleet = three_of_four
+    go_back = by_old_disks(fleet, REGION)
+    each_node(fleet, ["site-003"], "pause")
+    first = fleet.tenant.launch(key="k").expect(202).id
+    each_node(fleet, ["site-002"], "pause")
+    go_back()
+    each_node(fleet, ["site-003"], "resume")
+    fleet.heal()
+    fleet.world.run_for(20)
+    assert DEPOSITS.is_pending(store_of(fleet, REGION))
+    fleet.cut(CUT)
+    go_back()
+    each_node(fleet, ["site-002"], "resume")
+    fleet.world.run_for(10)
+    assert fleet.tenant.at("site-003").launch(key="k").expect(202).id == first
+
+
+def test_a_site_that_returns_soon_has_its_seat_again(three_of_four):
+    three_of_four.heal()
+    three_of_four.world.run_for(10)
+    assert trustees(three_of_four) == tuple(three_of_four.sites)

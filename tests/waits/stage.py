@@ -25,6 +25,7 @@ from skerry.models.quota import Rights
 from skerry.models.recovery import Trustees
 from skerry.net.topology import Group, group_of
 from skerry.quota.atlas import Atlas
+from skerry.recovery.deposits.quorums import seated
 from tests.api.things import SITE
 
 ROUND_TRIP_S = 0.2
@@ -146,7 +147,7 @@ class Stage:
 
     def _three_trustees(self, region: str) -> list[str]:
         trustees = self.fleet.leader(region).program.homes.local.get(Trustees, region)
-        return [site for site in trustees.sites if site not in self.missing][:3]
+        return [site for site in seated(trustees.sites) if site not in self.missing][:3]
 
     def _run(self, trial: Trial, choice: tuple[list[str], ...], most: int) -> int | str:
         world, awake = self.world, {trial.entry, *(name for names in choice for name in names)}

@@ -6,14 +6,21 @@ from itertools import chain, zip_longest
 from skerry.models.recovery import Deposit
 from skerry.net.topology import Topology
 
-MOST_TRUSTEES = 5
+MOST_TRUSTEES, MOST_TO_STORE = 5, 3
+# A seat that stands for silent sites. It is the one that does not show, so all the others must,
+# and one fewer of them need store (journal/bugs/second-cut-stopped-a-small-fleet.md).
+VACANT = ""
 
 Sites = tuple[str, ...]
 
 
+def seated(trustees: Sites) -> Sites:
+    return tuple(site for site in trustees if site != VACANT)
+
+
 def to_store(trustees: Sites) -> int:
     """Two of them are among those that show, so one may lie. But no mint needs every site."""
-    return max(1, min(3, len(trustees) - 1))
+    return max(1, min(MOST_TO_STORE, len(seated(trustees)) - 1))
 
 
 def to_show(trustees: Sites) -> int:

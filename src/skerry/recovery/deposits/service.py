@@ -14,7 +14,16 @@ from skerry.models.moves import Closure, Uncounted
 from skerry.models.recovery import Trustees
 from skerry.net.rpc import Allow, Method, any_node, regions
 from skerry.recovery.deposits.estate import Estate, as_they_are
-from skerry.recovery.deposits.quorums import MOST_TRUSTEES, Sites, candidates, is_retired, to_store
+from skerry.recovery.deposits.quorums import (
+    MOST_TO_STORE,
+    MOST_TRUSTEES,
+    VACANT,
+    Sites,
+    candidates,
+    is_retired,
+    seated,
+    to_store,
+)
 from skerry.recovery.deposits.sender import Sender, clear_copy
 from skerry.recovery.deposits.taking_back import DEPOSITS, Merge, TakingBack, newer_wins
 from skerry.recovery.deposits.trustee import LOOK, TIMEOUT_S
@@ -28,6 +37,7 @@ Then = Callable[[SkerryError | None], None]
 
 # A silent trustee is replaced, and one that dropped its copy gets another, within about this long.
 REVIEW_EVERY_S = 20.0
+REVIEW_VACANCY_EVERY_S = 5.0
 RETRY_S = 0.5
 MOST_CANDIDATES = 3 * MOST_TRUSTEES
 FAILURES_OF_THE_SILENT = 3
@@ -56,6 +66,7 @@ class Deposits:
         self._settled: list[Resource] = []
         self._senders: dict[str, Sender] = {}
         self._sites: Sites = ()
+        self._needs_all_that_answer = False
         self._changed_at = self._stored = 0
         self._waiting: list[tuple[int, int, float, Then]] = []
         self._tickets = count()
@@ -144,6 +155,10 @@ class Deposits:
         furthest = heapq.nlargest(enough, (each.stored for each in senders))
         self._stored = max(self._stored, min(furthest, default=0))
         self._release()
+        needs_all = sum(not each.failures for each in senders) == enough == MOST_TO_STORE
+        if needs_all and not self._needs_all_that_answer:
+            self._news.set()
+        self._needs_all_that_answer = needs_all
         # One stolen site must not be able to do this again and again.
         seen = heapq.nlargest(min(2, enough), (each.lost_revision for each in senders))
         if lost := min(seen, default=0):
@@ -194,12 +209,13 @@ class Deposits:
         """Until others have taken their place."""
         homes = self._homes
         self._sites, self._senders = sites, {}
-        for site in sites:
+        for site in seated(sites):
             self._senders[site] = Sender(homes, self._kinds, site, sites, self._hear_of_senders)
         tasks = [homes.runtime.spawn(s.run(), "keep a deposit") for s in self._senders.values()]
+        every_s = REVIEW_VACANCY_EVERY_S if VACANT in sites else REVIEW_EVERY_S
         try:
             while (wanted := await self._choose(sites)) == sites:
-                await self._await_news(REVIEW_EVERY_S)
+                await self._await_news(every_s)
             for sender in self._senders.values():
                 sender.end()
             while not self._have_enough_left():
@@ -209,7 +225,7 @@ class Deposits:
             for task in tasks:
                 task.cancel()
         await self._record(Trustees(region=homes.group, sites=wanted))
-        for site in sites:
+        for site in seated(sites):
             if site not in wanted:
                 homes.runtime.spawn(self._dismiss(site), "clear a deposit")
 
@@ -234,7 +250,7 @@ class Deposits:
     async def _choose(self, present: Sites) -> Sites:
         """The best sites that answer, and silent ones only to make up the number."""
         topology = self._homes.topology
-        staying = [site for site in present if not is_retired(topology, site)]
+        staying = [site for site in seated(present) if not is_retired(topology, site)]
         best = candidates(topology, self._homes.group)[:MOST_CANDIDATES]
         heard = await self._answering({*best[:MOST_TRUSTEES], *staying})
         if not heard.issuperset(best[:MOST_TRUSTEES]):
@@ -244,6 +260,8 @@ class Deposits:
             key=lambda site: (site not in heard, site not in heard and site not in staying),
         )
         wanted = tuple(sorted(order[:MOST_TRUSTEES]))
+        if len(wanted) > len(heard) == MOST_TO_STORE:
+            wanted = (VACANT, *sorted(heard))
         can_end = len(heard.intersection(staying)) >= min(to_store(present), len(staying))
         return wanted if can_end and len(heard) >= to_store(wanted) else present
 

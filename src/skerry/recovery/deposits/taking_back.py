@@ -18,7 +18,7 @@ from skerry.models.directory import Republication
 from skerry.models.moves import Uncounted
 from skerry.models.recovery import Deposit, Trustees
 from skerry.recovery.asking import HOLDERS_AT_ONCE, ITEMS_AT_ONCE
-from skerry.recovery.deposits.quorums import fullest_copy, is_retired, to_show
+from skerry.recovery.deposits.quorums import fullest_copy, is_retired, seated, to_show
 from skerry.recovery.deposits.seals import Digest, if_sealed, sealed_digest
 from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place, Row
 from skerry.recovery.resources import Resource
@@ -156,7 +156,7 @@ class TakingBack:
 
     async def _go_on(self, waited_s: float) -> None:
         homes, topology = self._homes, self._homes.topology
-        first = [site for site in self._known if not is_retired(topology, site)]
+        first = [site for site in seated(self._known) if not is_retired(topology, site)]
         everybody = dict.fromkeys([*first, *(site.name for site in topology.enrolled_sites())])
         for site in first if first and waited_s < OTHERS_AFTER_S else everybody:
             if site not in self._asked:
