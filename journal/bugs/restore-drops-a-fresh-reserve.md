@@ -30,3 +30,16 @@ takes 7 round trips, up from 6. Any node or operator may now ask a group how far
 Launches, reads and listings are not touched.
 
 **Tests.** Those in `tests/quota/test_restored_ledgers.py` that stall the feed.
+
+## The reserves of a backup from 0.5.0
+
+A ledger that comes back from the trustees takes its reserves from the project's record, so that they go back together with the limit. But
+records have named reserves only since 0.6.0. Restoring an older backup with `--give-up-sites` therefore dropped every reserve. This was never released.
+
+| Option | Verdict |
+|---|---|
+| Keep the trustees' reserves if the record has never named any | A project that had none at the backup would keep later ones, which may not fit its limit. |
+| Complete every record before the region serves | Every new leader would read all ledgers first. |
+| Complete the record from the backup's own ledger, before that is replaced or the record is logged again | Chosen (`with_quota_of`). A region that inherits such a project does the same. |
+
+`test_a_backup_whose_records_name_no_reserves_keeps_those_of_its_ledgers` found no reserve left before the fix.

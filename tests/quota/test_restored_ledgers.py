@@ -7,6 +7,7 @@ from skerry.directory.copy import Copy
 from skerry.directory.procedures import COPY_NOW
 from skerry.models.size import Size
 from skerry.monitoring.reserves import Reserves, atlas_of
+from skerry.quota.region import RegionQuota
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
 from tests.quota.probes import FAR, HUB, NEAR, SETTLE_S, fill, settle_at
 from tests.quota.test_repair import give_up_sites
@@ -67,6 +68,24 @@ def test_reserves_go_back_with_the_limit_if_the_sites_are_given_up(make_fleet, s
     fleet.world.run_for(15)
     assert reserved(tenant) == {site: (cores, True) for site, cores in saved.items()}
     assert len(fill(tenant, HUB)) == 4 - sum(saved.values())
+
+
+@pytest.mark.parametrize("later", [2, 3], ids=["unchanged", "grown since"])
+def test_a_backup_whose_records_name_no_reserves_keeps_those_of_its_ledgers(
+    make_fleet, monkeypatch, later
+):
+    fleet = make_fleet(sites=10, regions=1, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
+    give_up_sites(fleet)
+    tenant = fleet.new_tenant("edge", cores=4)
+    with monkeypatch.context() as as_in_0_5_0:
+        as_in_0_5_0.setattr(RegionQuota, "_publish", lambda *_: None)
+        reserve(tenant, FAR, 2)
+        go_back = by_restore(fleet, REGION)
+    reserve(tenant, FAR, later)
+    go_back()
+    fleet.world.run_for(15)
+    assert reserved(tenant) == {FAR: (2, True)}
+    assert len(fill(tenant, HUB)) == 2
 
 
 def restored_with_a_site_cut(fleet, cores):

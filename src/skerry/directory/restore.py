@@ -123,6 +123,7 @@ class Restorer:
                 key = log.entry_key(entry)
                 match record := tx.get(kind, *key):
                     case Project() if not _has_its_ledger(tx, record):
+                        record = with_quota_of(tx.get(Ledger, record.id), record)
                         record = replace(record, restored_at=tx.restored_at)
                     case KeyPair():
                         record = replace(record, number=record.number or record.sequence)
@@ -186,6 +187,16 @@ class Restorer:
 def _note_every_name(tx: Transaction) -> None:
     tx.put(replace(search_of(tx), has_every_name=True))
     _NAMES.note(tx, ())
+
+
+def with_quota_of(ledger: Ledger | None, project: Project) -> Project:
+    """Up to 0.5.0 only the ledger had the reserves, so such a record does not say "none"."""
+    if not ledger or ledger.awaits_record or project.reserves_era or not ledger.reserves:
+        return project
+    if project.limit not in (None, ledger.limit):
+        return project
+    reserves = tuple(ledger.reserves.items())
+    return replace(project, limit=ledger.limit, reserves=reserves, reserves_era=ledger.era.number)
 
 
 def _has_its_ledger(reader: Reader, project: Project) -> bool:

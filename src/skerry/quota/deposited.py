@@ -8,7 +8,9 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 
+from skerry.directory.restore import with_quota_of
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
+from skerry.models.directory import Project
 from skerry.models.quota import Account, Ledger
 from skerry.models.recovery import Deposit
 from skerry.quota.ledger import read_ledger
@@ -23,6 +25,8 @@ def take_back(tx: Transaction, ledger: Ledger, accounts: list[Account], epoch: i
     own = tx.get(Ledger, ledger.project_id)
     if ledger.incarnation < epoch or (own and _has_decided(tx, own)):
         return
+    if own:
+        _complete_record(tx, own)
     for account in tx.query(Account).where(project_id=ledger.project_id).all():
         tx.delete(account)
     for account in accounts:
@@ -34,10 +38,18 @@ def take_back(tx: Transaction, ledger: Ledger, accounts: list[Account], epoch: i
 def inherit(tx: Transaction, ledger: Ledger, accounts: list[Account], head: Deposit) -> None:
     """From another region. One that did not know what was out is left behind, and recounted."""
     if ledger.incarnation >= head.epoch:
+        _complete_record(tx, ledger)
         for account in accounts:
             tx.put(account)
         lead = max(ledger.stamp_lead + head.through + 1 - tx.revision, 0)
         tx.put(replace(ledger, incarnation=tx.restored_at, awaits_record=True, stamp_lead=lead))
+
+
+def _complete_record(tx: Transaction, ledger: Ledger) -> None:
+    """Before a ledger is made to go by it. The restore or the move then logs it again."""
+    project = tx.get(Project, ledger.project_id)
+    if project and (whole := with_quota_of(ledger, project)) != project:
+        tx.put(whole)
 
 
 def _take_back(tx: Transaction, ledger: Ledger, accounts: list[Account], head: Deposit) -> None:
