@@ -37,4 +37,8 @@ A login and an operator's order are in no log, and on no launch's path, so they 
 
 **Cost.** A launch's log entry grows by 171 bytes. Each replica takes about 4 µs to shelve its receipt, as a line of 410 bytes (three loops of 6,400, warm cache).
 
+**A restore lost up to 63.** It moves the log aside, so the next start did not find the receipts that were still in memory, on any replica. One recorded
+run with two restores lacked 15 of 1,995, which fits this cause, though its record is gone. Such receipts were still in `before-restore-*`, where no search looks.
+A node now syncs them before it restores (`tests/operations/test_receipts_after_a_restore.py`).
+
 **What is left.** A power cut can lose the entry of a request that was refused before it reached a store. A replica of 0.6.0 keeps no receipt, and a leader of 0.6.0 makes none.

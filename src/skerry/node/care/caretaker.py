@@ -210,6 +210,7 @@ class NodeCaretaker(Caretaker):
                 await offload(restoring.hold, data_dir, self._rpc.group, order)
                 self._node.homes.replica.withdraw(restoring.WHY_HELD)
             case orders.Restore(revision):
+                await self._node.monitoring.receipts.secure()
                 if await offload(restoring.release, data_dir, revision) and not self._is_leaving:
                     self._leave()
             case orders.Abandon(revision):
