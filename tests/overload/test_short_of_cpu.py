@@ -33,11 +33,27 @@ def load(fleet, seconds):
     return launches, reads
 
 
-@pytest.mark.xfail(strict=True, reason="A few timers that are 0.2 s late mark the node as slow.")
 def test_a_crowded_node_refuses_nothing_while_it_knows_of_no_slow_one(fleet):
     launches, reads = load(fleet, 20)
     assert fleet.leader(HERE).runtime.strain.crowding > strain.VERY_CROWDED
     assert not refused(launches + reads)
+
+
+def test_one_stall_of_a_crowded_machine_refuses_nothing(fleet):
+    load(fleet, 10)
+    for node in fleet.everybody:
+        fleet.world.after(1, node.pause)
+        fleet.world.after(1.7, node.resume)
+    assert not any(map(refused, load(fleet, 10)))
+
+
+def test_room_for_a_node_that_was_slow_only_briefly_ends_sooner(fleet):
+    load(fleet, 10)
+    end = (slow := fleet.leader(HERE)).stutter(0.25, 0.05)
+    fleet.world.run_until(lambda: slow.runtime.strain.shed_share)
+    end()
+    fleet.world.run_for(strain.MOST_ROOM_S / 2)
+    assert not any(map(refused, load(fleet, 15)))
 
 
 def test_it_makes_room_for_a_slow_one_by_refusing_dear_work_first(fleet):

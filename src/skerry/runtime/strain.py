@@ -8,7 +8,8 @@ timers, which it sets often only while they are late. It also turns other nodes'
 A *crowded* one spends much of its time waiting for a core, and little of it running. Its timers may
 still be on time, but the kernel shares cores equally, so busier processes may be starving beside
 it. Once it knows of a slow one, it takes on less new work, which leaves that one room. It gives up
-the dear work first, and reads that its own site can answer last (journal/design/short-of-cpu.md).
+the dear work first, and reads that its own site can answer last. The longer the slowness has
+lasted, the longer it goes on doing so (journal/design/short-of-cpu.md).
 """
 
 import asyncio
@@ -35,8 +36,8 @@ FAIR_WAIT = 10
 # Shares of its time that it waits beyond that. Refusals of dear work rise from the first to the
 # second, and those of cheap reads from the second to the third.
 CROWDED, VERY_CROWDED, MOST_CROWDED = 0.1, 0.3, 0.8
-# Making room ends the refusals that showed the need for it, so they are remembered for long.
-MAKE_ROOM_FOR_S = 60.0
+# Making room ends the refusals that showed the need for it, so it must outlast them.
+ROOM_FOR_A_SLOW_SECOND_S, MOST_ROOM_S = 10.0, 60.0
 MOST_REFUSED = 0.97
 CROWDING_MEMORY_S = 2.0
 # Stops that keep in step with its sleeps would never show, so now and then it wakes in between.
@@ -61,7 +62,7 @@ class Strain:
         self.refused_share = self.refused_reads_share = 0.0
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
         self._strained_for_s = 0.0
-        self._makes_room_until = -math.inf
+        self._slow_at = self._makes_room_until = -math.inf
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
         self._core_time, self._sleeps = core_time, count()
@@ -83,8 +84,11 @@ class Strain:
                 return f"It is short of CPU, and keeps stopping for {usual_s:.1f} s."
         return None
 
-    def note_slow_process(self, now: float) -> None:
-        self._makes_room_until = now + MAKE_ROOM_FOR_S
+    def note_slow_process(self, now: float, for_s: float = STANDING_S) -> None:
+        """Signs of the same seconds count once."""
+        room_s = ROOM_FOR_A_SLOW_SECOND_S * min(for_s, now - self._slow_at)
+        self._makes_room_until = min(max(self._makes_room_until, now) + room_s, now + MOST_ROOM_S)
+        self._slow_at = now
 
     async def sleep(self, now: Callable[[], float], duration_s: float) -> float:
         """Somebody must keep calling this. Returns how much of the time was lost to lateness."""
@@ -109,9 +113,9 @@ class Strain:
     def _note_lateness(self, late_s: float) -> None:
         self._samples.append(late_s)
         self.late_s = sorted(self._samples)[SAMPLES // 2]
-        if self.late_s:
+        if self.late_s > SHED_FROM_S:
             self._strained_for_s += LOOK_EVERY_S + late_s
-        elif not any(self._samples):
+        elif max(self._samples) <= SHED_FROM_S:
             self._strained_for_s = 0.0
         share = MOST_SHED * _how_far(self.late_s, SHED_FROM_S, SHED_MOST_AT_S)
         self.shed_share = share if self._strained_for_s > STANDING_S else 0.0
@@ -122,9 +126,8 @@ class Strain:
             ran_s, waited_s = total.ran_s - before[1].ran_s, total.waited_s - before[1].waited_s
             latest = _how_far(waited_s - FAIR_WAIT * ran_s, 0.0, span_s)
             self.crowding += (latest - self.crowding) * -math.expm1(-span_s / CROWDING_MEMORY_S)
-        # Several late timers would take seconds, in which a crowded process falls far behind.
-        if self.shed_share or (self.crowding > CROWDED and self._samples[-1] > 2 * SHED_FROM_S):
-            self.note_slow_process(now)
+        if self.shed_share:
+            self.note_slow_process(now, for_s=self._samples[-1])
         most = MOST_REFUSED if now < self._makes_room_until else 0.0
         dear = most * _how_far(self.crowding, CROWDED, VERY_CROWDED)
         reads = most * _how_far(self.crowding, VERY_CROWDED, MOST_CROWDED)
