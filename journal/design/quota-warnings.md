@@ -36,6 +36,22 @@ A site that is new to a project has no last launch, and those are the sites that
 
 A fetch is never passed on to the centre, so a false warning cannot start a census. A site with no server takes at most 40% of what its map shows to be idle.
 
+## The payer bounds a fetch too
+
+That bound was at first the only one, and it did not hold, as a map is coarse or old and many sites may ask at once. In a lab of nine sites, one look-up at a site
+with no server took 3 of a project's 4 spare rights. Look-ups at eight left its only site with none of 40. The centre brought them back in about a second, unless a cut came first.
+
+So a site with servers now pays all such fetches together at most 40% of its spare, until 2 s pass without one.
+
+| | The asker's bound alone | With the payer's |
+|---|---|---|
+| Launches of 8 that fit, after one look-up by an old map and a cut of that site (simulated) | 0 | over half |
+| Rights of 22 that the site in use keeps, if it is cut after look-ups at nine others (simulated) | 5 | over half |
+| p99 with 100 ms of warning, ms | 78 | 81 |
+| Launches that wait, % | 6.4 | 7.6 |
+
+The last two rows are the mean of `mixed` and `drift` in one run of `compare.py --seeds 933 --sites 300 --quarter --seconds 90 --warm-up 30 --warn-ms 100`. The other tables here were measured without this bound.
+
 ## False warnings
 
 Every command of the stock client logs in, and `server show` reads an image. So each sign has its own doubt, and logins that prove false do not deafen a site to a new port. A launch

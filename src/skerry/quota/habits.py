@@ -17,7 +17,7 @@ from skerry.quota.notes import Ask, Report
 from skerry.quota.picture import ONE_OF_EACH
 from skerry.quota.policy import Policy
 from skerry.quota.step import Site, Step
-from skerry.quota.warnings import Sign, Wariness, usual_draw
+from skerry.quota.warnings import Ration, Sign, Wariness, usual_draw
 
 MAX_DRAWS_A_REPORT, MAX_CHANGES_KEPT = 16, 96
 MOST_TIMES_ASKED, MOST_HOLDERS_ASKED, MOST_HOLDERS_KEPT = 4, 16, 128
@@ -57,6 +57,7 @@ class Habits:
     has_said_empty: bool = False
     orders: list[int] = field(default_factory=list)
     wariness: Wariness = field(default_factory=Wariness)
+    ration: Ration = field(default_factory=Ration)
     has_missed: bool = False
     report_at: float = math.inf
     least_used: Size = _ENDLESS
@@ -145,6 +146,7 @@ class Habits:
         most = sum((size for _, size in self.holders), rights.idle).part(share)
         lacking = wanted.at_most(most).beyond(rights.idle)
         ask = Ask(site.name, rights.incarnation, lacking, lacking, ticket=1)
+        ask.is_hunch = not rights.used
         parts = [each for each in self.choose_holders(ask, site, step.now) if each[1].need]
         # The launch must be free to ask the same holders for more.
         self.asked.clear()

@@ -36,6 +36,8 @@ class Ask(_Note):
     """An earlier ask came to nothing, so only a census can settle this one."""
     is_forced: bool = False
     """Pay even from what is kept for launches that are still short themselves."""
+    is_hunch: bool = False
+    """The site has no server and no waiting launch, only a warning."""
 
 
 class Pay(_Note):

@@ -248,6 +248,8 @@ class Turn:
         spare, habits = self._unneeded() if ask.is_forced else self._spare(), self._memory.habits
         is_waiting = is_direct and ask.need and not ask.order
         amount = generous(ask.amount, spare, self._site.policy) if is_waiting else ask.amount
+        if ask.is_hunch and self._purse.rights.used:
+            amount = habits.ration.take(amount, spare, self._step.tx.now_ms)
         paid = (
             NOTHING
             if ask.site == self._site.name

@@ -11,6 +11,7 @@ from functools import reduce
 
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
+from skerry.quota.exposure import MOST_WITHOUT_SERVERS
 from skerry.quota.idle.map import IdleMap, key_of
 
 # A warning was true if a launch follows within this long.
@@ -66,3 +67,20 @@ class Wariness:
         for sign, doubt in list(self.doubts.items()):
             if 0 <= at_ms - doubt.seen_at_ms <= TRUE_WITHIN_MS:
                 del self.doubts[sign]
+
+
+@dataclass(slots=True)
+class Ration:
+    """What a site with servers has lately paid on the warnings of sites that have none.
+
+    Those cannot bound it themselves, as their maps may be old and many may ask at once.
+    """
+
+    paid: Size = NOTHING
+    until_ms: int = 0
+
+    def take(self, wanted: Size, spare: Size, now_ms: int) -> Size:
+        paid = self.paid if now_ms < self.until_ms else NOTHING
+        if amount := wanted.at_most((spare + paid).part(MOST_WITHOUT_SERVERS).beyond(paid)):
+            self.paid, self.until_ms = paid + amount, now_ms + TRUE_WITHIN_MS
+        return amount
