@@ -89,7 +89,7 @@ def test_a_first_launch_with_a_group_waits_for_no_other_site(fleet, neutron):
     fleet.world.run_for(5)
     began_at = fleet.world.now
     tenant.launch(**in_groups("web")).expect(202)
-    assert fleet.world.now - began_at < 3.015
+    assert fleet.world.now - began_at < 0.015
 
 
 def test_a_repeated_launch_gets_its_answer_after_its_group_has_gone(fleet, neutron):
