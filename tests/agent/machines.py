@@ -17,14 +17,14 @@ from tests.lab.waiting import eventually
 
 
 def need_real_guests():
-    _need(why_no_real_guests())
+    skip_for(why_no_real_guests())
 
 
 def need_networks():
-    _need(why_no_switches())
+    skip_for(why_no_switches())
 
 
-def _need(lack):
+def skip_for(lack):
     if lack:
         (pytest.fail if os.environ.get("SKERRY_NEED_LIBVIRT") else pytest.skip)(lack)
 

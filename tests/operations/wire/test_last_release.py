@@ -7,11 +7,13 @@ import json
 import os
 import subprocess
 import sys
+from importlib.util import find_spec
 from typing import Annotated, Literal
 
 import pytest
 from msgspec import Meta, defstruct, inspect
 
+from tests.agent.machines import skip_for
 from tests.operations import last_release
 from tests.operations.wire import shapes
 from tests.operations.wire.differences import differences
@@ -71,6 +73,8 @@ def between(sender, reader):
 
 @pytest.mark.slow
 def test_this_release_and_the_last_decode_what_the_other_sends(built_release):
+    if not (find_spec("libvirt") and find_spec("pycdlib")):
+        skip_for("Agents' calls are declared beside imports of libvirt and pycdlib.")
     old, new = shapes_of(built_release), shapes_of(last_release.PRESENT)
     assert between(old, new) == HARMLESS_FROM_OLD
     assert between(new, old) == HARMLESS_FROM_NEW
