@@ -29,6 +29,7 @@ SCENARIOS = (
     "hosts",
     "networks",
     "homes",
+    "sets",
 )
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
@@ -59,6 +60,8 @@ class Seed(NamedTuple):
             return cls("networks", number)
         if number % (4 * FLEET_EVERY) == FLEET_EVERY - 1:
             return cls("homes", number)
+        if number % (2 * FLEET_EVERY) == FLEET_EVERY - 2:
+            return cls("sets", number)
         if number % RESUMPTION_EVERY == 3:
             return cls("resumption", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)

@@ -115,6 +115,18 @@ _NEW_TRUST = {
 _REBUILD = {"imageRef": "{image}", "name": "new", "metadata": {"a": "b"}, "user_data": "aGk="}
 _NEW_FLAVOR = {"name": "n-{label}", "vcpus": 1, "ram": 1, "disk": 1, "swap": 0, "rxtx_factor": 1}
 _NEW_GROUP = {"name": "g", "policy": "anti-affinity", "rules": {"max_server_per_host": 2}}
+_SETS = "/fleet/v1/server-sets"
+_NEW_SET = {
+    "name": "n-{label}",
+    "sites": [SITE],
+    "per_site": 0,
+    "max_unavailable": 1,
+    "min_ready_s": 1,
+    "server": {
+        name: _NEW_SERVER[name]
+        for name in ("flavorRef", "imageRef", "metadata", "tags", "user_data", "security_groups")
+    },
+}
 _KEY_PAIR = "/os-keypairs/{key_pair}?user_id={user}"
 _SPEC = "/flavors/{flavor}/os-extra_specs"
 _QUOTA = "/os-quota-sets/{project}"
@@ -445,6 +457,13 @@ CASES = [
     Case("anyone", 200, "GET", "/console"),
     Case("anyone", 200, "GET", "/console/main.js"),
     Case("admin", 200, "GET", "/metrics"),
+    Case("reader", 200, "GET", _SETS),
+    Case("reader", 200, "GET", _SETS + "?project_id={project}", stranger=403),
+    Case("member", 201, "POST", _SETS, {"server_set": _NEW_SET}),
+    Case("reader", 200, "GET", _SETS + "/{server_set}", stranger=404),
+    Case("reader", 200, "GET", _SETS + "/{server_set}?site=" + SITE, stranger=404),
+    Case("member", 200, "PUT", _SETS + "/{server_set}", {"server_set": _NEW_SET}, 404, admin=403),
+    Case("member", 204, "DELETE", _SETS + "/{server_set}", stranger=404),
     Case("admin", 200, "GET", "/fleet/v1"),
     Case("reader", 200, "GET", "/fleet/v1/login"),
     Case("admin", 200, "GET", "/fleet/v1/scrape-targets"),

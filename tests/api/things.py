@@ -88,6 +88,13 @@ class Things:
         return self._owner.post(f"{COMPUTE}/os-server-groups", body).json["server_group"]["id"]
 
     @cached_property
+    def server_set(self) -> str:
+        server = {"flavorRef": "c1", "imageRef": self.image}
+        wish = {"name": f"s-{self.label}", "sites": [SITE], "per_site": 0, "server": server}
+        made = self._owner.post("/fleet/v1/server-sets", {"server_set": wish})
+        return made.json["server_set"]["id"]
+
+    @cached_property
     def provider(self) -> str:
         return self._admin.get(f"{COMPUTE}/os-hypervisors/{self.host}").json["hypervisor"]["id"]
 

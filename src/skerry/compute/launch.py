@@ -1,6 +1,7 @@
 """The launch transaction: host, address, quota, record and idempotency key, all or nothing."""
 
 from functools import partial
+from typing import Protocol
 
 import msgspec
 
@@ -13,10 +14,11 @@ from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.server_groups import affinity
+from skerry.compute.sets import members
 from skerry.compute.site.settings import reconciled_settings
 from skerry.compute.steps.boot import CREATING
 from skerry.compute.steps.stage import guest_of, hold_for
-from skerry.directory import Caller, Tokens
+from skerry.directory import Tokens
 from skerry.directory.sealing import Sealed
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.schema import encode_record
@@ -29,6 +31,7 @@ from skerry.models.servers import (
     LaunchRoute,
     Server,
     ServerFlavor,
+    SetStamp,
     Shape,
     new_id,
 )
@@ -94,6 +97,16 @@ async def recall_at(homes: Homes, name: str, ask: Recall, timeout_s: float) -> L
         ) from None
 
 
+class Owner(Protocol):
+    """A caller, or a server set."""
+
+    @property
+    def project_id(self) -> str: ...
+
+    @property
+    def user_id(self) -> str: ...
+
+
 class Launches:
     def __init__(
         self, homes: Homes, tokens: Tokens, quota: SiteQuota, scheduler: Scheduler
@@ -139,7 +152,7 @@ class Launches:
         key, password = launch.order.idempotency_key, launch.order.admin_password
         sealed = None if password is None else self._tokens.seal(password)
         if key is None:
-            return self._launch(tx, caller, launch, sealed)
+            return self.launch_for(tx, caller, launch, sealed)
         project_id, attempt, entry = caller.project_id, launch.attempt, tx.peer.site
         if attempt == 0 and tx.row(LaunchRoute, project_id, key):
             return DECLINED_BEFORE
@@ -155,7 +168,7 @@ class Launches:
                 "If the launch is new, you can name an availability_zone instead."
             )
         try:
-            made = self._launch(tx, caller, launch, sealed)
+            made = self.launch_for(tx, caller, launch, sealed)
         except NoCapacity as refusal:
             if attempt is None:
                 raise
@@ -171,8 +184,13 @@ class Launches:
         )
         return made
 
-    def _launch(
-        self, tx: Transaction, caller: Caller, launch: Launch, sealed: Sealed | None
+    def launch_for(
+        self,
+        tx: Transaction,
+        owner: Owner,
+        launch: Launch,
+        sealed: Sealed | None = None,
+        stamp: SetStamp | None = None,
     ) -> Launched:
         """Room comes before quota, so that a full site never makes a launch wait for rights."""
         order, size = launch.order, launch.flavor.size
@@ -183,24 +201,26 @@ class Launches:
             launch = msgspec.structs.replace(launch, runs_on="")
         need = Need(launch.flavor, launch.group, order.host, None, (), launch.runs_on)
         if order.max_count > MAX_LIGHT_COUNT:
-            tx.take_long_turn(caller.project_id)
+            tx.take_long_turn(owner.project_id)
         if order.max_count == 1:
             host = self._scheduler.choose(tx, need)
             offers = attachments.offer(tx, site, order, launch.flavor, [host.name])
-            self._quota.spend(tx, caller.project_id, size)
+            self._quota.spend(tx, owner.project_id, size)
             server_id = new_id(self._site_number, tx.now_ms, tx.random)
             servers = [
-                self._create(tx, caller, launch, sealed, server_id, host, offers, 0, order.name)
+                self._create(
+                    tx, owner, launch, sealed, stamp, server_id, host, offers, 0, order.name
+                )
             ]
         else:
             hosts = self._scheduler.plan(tx, need, order.min_count, order.max_count)
             offers = attachments.offer(tx, site, order, launch.flavor, hosts)
             most = min((len(offered) for _, offered in offers), default=len(hosts))
-            count = self._quota.spend_up_to(tx, caller.project_id, size, order.min_count, most)
+            count = self._quota.spend_up_to(tx, owner.project_id, size, order.min_count, most)
             names = [f"{order.name}-{i + 1}" for i in range(count)] if count > 1 else [order.name]
             # Listings break ties by id, and these share their millisecond.
             in_order = sorted(new_id(self._site_number, tx.now_ms, tx.random) for _ in names)
-            create = partial(self._create, tx, caller, launch, sealed)
+            create = partial(self._create, tx, owner, launch, sealed, stamp)
             servers = [
                 create(in_order[i], host_named(tx, hosts[i]), offers, i, name)
                 for i, name in enumerate(names)
@@ -214,9 +234,10 @@ class Launches:
     def _create(
         self,
         tx: Transaction,
-        caller: Caller,
+        owner: Owner,
         launch: Launch,
         sealed: Sealed | None,
+        stamp: SetStamp | None,
         server_id: str,
         host: Host,
         offers: attachments.Offers,
@@ -228,8 +249,8 @@ class Launches:
         has_setup = not (order.user_data is None and launch.public_key is None and sealed is None)
         server = Server(
             id=server_id,
-            project_id=caller.project_id,
-            user_id=caller.user_id,
+            project_id=owner.project_id,
+            user_id=owner.user_id,
             name=name,
             site=self._site,
             flavor=launch.flavor,
@@ -260,7 +281,9 @@ class Launches:
             left_default_group=bool(groups) and DEFAULT_GROUP not in groups,
             other_groups=groups and tuple(name for name in groups if name != DEFAULT_GROUP),
             has_project_mac=host.real_guests and order.wants_address,
+            in_set=stamp,
         )
+        members.note(tx, server)
         server = tx.add(attachments.reserve(tx, server, offers))
         hold_for(tx, host, server, server.flavor, guest_of(server, CREATING.operation, "running"))
         if has_setup:

@@ -18,8 +18,9 @@ from skerry.compute.idempotency.key_claims import KeyClaims
 from skerry.compute.idempotency.key_life import KeyLife
 from skerry.compute.idempotency.key_passwords import KeyPasswords
 from skerry.compute.launch import LAUNCH, Launch, Launches, Recall, recall_at
-from skerry.compute.launching import demands, drivers
+from skerry.compute.launching import demands
 from skerry.compute.launching.placement import Scheduler
+from skerry.compute.launching.resolving import launch_of
 from skerry.compute.launching.siting import MIN_ATTEMPT_S, Siting
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
@@ -30,6 +31,11 @@ from skerry.compute.restores.reconcile import Reconciler
 from skerry.compute.server_groups.affinity import Affinity
 from skerry.compute.servers import actions
 from skerry.compute.servers.actions import About, Act, Actions, no_such_server
+from skerry.compute.sets.changes import SetChanges
+from skerry.compute.sets.checks import check_sets
+from skerry.compute.sets.keeper import SetKeeper
+from skerry.compute.sets.service import ServerSets
+from skerry.compute.sets.status import serve_status
 from skerry.compute.site.admin_calls import AdminGate, known_site
 from skerry.compute.site.aggregates import Aggregates, serve_aggregates
 from skerry.compute.site.host_admin import HostAdmin, serve_host_admin
@@ -45,7 +51,6 @@ from skerry.images.service import current_image
 from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image, ServerGroup
-from skerry.models.filters import NO_OTHER_GROUP
 from skerry.models.servers import (
     GroupRule,
     KeyClaim,
@@ -90,12 +95,16 @@ class Compute:
         self._site_number = homes.topology.group(homes.site).number
         self.hosts = HostAdmin(homes, tokens.copy)
         self.aggregates = Aggregates(homes, tokens.copy)
+        self.sets = ServerSets(homes, tokens.copy, directory)
 
         scheduler = Scheduler(homes.site, Standing(homes.runtime.clock.monotonic))
         books = Books(quota, scheduler)
         gate = AdminGate(homes, tokens)
-        Launches(homes, tokens, quota, scheduler).serve(homes)
-        Actions(tokens, books).serve(homes)
+        launches, on_servers = Launches(homes, tokens, quota, scheduler), Actions(tokens, books)
+        launches.serve(homes)
+        on_servers.serve(homes)
+        SetChanges(homes, launches, on_servers, books)
+        serve_status(homes, tokens, SetKeeper(homes))
         preparer, finish = Preparer(homes, tokens), partial(finish_write, tokens, books)
         homes.serve_prepared(LAUNCH, preparer.launch, finish)
         homes.serve_prepared(actions.ACT, preparer.act, finish)
@@ -113,7 +122,7 @@ class Compute:
         KeyLife(homes)
         KeyPasswords(homes, tokens)
         Outliner(homes)
-        serve_host_admin(homes, gate, books, quota, sessions)
+        serve_host_admin(homes, gate, books, quota, sessions, partial(check_sets, homes))
         serve_aggregates(gate, homes.topology.group(homes.site))
 
     async def launch(
@@ -375,10 +384,7 @@ class Compute:
             known_site(self._homes, order.site)
         flavor = await self._flavor(caller, order.flavor_id)
         image = await self._image(caller, order.image_id)
-        minimum = demands.minimum_of(image)
-        demands.check_image_fits(flavor, minimum)
-        if has_data := bool(image.location or image.file):
-            demands.check_has_disk(flavor)
+        launch = launch_of(order, flavor, image, request_id)
         key = None if order.key_name is None else await self._public_key(caller, order.key_name)
         rule = None
         if order.group_id is not None:
@@ -393,14 +399,9 @@ class Compute:
             made = home_of(self._homes.topology, group.id).number, group.sequence
             rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1, *made)
         fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)
-        order = replace(order, security_groups=(*order.security_groups, NO_OTHER_GROUP))
-        launch = Launch(
-            caller.token, request_id, order, flavor, rule, fingerprint, reads_compact=True
+        return replace(
+            launch, token=caller.token, group=rule, fingerprint=fingerprint, public_key=key
         )
-        runs_on = drivers.for_real_guest(order.wants_address) if has_data else ""
-        if image.file:
-            launch = replace(launch, has_stored_image=True)
-        return replace(launch, public_key=key, image_minimum=minimum, runs_on=runs_on)
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
         look_up = self._directory.flavors.get(caller, flavor_id)
@@ -411,10 +412,6 @@ class Compute:
         if image.awaits_data or image.upload:
             look_up = current_image(self._homes, self._copy, self._directory, caller, image_id)
             image = await _named_in_request(look_up)
-        if image.shown_status != "active":
-            raise Invalid(
-                f"Image {image_id} is not active, but {image.shown_status}. Nothing was done."
-            )
         demands.check_image(image)
         return image
 

@@ -161,8 +161,16 @@ class Images:
         return int(self._homes.runtime.clock.wall() * 1000)
 
 
+def is_flavor_for(project_id: str, flavor: Flavor) -> bool:
+    return flavor.is_public or project_id in flavor.access
+
+
+def is_image_for(project_id: str, image: Image) -> bool:
+    return image.visibility in _SHARED or image.owner == project_id
+
+
 def _may_use(caller: Caller, flavor: Flavor) -> bool:
-    return flavor.is_public or caller.is_admin or caller.project_id in flavor.access
+    return caller.is_admin or is_flavor_for(caller.project_id, flavor)
 
 
 def _may_see(caller: Caller, image: Image) -> bool:

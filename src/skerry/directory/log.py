@@ -36,6 +36,7 @@ from skerry.models.directory import (
 from skerry.models.endings import Ending
 from skerry.models.moves import Handover, SlotTerms
 from skerry.models.plans import NetworkNames
+from skerry.models.server_sets import ServerSet
 from skerry.runtime.batches import until_full
 
 MAX_BATCH_ENTRIES = 500
@@ -71,6 +72,7 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         Ending,
         NetworkNames,
         Handover,
+        ServerSet,
     )
 }
 _URGENT = {

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from skerry.directory import endings, image_rules, revocations, ticks
+from skerry.directory import endings, image_rules, revocations, set_rules, ticks
 from skerry.directory.caller import Caller
 from skerry.directory.placement import home_of
 from skerry.directory.quota_class import logged_limit
@@ -29,6 +29,7 @@ from skerry.models.directory import (
     User,
 )
 from skerry.models.endings import Ending
+from skerry.models.server_sets import ServerSet
 from skerry.net.topology import Group, Topology, group_of
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQuota, Unavailable
 
@@ -84,6 +85,8 @@ def vet(
             return replace(after, project_sequence=context.caller.claims.project_sequence)
         if isinstance(after, Revocation):
             return revocations.as_stored(context.tx, context.topology, after, context.sequence)
+        if isinstance(after, ServerSet):
+            return set_rules.as_stored(context.tx, context.caller, after, context.sequence)
         return after
     context.require("admin")
     if isinstance(either, Tick) and context.caller:
@@ -130,12 +133,14 @@ def casualties(
         return [*revocations.spent(tx, after)]
     if isinstance(after, Ending):
         return [*revocations.spent_endings(tx, context.topology, after)]
+    if isinstance(after, ServerSet) and after.deleted:
+        return [*set_rules.long_deleted(tx, after)]
     owned: tuple[type[DirectoryRecord], ...]
     if after is None and isinstance(before, User):
         owned = (KeyPair, ApplicationCredential, Revocation, Grant)
         return [row for kind in owned for row in _some(tx, kind, user_id=before.id)]
     if after is None and isinstance(before, Project):
-        owned = (Grant, ServerGroup)
+        owned = (Grant, ServerGroup, ServerSet)
         rows = [row for kind in owned for row in _some(tx, kind, project_id=before.id)]
         grants = [row for row in rows if isinstance(row, Grant)]
         return [*rows, *(row for grant in grants for row in casualties(context, grant, None))]
@@ -268,6 +273,12 @@ def _server_group(context: Context, group: ServerGroup, is_new: bool) -> None:
         _check_room(held, MAX_SERVER_GROUPS_PER_PROJECT, "server groups in one project")
 
 
+def _server_set(context: Context, server_set: ServerSet, is_new: bool) -> None:
+    context.require("member", server_set.project_id)
+    if is_new:
+        _check_beside(context, server_set.id, server_set.project_id)
+
+
 def _image(context: Context, image: Image, is_new: bool) -> None:
     context.require("member", image.owner)
     if image.visibility in ("public", "community"):
@@ -357,6 +368,7 @@ def _check_room(held: Query[Any], limit: int, what: str) -> None:
 _TENANT_RULES: Mapping[type, Callable[[Context, Any, bool], None]] = {
     KeyPair: _key_pair,
     ServerGroup: _server_group,
+    ServerSet: _server_set,
     Image: _image,
     ApplicationCredential: _credential,
     Revocation: _revocation,

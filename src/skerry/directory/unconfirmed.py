@@ -11,11 +11,14 @@ from contextvars import ContextVar
 from heapq import merge
 from itertools import groupby
 from operator import itemgetter
+from typing import TypeVar
 
 from skerry.mapper import Homes, Reader, Transaction, View, decode_record
-from skerry.mapper.keys import range_end
+from skerry.mapper.keys import pack, range_end
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import DirectoryRecord, Former
+
+R = TypeVar("R", bound=DirectoryRecord)
 
 MAX_RELEASED = 1500
 
@@ -42,6 +45,14 @@ def state_for_errand(homes: Homes) -> Reader:
 
 def confirmed_state(homes: Homes) -> Reader:
     return Reader(_Confirmed(homes.replica.view, homes.local), homes.rpc.identity)
+
+
+def confirmed(reader: Reader, kind: type[R], *key: str) -> R | None:
+    """One record without its unconfirmed changes. Unlike `confirmed_state`, it suits a write."""
+    former = reader.query(Former).where(key=kind.schema.primary.prefix + pack(key)).first()
+    if former is None:
+        return reader.get(kind, *key)
+    return decode_record(kind, former.value) if former.value else None
 
 
 def keep_former(

@@ -25,7 +25,14 @@ GROUPS_AT_ONCE = 128
 TIMEOUT_S = 5.0
 # The cross-check's other kinds mean that records contradict each other.
 _ROUTINE_FINDINGS = {"down", "fenced", "unchecked", "unknown_guest", "overcommit", "stuck"}
-_ROUTINE_FINDINGS |= {"fake_host", "fake_guest", "unfiltered", "split_group"}
+_ROUTINE_FINDINGS |= {
+    "fake_host",
+    "fake_guest",
+    "unfiltered",
+    "split_group",
+    "short_set",
+    "lost_set",
+}
 _ROUTINE_FINDINGS |= {"failing", "switched_off", "fence_held", "fence_failed", "bmc"}
 _UNFIT_TO_JUDGE = {"replica", "index"}
 

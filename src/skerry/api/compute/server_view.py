@@ -208,7 +208,7 @@ class ServerView:
 
     def _with_group(self, row: Detail, server: Server) -> Detail:
         if self._version >= 71:
-            row.server_groups = (server.group.id,) if server.group else ()
+            row.server_groups = (server.group.id,) if server.group and not server.in_set else ()
         return row
 
     def _add_placement(self, row: Detail, server: Server) -> None:

@@ -1,4 +1,4 @@
-"""Skerry's own API, for operators."""
+"""Skerry's own API, for what OpenStack's has no place for."""
 
 from functools import partial
 
@@ -6,6 +6,7 @@ from skerry.api.fleet.healthz import check_health
 from skerry.api.fleet.metrics import MetricsRoutes
 from skerry.api.fleet.quotas import QuotaRoutes
 from skerry.api.fleet.resources import FleetRoutes
+from skerry.api.fleet.server_sets import SetRoutes
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
 
@@ -15,3 +16,4 @@ def add_routes(routes: Routes, services: Services) -> None:
     MetricsRoutes(services).add_to(routes)
     FleetRoutes(services).add_to(routes)
     QuotaRoutes(services).add_to(routes)
+    SetRoutes(services).add_to(routes)

@@ -56,6 +56,10 @@ def promised(f: Flavor) -> ServerFlavor:
 
 
 def check_image(image: Image) -> None:
+    if image.shown_status != "active":
+        raise Invalid(
+            f"Image {image.id} is not active, but {image.shown_status}. Nothing was done."
+        )
     _check(f"Image {image.id}", image.properties)
 
 

@@ -13,6 +13,7 @@ from skerry.compute.restores.keepsakes import Kept
 from skerry.compute.restores.strays import unknown_copies
 from skerry.compute.server_groups import groups
 from skerry.compute.servers.lifecycle import DELETING
+from skerry.compute.sets import members
 from skerry.compute.site.settings import SERVERS, require_all_known
 from skerry.compute.steps import delete, engine
 from skerry.compute.steps.books import Books
@@ -134,6 +135,7 @@ class Adoption:
         bare = replace(bare, found_size=None, found_shape=None, group=self._group_of(server))
         tx.put(take_back(tx, self._with_setup(bare, kept), server).stamped(tx.now_ms))
         self._books.quota.charge(tx, server.project_id, bare.charge)
+        members.note(tx, server)
         if kept.key:
             held = tx.get(LaunchKey, server.project_id, kept.key.key)
             key = held if held and held.reservation_id == kept.key.reservation_id else kept.key

@@ -161,6 +161,12 @@ class Actions:
             history.record(tx, server, past)
         return engine.save(tx, self._books, server)
 
+    def start_unasked(self, tx: Transaction, server: Server) -> None:
+        """By the site's own decision, so its history names no user."""
+        server = self._start(tx, server, "start", Act("", "", server.id, SetPower("start")))
+        history.record(tx, server, PastAction(STEPS["start"].action, "", "", "", tx.now_ms))
+        engine.save(tx, self._books, server)
+
     def _start(self, tx: Transaction, server: Server, verb: str, act: Act) -> Server:
         books, action = self._books, act.action
         # Of a resize's two copies, the one that is kept must be on a working host.

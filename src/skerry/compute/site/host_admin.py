@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from typing import Any
 
 from skerry.compute.agents import host_identity
@@ -73,7 +74,12 @@ SETTINGS: Procedure[None, SiteSettings] = Procedure("hosts.settings", None, Site
 
 
 def serve_host_admin(
-    homes: Homes, gate: AdminGate, books: Books, quota: SiteQuota, sessions: Sessions
+    homes: Homes,
+    gate: AdminGate,
+    books: Books,
+    quota: SiteQuota,
+    sessions: Sessions,
+    check_sets: Callable[[Reader], cross_check.Steps],
 ) -> None:
     def change(tx: Transaction, body: tuple[str, HostChange]) -> Host:
         name, wanted = body
@@ -106,7 +112,9 @@ def serve_host_admin(
             reader = Reader(homes.replica.view.frozen(), peer)
             now_ms = int(homes.runtime.clock.wall() * 1000)
             steps = cross_check.findings(reader, quota.used(reader), now_ms)
-            return await homes.runtime.long_work.collect(CROSS_CHECK.name, steps)
+            return await homes.runtime.long_work.collect(
+                CROSS_CHECK.name, chain(steps, check_sets(reader))
+            )
 
     site, one_check = homes.topology.group(homes.site), asyncio.Lock()
     gate.write(REGISTER, lambda tx, specs: hosts.register(tx, site, specs))

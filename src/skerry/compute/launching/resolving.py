@@ -1,0 +1,28 @@
+"""From an order, and the flavor and image that it names, to what its transaction is given."""
+
+from skerry.compute.launch import Launch
+from skerry.compute.launching import demands, drivers
+from skerry.compute.orders import LaunchOrder
+from skerry.mapper import replace
+from skerry.models.directory import Image
+from skerry.models.filters import NO_OTHER_GROUP
+from skerry.models.servers import ServerFlavor
+
+
+def launch_of(order: LaunchOrder, flavor: ServerFlavor, image: Image, request_id: str) -> Launch:
+    """It has no token, key or group yet."""
+    minimum = demands.minimum_of(image)
+    demands.check_image_fits(flavor, minimum)
+    if has_data := bool(image.location or image.file):
+        demands.check_has_disk(flavor)
+    return Launch(
+        token="",
+        request_id=request_id,
+        order=replace(order, security_groups=(*order.security_groups, NO_OTHER_GROUP)),
+        flavor=flavor,
+        group=None,
+        image_minimum=minimum,
+        runs_on=drivers.for_real_guest(order.wants_address) if has_data else "",
+        reads_compact=True,
+        has_stored_image=bool(image.file),
+    )

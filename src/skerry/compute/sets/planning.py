@@ -1,0 +1,177 @@
+"""What a site should do next about one set. It writes nothing, and reads no clock.
+
+The rules, of which the first that applies wins:
+
+1. A copy of the set that may be older than its members decides nothing.
+2. Members beyond the count are deleted, the least useful first.
+3. If the template cannot be launched, nothing else is touched.
+4. A dead member is deleted, and one whose guest stopped by itself is started.
+5. Missing members are launched. One that is being deleted counts until it is gone.
+6. Members of an older template are deleted, as far as `max_unavailable` allows.
+
+A locked member is never touched. Nor is one whose host is silent, as its guest may be running.
+"""
+
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from skerry.compute.claims import is_declared_off
+from skerry.compute.servers import history
+from skerry.compute.servers.lifecycle import DELETING
+from skerry.compute.sets import members, templates
+from skerry.directory import unconfirmed
+from skerry.directory.placement import home_of
+from skerry.directory.standing import awaits
+from skerry.mapper import Homes, Reader
+from skerry.models.hosts import Host
+from skerry.models.server_sets import ServerSet
+from skerry.models.servers import Server
+
+_SET_THE_POWER = ("create", "start", "stop", "reboot")
+_UNKNOWN = "The site has no record of the set."
+_RESTORED = "The site was restored, and waits to hear from the regions whether the set has changed."
+_WENT_BACK = (
+    "A restore of its region took the set back to before some of these servers were made. Check "
+    "the set, and confirm it with a PUT."
+)
+_UNCONFIRMED = "The site waits for the set's region to confirm its latest change."
+
+
+class Timing(Struct, frozen=True, array_like=True):
+    """What the leader has timed. A new one begins again, so a step can be late but never early."""
+
+    # Members that have been ACTIVE for the set's `min_ready_s`.
+    ready: tuple[str, ...] = ()
+    # Members whose host has been silent for so long that others may stand in for them.
+    lost: tuple[str, ...] = ()
+    may_repair: bool = False
+
+
+class Plan(NamedTuple):
+    # Why the site is not as the set says. None if it is.
+    reason: str | None = None
+    launches: int = 0
+    deletes: tuple[Server, ...] = ()
+    starts: tuple[Server, ...] = ()
+    is_repair: bool = False
+    # Whether this is more than the usual wait for a boot, a delete or a roll.
+    is_trouble: bool = False
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self.launches or self.deletes or self.starts)
+
+
+def is_active(server: Server) -> bool:
+    return server.status == "ACTIVE" and server.task != DELETING and not server.silent_host
+
+
+class SetAtSite:
+    """Like its reader, it is valid until the next await."""
+
+    def __init__(self, homes: Homes, reader: Reader, set_id: str) -> None:
+        site, self._topology, self._id = homes.site, homes.topology, set_id
+        self._reader, self.members = reader, members.of(reader, set_id)
+        self.wish = wish = unconfirmed.confirmed(reader, ServerSet, set_id)
+        self.wanted = wish.wanted_at(site) if wish else 0
+        newest = reader.get(ServerSet, set_id)
+        self.is_confirmed = newest == wish
+        self.is_here = bool(self.members or self.wanted or (newest and newest.wanted_at(site)))
+        self._digest = wish.template.digest() if wish else b""
+
+    def plan(self, timing: Timing) -> Plan:
+        homed = (self._id, self.wish.user_id) if self.wish else (self._id,)
+        if any(awaits(self._reader, home_of(self._topology, each).name) for each in homed):
+            return Plan(_RESTORED, is_trouble=True)
+        if (wish := self.wish) is None:
+            return Plan(_UNKNOWN, is_trouble=True) if self.is_confirmed else Plan(_UNCONFIRMED)
+        if any(s.in_set and s.in_set.changed > wish.changed for s in self.members):
+            return Plan(_WENT_BACK, is_trouble=True)
+        staying = [s for s in self.members if s.task != DELETING]
+        heard = [s for s in staying if not (self.wanted and self._is_silent(s))]
+        free = sorted(reversed([s for s in heard if not s.locked]), key=self._worth)
+        if self.is_confirmed and (surplus := free[: max(0, len(heard) - self.wanted)]):
+            return Plan("It is deleting servers that it no longer needs.", deletes=tuple(surplus))
+        if self.wanted and (obstacle := templates.obstacle(self._reader, wish)):
+            return Plan(obstacle, is_trouble=True)
+
+        dead, fallen = tuple(filter(self._is_dead, free)), tuple(filter(self._has_fallen, free))
+        if (dead or fallen) and timing.may_repair:
+            return Plan(self._why((*dead, *fallen)[0]), 0, dead, fallen, True, True)
+        counted = [s for s in self.members if not (s.id in timing.lost and self._is_silent(s))]
+        if (missing := min(self.wanted - len(counted), 2 * self.wanted - len(self.members))) > 0:
+            return Plan(f"It has yet to launch {missing}.", missing, is_trouble=True)
+        if self.is_confirmed and (outdated := self._next_to_roll(wish, timing, counted, free)):
+            return Plan("It is replacing servers of an older template.", deletes=outdated)
+        return self._waiting(counted)
+
+    def _next_to_roll(
+        self, wish: ServerSet, timing: Timing, counted: list[Server], free: list[Server]
+    ) -> tuple[Server, ...]:
+        """Only once every server of the new template is ready, so one failure stops the roll."""
+        new = list(filter(self._is_current, counted))
+        if any(s.task == DELETING for s in counted):
+            return ()
+        if not all(is_active(s) and s.id in timing.ready for s in new):
+            return ()
+        old = [s for s in free if not self._is_current(s)]
+        down = self.wanted - sum(map(self._is_serving, counted))
+        # Those that are down already go first, and cost nothing more.
+        room = wish.max_unavailable - down + sum(not self._is_serving(s) for s in old)
+        return tuple(old[: max(0, room)])
+
+    def _waiting(self, counted: list[Server]) -> Plan:
+        odd = [s for s in self.members if not self._is_serving(s)]
+        if broken := [s for s in odd if self._is_dead(s) or self._has_fallen(s)]:
+            return Plan(self._why(broken[0]), is_trouble=True)
+        if odd:
+            return Plan(self._why(odd[0]), is_trouble=len(counted) < self.wanted)
+        is_surplus = len(counted) > self.wanted
+        unwanted = [s for s in counted if is_surplus or not self._is_current(s)]
+        if not self.is_confirmed:
+            return Plan(_UNCONFIRMED)
+        if unwanted and all(s.locked for s in unwanted):
+            return Plan(f"Server {unwanted[0].id} is locked, so it cannot be deleted.")
+        return Plan("It waits for its new servers to stay ACTIVE." if unwanted else None)
+
+    def _why(self, server: Server) -> str:
+        if server.task == DELETING:
+            state = "is being deleted."
+        elif self._is_fenced(server):
+            state = "is on a host that is out of service."
+        elif server.silent_host:
+            state = "is on a host that does not answer."
+        elif server.status == "ERROR":
+            state = f"has failed: {server.fault.message}" if server.fault else "has failed."
+        elif self._has_fallen(server):
+            state = "has stopped by itself."
+        else:
+            state = f"is in the status {server.status}."
+        return f"{'Locked server' if server.locked else 'Server'} {server.id} {state}"
+
+    def _worth(self, server: Server) -> tuple[bool, bool, bool]:
+        return not self._is_dead(server), self._is_serving(server), self._is_current(server)
+
+    def _is_current(self, server: Server) -> bool:
+        return server.in_set is not None and server.in_set.template == self._digest
+
+    def _is_fenced(self, server: Server) -> bool:
+        host = self._reader.get(Host, server.host) if server.host else None
+        return host is not None and is_declared_off(self._reader, host)
+
+    def _is_silent(self, server: Server) -> bool:
+        return bool(server.silent_host) and not self._is_fenced(server)
+
+    def _is_serving(self, server: Server) -> bool:
+        return is_active(server) and not self._is_fenced(server)
+
+    def _is_dead(self, server: Server) -> bool:
+        return server.task is None and (server.status == "ERROR" or self._is_fenced(server))
+
+    def _has_fallen(self, server: Server) -> bool:
+        """Its guest is off, and nobody asked for that."""
+        if server.status != "SHUTOFF" or server.task or self._is_fenced(server):
+            return False
+        past = [each.action for each in history.actions_of(self._reader, server)]
+        return next((a for a in reversed(past) if a in _SET_THE_POWER), "stop") != "stop"

@@ -1,0 +1,77 @@
+"""A server set, which the directory carries to every site, and its members at one site."""
+
+from hashlib import blake2b
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from skerry.mapper import Record, model
+from skerry.models.directory import DirectoryRecord, Name, Properties, Tags, Text
+
+MAX_SITES, MAX_PER_SITE, MAX_READY_S = 1000, 100, 3600
+
+# Its members' names begin with it, and go on with their site's.
+SetName = Annotated[str, Meta(min_length=1, max_length=100, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
+Sites = Annotated[tuple[Name, ...], Meta(max_length=MAX_SITES)]
+PerSite = Annotated[int, Meta(ge=0, le=MAX_PER_SITE)]
+MaxUnavailable = Annotated[int, Meta(ge=1, le=MAX_PER_SITE)]
+ReadySeconds = Annotated[int, Meta(ge=0, le=MAX_READY_S)]
+
+_encode_sorted = msgspec.msgpack.Encoder(order="sorted").encode
+
+
+class Template(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    flavor_id: Text = ""
+    image_id: Text = ""
+    wants_address: bool = True
+    # The name of each shared group, and the id of each of the project's own.
+    security_groups: Annotated[tuple[Name, ...], Meta(max_length=16)] = ()
+    key_name: Name | None = None
+    # A copy, as a key pair is one user's and can be deleted.
+    public_key: str | None = None
+    user_data: str | None = None
+    description: Text | None = None
+    metadata: Properties = {}
+    tags: Tags = ()
+    config_drive: bool = False
+
+    def encoded(self) -> bytes:
+        return _encode_sorted(self)
+
+    def digest(self) -> bytes:
+        """Members store it. So going back to a template keeps those that still have it."""
+        return blake2b(self.encoded(), digest_size=8).digest()
+
+
+@model("server_set", home="any", key=("id",), indexes=[("project_id",)])
+class ServerSet(DirectoryRecord, kw_only=True, frozen=True):
+    """Its id hashes to the project's home."""
+
+    id: Name
+    project_id: Name
+    user_id: Name
+    """Who last changed it. Servers are launched as that user, and only while they have access."""
+    name: SetName
+    sites: Sites = ()
+    per_site: PerSite = 0
+    template: Template = Template()
+    max_unavailable: MaxUnavailable = 1
+    min_ready_s: ReadySeconds = 10
+    deleted: bool = False
+    """Only this lets a site delete the members. A copy may lack a record for other reasons."""
+    changed: int = 0
+    """The sequence of its last change. A restore logs it again, but does not raise this."""
+    created_at: int = 0
+    updated_at: int = 0
+
+    def wanted_at(self, site: str) -> int:
+        return self.per_site if site in self.sites else 0
+
+
+@model("set_member", home="site", key=("set_id", "server_id"))
+class SetMember(Record, kw_only=True, frozen=True):
+    """It follows `Server.in_set`. An index would cost every server's writes."""
+
+    set_id: str
+    server_id: str
