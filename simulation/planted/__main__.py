@@ -56,6 +56,7 @@ MOST_SEEDS = {
     "guests": 600,
     "disks": 600,
     "hosts": 300,
+    "sets": 200,
 }
 
 
