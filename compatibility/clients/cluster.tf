@@ -65,6 +65,9 @@ resource "openstack_compute_instance_v2" "node" {
   image_name  = var.image
   flavor_name = var.flavor
 
+  # Its port was made with no site, and follows it.
+  availability_zone = count.index == 1 ? "site-001" : null
+
   network { port = openstack_networking_port_v2.node[count.index].id }
 }
 

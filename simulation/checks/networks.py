@@ -1,5 +1,6 @@
 """What must hold between the sites of a tenant's network."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from simulation.checks import Violation
@@ -7,7 +8,7 @@ from simulation.fleet import Fleet
 from skerry.mapper import Reader
 from skerry.models.far_ports import FarPage, FarSite, ports_in
 from skerry.models.plans import ChangedItem, Share
-from skerry.models.ports import PortRow
+from skerry.models.ports import PortRow, Trail
 from skerry.networks import shares
 
 
@@ -19,6 +20,23 @@ def check_blocks(fleet: Fleet) -> None:
             for address in _usable(store, share):
                 if (other := holders.setdefault(address, site)) != site:
                     raise Violation("an address is at one site", f"{other}, {site}: {address}")
+
+
+def check_port_quota(fleet: Fleet, limit: int) -> None:
+    """While no site has gone back. A frozen port counts at the site that has it next."""
+    owners = (
+        row.project_id
+        for store in _stores(fleet).values()
+        for row in store.query(PortRow)
+        if row.port.is_lasting and row.id not in shares.share_of(store, row.project_id).leaving
+    )
+    for project_id, count in Counter(owners).items():
+        if count > limit:
+            raise Violation("networks: quota", f"{project_id} has {count} ports")
+
+
+def count_moved_ports(fleet: Fleet) -> int:
+    return sum(trail.is_here for store in _stores(fleet).values() for trail in store.query(Trail))
 
 
 def unknown_far_ports(fleet: Fleet) -> list[str]:
@@ -53,6 +71,14 @@ def _far_ports(store: Reader) -> set[tuple[str, str, str, tuple[str, ...]]]:
 
 
 def _usable(store: Reader, share: Share) -> Iterator[tuple[str, int]]:
+    """A frozen port's address is not among them, so no server may have such a port."""
+    frozen = list(filter(None, (store.get(PortRow, port_id) for port_id in share.leaving)))
+    for row in (row for row in frozen if row.server_id or row.port.floating):
+        raise Violation("an address is at one site", f"{row.id} is in use, and yet may have left")
+    yield from sorted({*_held(store, share)} - {(row.network_id, row.number) for row in frozen})
+
+
+def _held(store: Reader, share: Share) -> Iterator[tuple[str, int]]:
     for network_id, runs in share.blocks.items():
         yield from ((network_id, number) for run in runs for number in range(*run))
     if not store.query(ChangedItem).where(project_id=share.project_id).first():

@@ -25,3 +25,8 @@ def give_a_restored_server_its_ports_without_their_claims(_take_back, _tx, serve
 @plant("networks.blocks.grants.apart_from", "an address is at one site")
 def grant_a_block_that_another_site_has(_apart_from, blocks, _others):
     return blocks
+
+
+@plant("networks.moves.span_of", "an address is at one site", "networks: durability")
+def move_a_port_with_its_neighbours_addresses(span_of, port):
+    return tuple((start - 1, stop + 1) for start, stop in span_of(port))

@@ -6,7 +6,13 @@ from functools import partial
 from typing import Any, ClassVar
 
 from simulation.checks import Violation
-from simulation.checks.networks import check_blocks, count_far_ports, unknown_far_ports
+from simulation.checks.networks import (
+    check_blocks,
+    check_port_quota,
+    count_far_ports,
+    count_moved_ports,
+    unknown_far_ports,
+)
 from simulation.faults import KINDS, Storm
 from simulation.fleet import Client, Layout, Reply
 from simulation.fleet.client import IMAGE_ID
@@ -99,6 +105,7 @@ class NetworkScenario(FleetScenario):
         world.run_for(DIRECTORY_SPREAD_S)
         audit.eventually("sites know each other's ports", lambda: unknown_far_ports(fleet))
         load.tally["far ports"] = count_far_ports(fleet)
+        load.tally["moved ports"] = count_moved_ports(fleet)
         for each in tenants:
             self._audit(*each)
         audit.check_replicas(self.true_logs)
@@ -109,6 +116,8 @@ class NetworkScenario(FleetScenario):
             for finding in filter(None, ports.check(leader.program.homes.local)):
                 raise Violation("ports and their claims agree", f"{leader.name}: {finding}")
         check_blocks(self.fleet)
+        if self.style == "crashes":
+            check_port_quota(self.fleet, LIMITS["port"])
         if load.is_running:
             self.world.after(CHECK_EVERY_S, partial(self._check_ports, load))
 

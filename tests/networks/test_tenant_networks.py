@@ -51,7 +51,8 @@ def test_a_hint_chooses_a_site_only_for_a_request_that_names_none(fleet, neutron
     ):
         server_id = tenant.at(endpoint).boot(site=named, **on(network))
         assert tenant.show(server_id).server["OS-EXT-AZ:availability_zone"] == chosen
-    assert b"hints" in tenant.launch(site="site-002", **on(neutron.port(network))).expect(400).body
+    pinned = neutron.port(network, availability_zone_hints=[FAR])
+    assert b"hints" in tenant.launch(site="site-002", **on(pinned)).expect(400).body
     tenant.boot(site="site-002", **on(neutron.port(network, availability_zone_hints=["site-002"])))
     neutron.post("port", network_id=network["id"], availability_zone_hints=["none"]).expect(400)
 
@@ -61,7 +62,8 @@ def test_a_router_joins_networks_of_any_sites_and_a_floating_address_has_one(fle
     router = neutron.router(first, second)
     neutron.interface("add", router, neutron.network("y", "192.168.0.0/16")).expect(400)
     floating = neutron.floating().json["floatingip"]
-    refusal = neutron.put("floatingip", floating, port_id=neutron.port(second)["id"]).expect(400)
+    pinned = neutron.port(second, availability_zone_hints=[FAR])
+    refusal = neutron.put("floatingip", floating, port_id=pinned["id"]).expect(400)
     assert FAR.encode() in refusal.body
     (port,) = neutron.ports_of(fleet.tenant.boot(site="site-003", **on(first)))
     neutron.floating(port_id=port["id"]).expect(201)

@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 from skerry.mapper import Record, model
 from skerry.models.directory import DirectoryRecord, Name, Text
 from skerry.models.filters import Direction
+from skerry.models.ports import Port, Trail
 
 # VXLAN takes 50 of an ordinary link's 1,500 bytes.
 MAX_MTU = 1450
@@ -114,6 +115,24 @@ AnyItem = Group | GroupRule | Network | Subnet | Router | Interface
 ItemT = TypeVar("ItemT", bound=Item)
 
 
+class MovedPort(Struct, frozen=True, array_like=True):
+    """A port as it was when it last moved, from which a restored site gets it again."""
+
+    port: Port
+    site: str
+    # Of the plan that first said so.
+    version: int = 0
+
+    def trail(self, project_id: str) -> Trail:
+        return Trail(
+            id=self.port.id,
+            project_id=project_id,
+            network_id=self.port.network_id,
+            site=self.site,
+            version=self.version,
+        )
+
+
 class Plan(Struct, frozen=True, omit_defaults=True):
     # The sequence of its NetworkNames, so it rises across a restore too.
     version: int = 0
@@ -123,6 +142,8 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     limits: Limits = {}
     # What is about to be removed, and so takes no new use, with the version that first said so.
     closing: dict[str, int] = {}
+    # The ports that have left the sites that made them, by id.
+    moved: dict[str, MovedPort] = {}
 
     def all(self, kind: type[ItemT]) -> Iterator[ItemT]:
         return (item for item in self.items.values() if isinstance(item, kind))
@@ -185,6 +206,8 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     earlier_digests: tuple[bytes, ...] = ()
     # They say what is still in the plan, should a restore find only an older one.
     marks: bytes = b""
+    # The sites that have a moved port, or made one. They stay joined.
+    port_sites: tuple[str, ...] = ()
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])
@@ -262,6 +285,8 @@ class Share(Record, kw_only=True, frozen=True):
     spent: tuple[str, ...] = ()
     # By network: when a search last found fewer addresses than a launch could have used.
     sought_at: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
+    # Frozen ports, which the region may have moved already, each with the site that it is for.
+    leaving: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("plan_use", home="site", key=("project_id", "item_id", "holder_id"))

@@ -83,10 +83,17 @@ class Port(Struct, frozen=True, kw_only=True, omit_defaults=True):
     updated_at: int = 0
     # The revision of its last change, by which a restore knows which of two accounts is later.
     changed_at: int = 0
+    # Its maker named its site.
+    is_pinned: bool = False
 
     @property
     def is_on_site_network(self) -> bool:
         return self.network_id not in self.names
+
+    @property
+    def can_follow(self) -> bool:
+        """Whether it may move to its next server's site."""
+        return self.is_lasting and not (self.is_pinned or self.is_on_site_network)
 
 
 @model(
@@ -104,6 +111,19 @@ class PortRow(Record, kw_only=True, frozen=True):
     number: int | None
     port: Port
     server_id: str = ""
+
+
+@model("port_trail", home="site", key=("id",), indexes=[("project_id",)])
+class Trail(Record, kw_only=True, frozen=True):
+    """Where a moved port is, as the site's copy of its project's plan has it."""
+
+    id: str
+    project_id: str
+    network_id: str
+    site: str
+    # That site has the port once its copy has this version.
+    version: int
+    is_here: bool = False
 
 
 @model("floating_address", home="site", key=("id",), indexes=[("project_id",)])

@@ -30,7 +30,7 @@ from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
 from skerry.networks.allowances import has_room, idle_in, limit_of, with_more
 from skerry.networks.asking import KEEP_S, PAUSE_S, STEP_S, ask_each, serve_at_leader
-from skerry.networks.blocks.holding import running_low
+from skerry.networks.blocks.holding import leaving, running_low
 from skerry.networks.blocks.seeking import Seeker
 from skerry.networks.protocol import (
     BlockRecall,
@@ -44,7 +44,7 @@ from skerry.networks.protocol import (
     Statement,
     Want,
 )
-from skerry.networks.standings import take
+from skerry.networks.standings import Settle, take
 from skerry.runtime import errands
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
@@ -61,6 +61,7 @@ class Holders(NamedTuple):
     require_all_known: Callable[[Reader], None]
     # It makes one batch of an item's holders show the plan. False if one has to be asked again.
     relabel: Callable[[Transaction, ChangedItem, Plan], bool]
+    settle: Settle
 
 
 @dataclass
@@ -124,7 +125,7 @@ class Copier:
             self._holders.require_all_known(tx)
             share, names = shares.share_of(tx, project_id), shares.names_in(tx, project_id)
             is_used = share.used or _has_any(tx, project_id, PortRow, FloatingRow)
-            if share.ports_at and not (is_used or _is_hinted(names, self._homes.site)):
+            if share.ports_at and not (is_used or _must_stay(names, self._homes.site)):
                 tx.put(share, ports_at=0, turn=tx.revision, returned=share.granted, blocks={})
 
         await asyncio.sleep(errands.TIMEOUT_S)
@@ -288,6 +289,8 @@ class Copier:
             share.used,
             block_wants,
             self._low(share, copy),
+            leaving(homes.local, share) if shares.is_confirmed(homes.local, share) else (),
+            self._deleted(copy),
         )
         region = project_region(homes.topology, project_id)
         try:
@@ -296,12 +299,17 @@ class Copier:
             raise Unavailable(
                 f"{homes.site} cannot ask {region} about the project's networks: {error}"
             ) from None
-        await homes.write_now(partial(take, join, standing))
+        await homes.write_now(partial(take, statement, standing, self._holders.settle))
         return standing
 
     def _low(self, share: Share, copy: Plan | None) -> tuple[str, ...]:
         local, site = self._homes.local, self._homes.site
         return tuple(running_low(local, share, copy, site)) if copy and share.ports_at else ()
+
+    def _deleted(self, copy: Plan | None) -> dict[str, int]:
+        local, moved = self._homes.local, copy.moved.values() if copy else ()
+        own = (each for each in moved if each.site == self._homes.site)
+        return {each.port.id: each.version for each in own if not local.row(PortRow, each.port.id)}
 
     async def _run(self) -> None:
         homes = self._homes
@@ -351,12 +359,12 @@ class Copier:
         """Whether the project has a network or a reserve here, and so must be ready for a cut."""
         site, project = self._homes.site, self._homes.local.get(Project, names.project_id)
         reserves = dict(project.reserves) if project and names.sequence else {}
-        return site in reserves or _is_hinted(names, site)
+        return site in reserves or _must_stay(names, site)
 
     def _lacks_join(self, project_id: str) -> bool:
         local = self._homes.local
         share, names = shares.share_of(local, project_id), shares.names_in(local, project_id)
-        has_network = _is_hinted(names, self._homes.site)
+        has_network = _must_stay(names, self._homes.site)
         return not (share.ports_at if has_network else share.joined_at) and self._is_meant(names)
 
     def _is_due(self, project_id: str) -> bool:
@@ -372,6 +380,7 @@ class Copier:
             or copy.version < shares.names_in(local, project_id).sequence
             or local.query(ChangedItem).where(project_id=project_id).first() is not None
             or not set(self._low(share, copy)) <= set(share.spent)
+            or bool(share.leaving or self._deleted(copy))
         )
 
     async def _see_to(self, project_id: str) -> None:
@@ -389,7 +398,7 @@ class Copier:
         homes = self._homes
         with suppress(SkerryError):
             if self._lacks_join(project_id):
-                for_ports = _is_hinted(shares.names_in(homes.local, project_id), homes.site)
+                for_ports = _must_stay(shares.names_in(homes.local, project_id), homes.site)
                 await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports))
             changed = homes.local.query(ChangedItem).where(project_id=project_id).all()
             await self._exchange(project_id)
@@ -438,8 +447,8 @@ def _holding(reader: Reader, project_id: str, kind: Allowed) -> Holding:
     return Holding(share.used.get(kind, 0), share.freed.get(kind, 0))
 
 
-def _is_hinted(names: NetworkNames, site: str) -> bool:
-    return any(site in hints for hints in names.networks.values())
+def _must_stay(names: NetworkNames, site: str) -> bool:
+    return site in names.port_sites or any(site in hints for hints in names.networks.values())
 
 
 def _has_any(reader: Reader, project_id: str, *kinds: type[Record]) -> bool:

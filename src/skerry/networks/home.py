@@ -29,7 +29,7 @@ from skerry.models.plans import (
 )
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
-from skerry.networks import edits, ids, protocol, remains
+from skerry.networks import edits, ids, moves, protocol, remains
 from skerry.networks.allowances import allowance_of, highest, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
@@ -131,8 +131,12 @@ class PlanHome:
             self._tokens.check(token).require("member", project_id)
         stored = {each.site: each for each in self._joins(tx, project_id)}
         join = stored.setdefault(site, Join(project_id=project_id, site=site))
+        is_level = said.turn >= join.turn and said.blocks_version == join.blocks_version
         if said.turn >= join.turn:
-            join = replace(join, turn=said.turn, is_joined=said.is_joined, has_ports=said.has_ports)
+            # It may have left before it heard that a port has come to it.
+            has_any = said.has_ports or any(each.site == site for each in plan.moved.values())
+            join = replace(join, is_joined=said.is_joined or has_any, has_ports=has_any)
+            join = replace(join, turn=said.turn)
         given = {kind: min(n, join.granted.get(kind, 0)) for kind, n in said.returned.items()}
         join = replace(join, returned=highest(join.returned, given))
         joins = stored | {site: _covering(join, statement.used)}
@@ -158,19 +162,26 @@ class PlanHome:
         unmet = [(each, grants.meet(each)) for each in statement.block_wants]
         holders = tuple((w.lack, held) for w, held in unmet if w.site == site and held is not None)
         spent = grants.top_up(said, statement.low)
-        changed = [each for name, each in joins.items() if each != stored[name]]
+        topology, unmoved = self._homes.topology, plan.moved
+        plan = moves.without_deleted(topology, plan, site, statement.deleted if is_level else {})
+        if is_level and statement.leaving:
+            version = log.next_sequence(tx, self._origin)
+            plan = moves.with_moves(topology, plan, joins, statement, version)
+        has_moves = plan.moved != unmoved
+        changed = [each for name, each in joins.items() if each != stored.get(name)]
         # A project that never existed gets no rows.
-        if changed and (plan.version or tx.row(Project, project_id)):
+        if (changed or has_moves) and (plan.version or tx.row(Project, project_id)):
             for each in changed:
                 tx.put(each)
             has_ports = any(each.has_ports for each in joins.values())
-            all_must_ask = has_come_back or grants.may_change_peers()
+            all_must_ask = has_come_back or has_moves or grants.may_change_peers()
             if all_must_ask or has_ports != names_in(tx, project_id).has_ports:
                 plan = self._store(tx, project_id, plan)
         news = None if plan.version == statement.version else plan
         overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)
+        peers = grants.peers_of(site)
         return protocol.Standing(
-            joins[site], news, overdrawn, tuple(rivals), grants.peers_of(site), spent, holders
+            joins[site], news, overdrawn, tuple(rivals), peers, spent, holders, is_level
         )
 
     def _require_home(self, reader: Reader, project_id: str) -> None:
@@ -210,6 +221,7 @@ class PlanHome:
             earlier_digests=tuple(earlier)[:DIGESTS_KEPT],
             marks=remains.marks_of(plan),
             has_ports=any(join.has_ports for join in self._joins(reader, project_id)),
+            port_sites=moves.sites_in(self._homes.topology, plan),
         )
 
     async def _tidy(self) -> None:

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from skerry.mapper import Procedure
-from skerry.models.plans import Allowed, Counts, Join, Plan
+from skerry.models.plans import Allowed, Counts, Join, MovedPort, Plan
 from skerry.net.rpc import Method
 from skerry.networks.edits import Edit
 
@@ -116,6 +116,9 @@ class Statement(Struct, frozen=True):
     block_wants: Annotated[tuple[BlockWant, ...], Meta(max_length=MAX_BLOCK_WANTS)] = ()
     # The subnets of which it would like more addresses before it needs them.
     low: tuple[str, ...] = ()
+    leaving: tuple[MovedPort, ...] = ()
+    # Moved ports that it has deleted, each with the version that brought it.
+    deleted: dict[str, int] = {}
 
 
 class Standing(Struct, frozen=True):
@@ -130,6 +133,8 @@ class Standing(Struct, frozen=True):
     spent: tuple[str, ...]
     # For each of its own wants that was not met: the versions of holders' blocks, largest first.
     holders: tuple[tuple[Lack, dict[str, int]], ...]
+    # Whether each of `leaving` has now moved, or else stays for good.
+    has_decided: bool
 
 
 class Readiness(Struct, frozen=True, omit_defaults=True):

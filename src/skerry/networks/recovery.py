@@ -70,7 +70,7 @@ def serve_shares(homes: Homes, require_all_known: Callable[[Reader], None]) -> N
     def vouched(reader: Reader, share: Share) -> Share:
         """A site that has gone back too may have given away the blocks that it remembers."""
         if share.confirmed >= max(reader.restored_at, 1):
-            return share
+            return replace(share, blocks=holding.surely_held(reader, share))
         return replace(share, confirmed=0, blocks=holding.in_use(reader, share.project_id))
 
     def shares(reader: Reader, after: str) -> list[_Held]:

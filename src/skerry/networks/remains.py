@@ -40,7 +40,7 @@ def trimmed(old: Plan, names: NetworkNames) -> Plan:
     items = _lasting(old, names)
     for group_id, name in names.groups.items():
         items[group_id] = replace(items.get(group_id) or Group(id=group_id), name=name)
-    return Plan(items=items, limits=names.limits)
+    return Plan(items=items, limits=names.limits, moved=old.moved)
 
 
 def with_items_of(copy: Plan, own: Plan, names: NetworkNames) -> Plan:
@@ -50,7 +50,8 @@ def with_items_of(copy: Plan, own: Plan, names: NetworkNames) -> Plan:
         if item.id not in plan.items and _mark(item) in marks:
             with suppress(SkerryError):
                 edits.put(plan, item)
-    return plan
+    moved = sorted((*own.moved.values(), *copy.moved.values()), key=lambda each: each.version)
+    return replace(plan, moved={each.port.id: each for each in moved})
 
 
 def _lasting(old: Plan, names: NetworkNames) -> dict[str, AnyItem]:

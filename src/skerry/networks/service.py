@@ -54,7 +54,7 @@ class Networks:
         await self._catch_up(project_id)
         return self.names(project_id)
 
-    async def plan(self, caller: Caller, project_id: str) -> Plan:
+    async def plan(self, caller: Caller, project_id: str, within_s: float = 2 * STEP_S) -> Plan:
         """As recent as `names`."""
         caller.require("reader", project_id)
         homes, names = self._homes, self.names(project_id)
@@ -68,7 +68,7 @@ class Networks:
             region = self._region(project_id)
             try:
                 plan = await homes.rpc.call_group(
-                    region, protocol.PLAN, asked, 2 * STEP_S, PATIENCE_S
+                    region, protocol.PLAN, asked, within_s, PATIENCE_S
                 )
             except OutcomeUnknown as error:
                 raise Unavailable(f"Cannot read the project's networks: {error}") from None
@@ -159,17 +159,21 @@ class Networks:
                 if is_late or tried >= refusal.details.get("tries", 0):
                     raise
                 site = refusal.details.get("site", site)
-                asked = caller.token, msgspec.convert(refusal.details["readiness"], Readiness)
+                readiness = msgspec.convert(refusal.details["readiness"], Readiness)
             await asyncio.sleep(pause_s)
-            try:
-                if lack := await self._homes.rpc.call_group(
-                    site, protocol.PREPARE, asked, self._require_time(), PATIENCE_S
-                ):
-                    raise Unavailable(lack)
-            except OutcomeUnknown as error:
-                raise Unavailable(f"Cannot prepare {site}: {error} Nothing was done.") from None
-            self._require_time()
+            await self.prepare(caller, site, readiness)
         raise AssertionError("count() has no end")
+
+    async def prepare(self, caller: Caller, site: str, readiness: Readiness) -> None:
+        """The site has then heard from the region, and there is time left to ask it something."""
+        try:
+            if lack := await self._homes.rpc.call_group(
+                site, protocol.PREPARE, (caller.token, readiness), self._require_time(), PATIENCE_S
+            ):
+                raise Unavailable(lack)
+        except OutcomeUnknown as error:
+            raise Unavailable(f"Cannot prepare {site}: {error} Nothing was done.") from None
+        self._require_time()
 
     async def _require_unused(self, sites: list[str], inquiry: Inquiry) -> None:
         rpc, within_s = self._homes.rpc, min(STEP_S, self._require_time())

@@ -1,12 +1,13 @@
 """What a site's transactions may do with a project's plan, and the rows that say what they use."""
 
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 from contextlib import contextmanager
 
 import msgspec
 
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.plans import Allowed, ChangedItem, Join, NetworkNames, Plan, PlanCopy, Share, Use
+from skerry.models.ports import Trail
 from skerry.networks.allowances import has_room, with_more
 from skerry.networks.protocol import Readiness
 from skerry.runtime.errors import Refused, Unavailable
@@ -86,6 +87,20 @@ def count(tx: Transaction, project_id: str, kind: Allowed, more: int) -> None:
     share = share_of(tx, project_id)
     freed = with_more(share.freed, kind, -more) if more < 0 else share.freed
     tx.put(share, used=with_more(share.used, kind, more), freed=freed)
+
+
+def thaw(tx: Transaction, project_id: str, port_ids: Set[str]) -> None:
+    share = share_of(tx, project_id)
+    if not port_ids.isdisjoint(share.leaving):
+        tx.put(share, leaving={i: site for i, site in share.leaving.items() if i not in port_ids})
+
+
+def require_not_moved(reader: Reader, port_id: str, may_see: Callable[[str], bool]) -> None:
+    """Before saying that a port does not exist. Its endpoint then looks for it again."""
+    trail = reader.get(Trail, port_id)
+    if trail and not trail.is_here and may_see(trail.project_id):
+        message = f"Port {port_id} has moved to another site. Nothing was done. Try again."
+        raise Unavailable(message, moved_port_of=trail.project_id)
 
 
 def hold(tx: Transaction, project_id: str, holder_id: str, old: Set[str], new: Set[str]) -> None:

@@ -1,20 +1,33 @@
 """The transaction in which a site stores what a project's region has answered."""
 
+from collections.abc import Callable
+
 from skerry.mapper import Transaction, replace
 from skerry.models.far_ports import FarPage, FarSite
-from skerry.models.plans import Blocks, Group, Join, Network, Plan, PlanCopy, Use
+from skerry.models.plans import Blocks, Group, MovedPort, Network, Plan, PlanCopy, Use
 from skerry.networks import edits, shares
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
-from skerry.networks.protocol import Standing
+from skerry.networks.protocol import Standing, Statement
+
+# It stores and drops a project's moved ports, given those of the old copy, and the new copy.
+Settle = Callable[[Transaction, str, dict[str, MovedPort], Plan], None]
 
 
-def take(said: Join, standing: Standing, tx: Transaction) -> None:
+def take(statement: Statement, standing: Standing, settle: Settle, tx: Transaction) -> None:
+    said, plan = statement.join, standing.plan
     project_id, turn = said.project_id, said.turn
+    copy = shares.copy_of(tx, project_id)
+    if plan and copy and plan.version < copy.version != statement.version:
+        return  # Another leader has stored a later answer meanwhile.
+    if plan and any(each.site == said.site for each in plan.moved.values()):
+        shares.join(tx, project_id, for_ports=True)
     before, old = shares.share_of(tx, project_id), tx.get(PlanCopy, project_id)
+    seen = old.plan.moved if old else {}
     has_left = before.turn == turn and not before.joined_at
     _set_peers(tx, project_id, set() if has_left else set(standing.peers))
     if has_left:
+        settle(tx, project_id, seen, Plan())
         tx.delete(before)
         tx.delete(PlanCopy(project_id=project_id, plan=Plan()))
         return
@@ -30,12 +43,18 @@ def take(said: Join, standing: Standing, tx: Transaction) -> None:
     returned = highest(share.returned, standing.join.returned)
     if (share := replace(share, granted=standing.join.granted, returned=returned)) != before:
         tx.put(share)
-    if plan := standing.plan:
+    if plan:
         tx.put(PlanCopy(project_id=project_id, plan=plan))
         uses = tx.query(Use).where(project_id=project_id)
         for item_id in _changed(old.plan, plan) if old else ():
             if uses.where(item_id=item_id).first():
                 shares.look_again(tx, project_id, item_id)
+        settle(tx, project_id, seen, plan)
+    if before.confirmed < tx.restored_at:
+        # What a backup froze may since have been thawed, and be a server's.
+        shares.thaw(tx, project_id, before.leaving.keys())
+    elif standing.has_decided and join.blocks_version > before.blocks_version:
+        shares.thaw(tx, project_id, {each.port.id for each in statement.leaving})
 
 
 def _less_returns(granted: Blocks, said: Blocks, held: Blocks) -> Blocks:

@@ -8,7 +8,7 @@ from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Key
 from skerry.api.compute.servers import fetch
 from skerry.api.messages import Response, json_response
-from skerry.api.network import model, port_changes, sites
+from skerry.api.network import model, port_changes, sites, whereabouts
 from skerry.api.routing import Access
 from skerry.compute.attachments.ports import orders
 from skerry.compute.servers.actions import no_such_server
@@ -66,8 +66,12 @@ async def attach(call: Call) -> Response:
     of_site = model.network_id(call.services.homes.topology.group(server.site))
     nic = port_changes.nic_on(sent.net_id or of_site, sent.fixed_ips)
     nic = NicOrder(port_id=sent.port_id) if sent.port_id else nic
-    await sites.site_for(call.services, server.project_id, [nic], server.site)
-    changed = await change_ports(call, orders.Attach(server.id, nic))
+
+    async def attempt() -> Server:
+        await sites.site_for(call.services, call.request, server.project_id, [nic], server.site)
+        return await change_ports(call, orders.Attach(server.id, nic))
+
+    changed = await whereabouts.chasing(call.services, attempt)
     return json_response({"interfaceAttachment": _attachments(call, changed)[-1]})
 
 

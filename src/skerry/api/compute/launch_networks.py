@@ -53,7 +53,7 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
             await port_changes.server_with_port(services, request, server_id)
             raise Conflict(f"Port {model.port_id_of(server_id)} is still in use.")
         if order.nics:
-            site = await sites.site_for(services, project_id, order.nics, site)
+            site = await sites.site_for(services, request, project_id, order.nics, site)
     except NotFound as error:
         raise Invalid(error.message) from None
     # A repeat must name the same site through any endpoint.
@@ -66,6 +66,13 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
     if own and site in (None, services.homes.site):
         networks.require_can_learn(project_id, own)
     return replace(order, site=site, known=KnownNames(project_id, names.sequence, own))
+
+
+def site_for_repeats(call: Call, order: LaunchOrder) -> str | None:
+    """A port may move before a repeat, which must go to the same site. Its id cannot change."""
+    ids = [nic.network_id for nic in order.nics] + [nic.port_id for nic in order.nics]
+    homes = (model.site_of_id(call.services.homes.topology, each) for each in ids)
+    return next((home.name for home in homes if home), None)
 
 
 def _nic(choice: NetworkChoice) -> NicOrder:

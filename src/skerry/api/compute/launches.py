@@ -30,7 +30,7 @@ from skerry.api.compute.hypervisors import host_named
 from skerry.api.compute.server_view import named_groups
 from skerry.api.compute.servers import view_for
 from skerry.api.messages import Response, json_response
-from skerry.api.network import sites
+from skerry.api.network import sites, whereabouts
 from skerry.api.routing import Access
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
@@ -159,6 +159,16 @@ async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, .
     given = [group.name for group in named]
     if not order.nics and FIXED_GROUPS.keys() >= set(given):
         return await _send(call, order, site)
+    attempt = partial(_send_with_networks, call, order, site, given)
+    return await whereabouts.chasing(call.services, attempt)
+
+
+async def _send_with_networks(
+    call: Call, order: LaunchOrder, site: str | None, given: list[str]
+) -> Launched:
+    compute, caller = call.services.compute, call.request.caller
+    if order.idempotency_key:
+        site = site or launch_networks.site_for_repeats(call, order)
     try:
         there = await launch_networks.resolved(call, replace(order, site=site), given)
     except (Invalid, Conflict, Unavailable):

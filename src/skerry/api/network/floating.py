@@ -7,7 +7,8 @@ from msgspec import UNSET, UnsetType
 from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, Key, Text
 from skerry.api.messages import Request, Response, json_response
-from skerry.api.network import model, port_changes, requests, sites
+from skerry.api.network import model, port_changes, requests, sites, whereabouts
+from skerry.api.network.canvass import Canvass, Leads, holding_ports
 from skerry.api.network.requests import New, sent_fields
 from skerry.api.network.routers import require_external
 from skerry.api.network.selection import Row, next_link, owned_by, select, trim, values_of
@@ -53,7 +54,7 @@ async def list_all(walks: Walks, services: Services, request: Request) -> Respon
             rows.append(_row(Bound(replace(row, port_id=port_id), port.address, listed.server.id)))
         return aged_response(request, {f"{KIND}s": rows}, Freshness(listed.age_ms))
     select(request, [_row(_SAMPLE)])  # A filter is refused even if there is no row.
-    canvass = sites.Canvass(services, request)
+    canvass = Canvass(services, request)
     rows, marker = await sites.page_of(request, partial(_after, services, request, canvass))
     body: Row = {f"{KIND}s": [trim(request, row) for row in rows]}
     if marker:
@@ -62,7 +63,7 @@ async def list_all(walks: Walks, services: Services, request: Request) -> Respon
 
 
 async def _after(
-    services: Services, request: Request, canvass: sites.Canvass, marker: str | None, limit: int
+    services: Services, request: Request, canvass: Canvass, marker: str | None, limit: int
 ) -> Run:
     caller, is_descending = request.caller, sites.is_descending(request)
     named = (tuple(values_of(request, name)) for name in ("port_id", "floating_ip_address"))
@@ -70,14 +71,16 @@ async def _after(
     scan = replace(scan, after=marker, is_descending=is_descending, limit=limit + 1)
     runs = []
     for project_id in sites.projects_listed(request):
-        if (ids := scan.ids or values_of(request, "port_id")) and all(ids):
-            homes = [await model.home_of_id(services, each) for each in ids]
-            asked = sorted({home.name for home in homes if home})
+        if scan.ids and all(scan.ids):
+            homes = [await model.home_of_id(services, each) for each in scan.ids]
+            leads = Leads({home.name: {} for home in homes if home})
+        elif (port_ids := tuple(values_of(request, "port_id"))) and all(port_ids):
+            leads = await whereabouts.leads_to(services, request, port_ids)
+            scan = replace(scan, port_ids=port_ids)
         else:
-            asked = await sites.holding_ports(services, request, project_id)
-        for found in await canvass.ask(
-            asked, orders.FLOATING, replace(scan, project_id=project_id)
-        ):
+            leads = Leads({site: {} for site in await holding_ports(services, request, project_id)})
+        asked = replace(scan, project_id=project_id)
+        for found in await canvass.scan(leads, orders.FLOATING, asked):
             own = (each for each in found.floating if project_id in (None, each.row.project_id))
             rows = [_row(each) for each in own if sites.is_past(each.row.id, marker, is_descending)]
             runs.append(Run(select(request, rows), found.reached))
@@ -86,8 +89,8 @@ async def _after(
 
 async def of_project(services: Services, request: Request) -> list[Bound]:
     """All of the caller's own."""
-    caller, canvass, found = request.caller, sites.Canvass(services, request), []
-    pages = dict.fromkeys(await sites.holding_ports(services, request, caller.project_id), "")
+    caller, canvass, found = request.caller, Canvass(services, request), []
+    pages = dict.fromkeys(await holding_ports(services, request, caller.project_id), "")
     for page in await canvass.ask(pages, orders.FLOATING, Scan(caller.token, caller.project_id)):
         found += page.floating
         while page.reached and (home := model.site_of_id(services.homes.topology, page.reached)):
@@ -126,7 +129,6 @@ async def create(services: Services, request: Request) -> Response:
         if home is None or model.subnet_id(home) != body.subnet_id:
             raise Invalid("A floating address comes from a site's own subnet, and that is none.")
         site = home.name
-    site = await _site_with_port(services, request, body.port_id or "", site) or services.homes.site
     wanted = (
         str(subnets.parse_address(body.floating_ip_address)) if body.floating_ip_address else ""
     )
@@ -141,7 +143,6 @@ async def update(services: Services, request: Request) -> Response:
 
 async def edit(services: Services, request: Request, fields: FloatingFields) -> Row:
     site = await _site_of(services, floating_id := request.params["id"])
-    await _site_with_port(services, request, fields.port_id or "", site)
     return await _send(services, request, site, orders.EditFloating(floating_id, fields))
 
 
@@ -151,8 +152,19 @@ async def delete(services: Services, request: Request) -> Response:
     return Response(204)
 
 
-async def _send(services: Services, request: Request, site: str, order: orders.PortOrder) -> Row:
-    done = await sites.send(services, request, site, order)
+async def _send(
+    services: Services,
+    request: Request,
+    site: str | None,
+    order: orders.MakeFloating | orders.EditFloating,
+) -> Row:
+    port_id = (order.fields and order.fields.port_id) or ""
+
+    async def attempt() -> orders.Done:
+        chosen = await _site_with_port(services, request, port_id, site)
+        return await sites.send(services, request, chosen or services.homes.site, order)
+
+    done = await whereabouts.chasing(services, attempt)
     assert done.floating is not None
     return _row(done.floating)
 
@@ -171,14 +183,18 @@ async def _site_with_port(
     if server_id := model.server_id_of(port_id):
         await port_changes.server_with_port(services, request, server_id)
         raise no_way_to(port_id)
-    if (home := await model.home_of_id(services, port_id)) is None:
+    if (found := await whereabouts.site_of(services, request, port_id)) is None:
         raise edits.not_found("port", port_id)
-    if site not in (None, home.name):
+    if site is None or site == found:
+        return found
+    found, row, _ = await whereabouts.find(services, request, port_id)
+    if found != site and (row.server_id or not row.port.can_follow):
         raise Invalid(
-            f"The floating address is at {site}, and the port is at {home.name}. Nothing was done. "
+            f"The floating address is at {site}, and the port is at {found}. Nothing was done. "
             "Make one with that port_id, or with the subnet_id of that site's own subnet."
         )
-    return home.name
+    await whereabouts.bring(services, request, row.project_id, [port_id], site)
+    return site
 
 
 def _fields(body: _New | _Changes) -> FloatingFields:

@@ -6,7 +6,7 @@ from msgspec import UNSET, Meta, UnsetType, field
 
 from skerry.api.compute.fields import Fields, Key, Text, unsupported
 from skerry.api.messages import Request, Response, json_response
-from skerry.api.network import groups, model, requests, sites
+from skerry.api.network import groups, model, requests, sites, whereabouts
 from skerry.api.network.networks import known_hints
 from skerry.api.network.requests import New, labels_of, sent_fields
 from skerry.api.network.selection import Row
@@ -17,7 +17,7 @@ from skerry.compute.attachments.ports.orders import MAX_PAIRS, PortFields
 from skerry.models.filters import FIXED_GROUPS
 from skerry.models.plans import Interface, Network
 from skerry.models.ports import NicOrder
-from skerry.models.servers import Server
+from skerry.models.servers import Server, site_number_of
 from skerry.networks import edits, subnets
 from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Conflict, Invalid, NotFound
@@ -70,13 +70,14 @@ async def create(services: Services, request: Request) -> Response:
     hints = body.availability_zone_hints
     hinted = await known_hints(services, (hints,) if isinstance(hints, str) else hints)
     try:
-        site = await sites.site_for(services, project_id, [nic], next(iter(hinted), None))
+        site = await sites.site_for(services, request, project_id, [nic], next(iter(hinted), None))
     except NotFound:
         raise edits.not_found(Network.noun(), body.network_id) from None
     site = site or await sites.site_for_new_port(services, request, project_id, nic)
     if site == services.homes.site:
         services.quota.lookout.warn(request.caller, Sign.PORT)
-    order = orders.MakePort(project_id, nic, fields, networks.names(project_id).sequence)
+    version = networks.names(project_id).sequence
+    order = orders.MakePort(project_id, nic, fields, version, is_pinned=bool(hinted))
     made = (await sites.send(services, request, site, order)).port
     assert made is not None
     row = model.port_row(services.homes, project_id, made.port, "", False)
@@ -102,7 +103,7 @@ async def update(services: Services, request: Request) -> Response:
 
 
 async def edit(services: Services, request: Request, port: Row, fields: PortFields) -> Row:
-    homes, project_id, site = services.homes, port["project_id"], _site_of(services, port)
+    homes, project_id = services.homes, port["project_id"]
     shown = {
         "name": "name",
         "description": "description",
@@ -116,7 +117,7 @@ async def edit(services: Services, request: Request, port: Row, fields: PortFiel
         for name, value in given.items()
         if (list(value) if isinstance(value, tuple) else value) != port[shown[name]]
     }
-    if site is None:
+    if _is_a_routers(port):
         if fields.groups:
             raise Conflict("A router's port has no port security. Nothing was done.")
         patch = {port["id"]: changed | sent_fields(fields, "old_tags")}
@@ -129,20 +130,21 @@ async def edit(services: Services, request: Request, port: Row, fields: PortFiel
         if fields.groups is UNSET or held == set(fields.groups):
             return port
         order = orders.SetFirstGroups(server_id, fields.groups)
+        site = port["device_owner"].removeprefix("compute:")
         return model.first_port_row(
             homes, *(await sites.send(services, request, site, order)).servers
         )
-    row = (await sites.send(services, request, site, orders.EditPort(port["id"], fields))).port
+    row = (await _send(services, request, orders.EditPort(port["id"], fields))).port
     assert row is not None
     return model.port_row(homes, project_id, row.port, row.server_id, port["status"] == "ACTIVE")
 
 
 async def delete(services: Services, request: Request) -> Response:
     port_id = request.params["id"]
-    if home := await model.home_of_id(services, port_id):
-        await sites.send(services, request, home.name, orders.EditPort(port_id, None))
+    if site_number_of(port_id) is not None:
+        await _send(services, request, orders.EditPort(port_id, None))
         return Response(204)
-    if _site_of(services, await current(services, request)):
+    if not _is_a_routers(await current(services, request)):
         raise cannot_remove_first_port()
     raise Conflict("That port is a router's. Nothing was done. Use remove_router_interface.")
 
@@ -156,10 +158,9 @@ async def current(services: Services, request: Request) -> Row:
     port_id, homes = request.params["id"], services.homes
     if server_id := model.server_id_of(port_id):
         return model.first_port_row(homes, await server_with_port(services, request, server_id))
-    if home := await model.home_of_id(services, port_id):
-        scan = orders.Scan(request.caller.token, ids=(port_id,))
-        for row, is_on in (await homes.read(home.name, orders.PORTS, scan)).ports:
-            return model.port_row(homes, row.project_id, row.port, row.server_id, is_on)
+    if site_number_of(port_id) is not None:
+        _, row, is_on = await whereabouts.find(services, request, port_id)
+        return model.port_row(homes, row.project_id, row.port, row.server_id, is_on)
     found = await services.networks.plan_with(request.caller, port_id)
     if found and (interface := found[1].find(Interface, port_id)):
         return model.interface_row(homes, *found, interface)
@@ -175,10 +176,17 @@ async def server_with_port(services: Services, request: Request, server_id: str)
     raise edits.not_found("port", model.port_id_of(server_id))
 
 
-def _site_of(services: Services, port: Row) -> str | None:
-    """None for a router's port."""
-    site = model.site_of_id(services.homes.topology, model.server_id_of(port["id"]) or port["id"])
-    return site.name if site else None
+async def _send(services: Services, request: Request, order: orders.EditPort) -> orders.Done:
+    async def attempt() -> orders.Done:
+        if (site := await whereabouts.site_of(services, request, order.port_id)) is None:
+            raise edits.not_found("port", order.port_id)
+        return await sites.send(services, request, site, order)
+
+    return await whereabouts.chasing(services, attempt)
+
+
+def _is_a_routers(port: Row) -> bool:
+    return site_number_of(model.server_id_of(port["id"]) or port["id"]) is None
 
 
 def _require_as_it_is(body: _Port, port: Row) -> None:

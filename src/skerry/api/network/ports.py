@@ -9,13 +9,15 @@ import asyncio
 import heapq
 from collections.abc import Iterator
 from functools import partial
+from itertools import groupby
 
 from msgspec.structs import replace
 
 from skerry.api.compute.ages import aged_response, fleet_for, wants_ages, wants_every_site
 from skerry.api.messages import Request, Response
-from skerry.api.network import model, requests, sites
+from skerry.api.network import model, requests, sites, whereabouts
 from skerry.api.network.addresses import FixedIps, is_mac, pattern_of_macs
+from skerry.api.network.canvass import Canvass, Leads, are_any_stored, holding_ports
 from skerry.api.network.selection import (
     TAG_FILTERS,
     Row,
@@ -105,7 +107,7 @@ class _Search:
         self._groups = set(self._filters.pop("security_groups", []))
         self._is_descending = sites.is_descending(request)
         self._limit, self._marker = page_size(request), request.args.get("marker")
-        self._canvass = sites.Canvass(services, request)
+        self._canvass = Canvass(services, request)
 
     async def page(self, fleet: FleetReader) -> Run:
         if self._fixed_ips.allows_none or [] in self._filters.values():
@@ -158,7 +160,11 @@ class _Search:
         runs = []
         for project_id in [None] if scan.ids else sites.projects_listed(self._request):
             asked = replace(scan, project_id=project_id)
-            answers = await self._canvass.ask(await self._sites(project_id), PORTS, asked)
+            if scan.ids:
+                leads = await whereabouts.leads_to(self._services, self._request, scan.ids)
+            else:
+                leads = Leads({site: {} for site in await self._sites(project_id)})
+            answers = await self._canvass.scan(leads, PORTS, asked, filters.get("network_id", ()))
             owner, steps = self._request.caller.project_id, self._first_matches(answers)
             runs.append(Run(await homes.runtime.long_work.collect(owner, steps)))
             runs += [Run([], found.reached) for found in answers]
@@ -169,7 +175,10 @@ class _Search:
         homes, left = self._services.homes, self._limit + 1
         in_order = partial(sorted, key=_id_of, reverse=self._is_descending)
         lists = [in_order(found.ports) for found in answers]
-        for row, is_on in heapq.merge(*lists, key=_id_of, reverse=self._is_descending):
+        merged = heapq.merge(*lists, key=_id_of, reverse=self._is_descending)
+        for _, copies in groupby(merged, _id_of):
+            # One that moved between two sites' answers left the first with no server.
+            row, is_on = max(copies, key=lambda each: (each[0].server_id, each[0].port.updated_at))
             if row.server_id and "device_id" in self._filters:
                 continue
             port = model.port_row(homes, row.project_id, row.port, row.server_id, is_on)
@@ -179,18 +188,15 @@ class _Search:
 
     async def _sites(self, project_id: str | None) -> list[str]:
         services, request = self._services, self._request
-        if ids := self._filters.get("id"):
-            homes = [await model.home_of_id(services, each) for each in ids]
-            return sorted({home.name for home in homes if home})
         networks, found = services.networks, set[str]()
         if "network_id" not in self._filters:
-            return await sites.holding_ports(services, request, project_id)
+            return await holding_ports(services, request, project_id)
         for network_id in self._filters["network_id"]:
             if site := model.site_of_network(services.homes.topology, network_id):
                 found.add(site.name)
             elif owned := await networks.plan_with(request.caller, network_id):
                 found.update(await self._canvass.sites_of(owned[0], network_id))
-        return sorted(found) if await sites.are_any_stored(services, project_id) else []
+        return sorted(found) if await are_any_stored(services, project_id) else []
 
     async def _listed(self, fleet: FleetReader) -> Run:
         if not (self._allows(model.SAME_FOR_FIRST_PORTS) and has_tags((), self._filters)):

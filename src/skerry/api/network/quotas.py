@@ -6,7 +6,7 @@ from typing import Any
 from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, convert
 from skerry.api.messages import Request, Response, json_response
-from skerry.api.network import sites
+from skerry.api.network.canvass import Canvass, holding_ports
 from skerry.api.network.selection import owned_by
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import COUNTS
@@ -48,8 +48,8 @@ async def show_details(services: Services, request: Request) -> Response:
     caller, project_id = request.caller, request.params["project"]
     plan = await services.networks.plan(caller, project_id)
     used: Counter[Any] = counts_in(plan)
-    canvass = sites.Canvass(services, request)
-    asked = await sites.holding_ports(services, request, project_id)
+    canvass = Canvass(services, request)
+    asked = await holding_ports(services, request, project_id)
     for counts in await canvass.ask(asked, COUNTS, (caller.token, project_id)):
         used.update(counts)
     rows = {k: {"limit": plan.limit(k), "used": used[k], "reserved": 0} for k in DEFAULT_LIMITS}

@@ -1,33 +1,23 @@
 """Reaching the sites that store a project's ports and floating addresses."""
 
-import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 
-from skerry.api.compute.ages import wants_ages, wants_every_site
 from skerry.api.messages import Request
-from skerry.api.network import model, requests
+from skerry.api.network import model, requests, whereabouts
 from skerry.api.network.selection import Row, in_order, order_of, page_in, page_size
 from skerry.api.services import Services
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.orders import Done, PortOrder
 from skerry.directory.placement import UUID_ID
 from skerry.listing.query import MAX_PAGE_ROWS
-from skerry.mapper import Procedure
-from skerry.mapper.ages import some_of
-from skerry.mapper.large_tables import resumable
-from skerry.models.plans import NetworkNames
 from skerry.models.ports import NicOrder
 from skerry.networks.home import require_upgraded
 from skerry.networks.ids import EXTERNAL_NETWORK
 from skerry.networks.shares import share_of
-from skerry.runtime.errors import Forbidden, Invalid, NotFound, SkerryError, Unavailable
+from skerry.runtime.errors import Forbidden, Invalid, NotFound, SkerryError
 
-Asked = TypeVar("Asked")
-Answer = TypeVar("Answer")
-
-READ_WITHIN_S = 3.0
 MAX_SORTED_ROWS = 3000
 
 
@@ -83,19 +73,31 @@ def is_past(row_id: str, marker: str | None, is_descending: bool) -> bool:
 
 async def site_for(
     services: Services,
+    request: Request,
     project_id: str,
     nics: Sequence[NicOrder],
     site: str | None,
 ) -> str | None:
-    """That of the ports and sites' own networks among them. None if any site would do."""
-    for nic in nics:
+    """That of a site's own network among them, or of the first port. Other ports are moved there.
+
+    None if any site would do.
+    """
+    far_ports = []
+    for nic in sorted(nics, key=lambda nic: bool(nic.port_id)):
         what = f"Port {nic.port_id}" if nic.port_id else f"Network {nic.network_id}"
-        if (found := await _site_of(services, project_id, nic)) is None:
+        if nic.port_id:
+            found = await whereabouts.site_of(services, request, nic.port_id)
+        else:
+            found = await _site_of_network(services, project_id, nic.network_id)
+        if found is None:
             raise NotFound(f"{what} does not exist.")
         if found and (site := site or found) != found:
-            advice = f" Make the port with the availability_zone_hints {site}." * bool(nic.port_id)
-            raise Invalid(f"{what} is at {found}, not at {site}. Nothing was done.{advice}")
+            if not nic.port_id:
+                raise Invalid(f"{what} is at {found}, not at {site}. Nothing was done.")
+            far_ports.append(nic.port_id)
     require_upgraded(services.homes.local)
+    if site and far_ports:
+        await whereabouts.bring(services, request, project_id, far_ports, site)
     return site
 
 
@@ -113,7 +115,7 @@ def hinted_site(
 async def site_for_new_port(
     services: Services, request: Request, project_id: str, nic: NicOrder
 ) -> str:
-    """A port cannot follow its server, so it goes where its network is hinted or in use."""
+    """Where its network is hinted or in use, as its server is then most likely to be there."""
     homes = services.homes
     if hinted := hinted_site(services, project_id, [nic], homes.site):
         return hinted
@@ -124,20 +126,18 @@ async def site_for_new_port(
     return next((s for s in homes.topology.served_around(homes.site) if s in users), homes.site)
 
 
-async def _site_of(services: Services, project_id: str, nic: NicOrder) -> str | None:
+async def _site_of_network(services: Services, project_id: str, network_id: str) -> str | None:
     """Empty for a project's own network, and None for what does not exist."""
     networks = services.networks
-    if nic.network_id == EXTERNAL_NETWORK:
+    if network_id == EXTERNAL_NETWORK:
         raise Forbidden(
             "The external network has no ports. Use a site's own, or a floating address."
         )
-    if home := await model.home_of_id(services, nic.port_id or nic.network_id):
-        return home.name if nic.port_id or nic.network_id == model.network_id(home) else None
-    if nic.port_id:
-        return None
-    if nic.network_id not in networks.names(project_id).networks:
+    if home := await model.home_of_id(services, network_id):
+        return home.name if network_id == model.network_id(home) else None
+    if network_id not in networks.names(project_id).networks:
         await networks.latest_names(project_id)
-    return "" if nic.network_id in networks.names(project_id).networks else None
+    return "" if network_id in networks.names(project_id).networks else None
 
 
 async def send(services: Services, request: Request, site: str, order: PortOrder) -> Done:
@@ -167,60 +167,3 @@ def projects_listed(request: Request) -> list[str | None]:
     if named is None:
         return [None if caller.is_admin else caller.project_id]
     return list(named)
-
-
-async def are_any_stored(services: Services, project_id: str | None) -> bool:
-    if project_id is not None:
-        return services.networks.names(project_id).has_ports
-    every = (n.has_ports or None for n in resumable(services.homes.local.query(NetworkNames)))
-    return any(await services.homes.runtime.long_work.collect("", every))
-
-
-async def holding_ports(
-    services: Services, request: Request, project_id: str | None, network_id: str = ""
-) -> list[str]:
-    """The sites that may store that project's ports and floating addresses, or one network's."""
-    if not await are_any_stored(services, project_id):
-        return []
-    if project_id is None:
-        return [site.name for site in services.homes.topology.served_sites()]
-    joins = await services.networks.joins(request.caller, project_id)
-    return [join.site for join in joins if join.has_ports and network_id in ("", *join.blocks)]
-
-
-class Canvass:
-    """One request's reads of several sites. Only a caller who reads ages can do without one."""
-
-    def __init__(self, services: Services, request: Request) -> None:
-        self._services, self._request, self._homes = services, request, services.homes
-        self._may_lack_sites = wants_ages(request) and not wants_every_site(request)
-        self.silent: set[str] = set()
-
-    async def sites_of(self, project_id: str, network_id: str) -> list[str]:
-        """Only the region knows them. Without it, any other site may have ports on the network."""
-        homes = self._homes
-        try:
-            return await holding_ports(self._services, self._request, project_id, network_id)
-        except Unavailable:
-            if not self._may_lack_sites:
-                raise
-        self.silent |= {site.name for site in homes.topology.served_sites()} - {homes.site}
-        return [homes.site]
-
-    async def ask(
-        self, sites: Iterable[str], question: Procedure[Asked, Answer], asked: Asked
-    ) -> list[Answer]:
-        async def ask(site: str) -> list[Answer]:
-            try:
-                return [await self._homes.read(site, question, asked, READ_WITHIN_S)]
-            except Unavailable:
-                self.silent.add(site)
-                return []
-
-        answers = await asyncio.gather(*(ask(site) for site in sites if site not in self.silent))
-        if self.silent and not self._may_lack_sites:
-            raise Unavailable(
-                f"Cannot ask {some_of(sorted(self.silent))} for its ports and floating addresses. "
-                "Try again later, or narrow the search to another site's network, port or server."
-            )
-        return [answer for found in answers for answer in found]

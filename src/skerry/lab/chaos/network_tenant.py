@@ -18,7 +18,7 @@ ANSWERS = (200, 201, 202, 204, 400, 403, 404, 409)
 MAX_LOOKS = 200
 _AT_SITES = ("port", "floatingip")
 _WEIGHTS = {"make": 12, "delete": 6, "interface": 3, "bind": 3, "regroup": 2}
-_WEIGHTS_WITH_SERVERS = _WEIGHTS | {"launch": 5, "destroy": 3, "plug": 4}
+_WEIGHTS_WITH_SERVERS = _WEIGHTS | {"launch": 5, "destroy": 3, "plug": 4, "follow": 5, "look": 4}
 
 Row = dict[str, Any]
 
@@ -52,6 +52,8 @@ class NetworkTenant:
         # By path: the deletes that have not been refused.
         self._deletes: Counter[str] = Counter()
         self._plugged: list[str] = []
+        # Ports that got 404 though nobody had deleted them.
+        self._denied: set[str] = set()
 
     def next_call(self) -> Call:
         weights = _WEIGHTS_WITH_SERVERS if self._server else _WEIGHTS
@@ -67,6 +69,8 @@ class NetworkTenant:
             self._made[kind][row["id"]] = row
         elif call.method == "POST" and status == 200:
             self._plugged.append(f"{call.path}/{body['interfaceAttachment']['port_id']}")
+        elif call.method == "GET" and status == 404 and not self._deletes[call.path]:
+            self._denied |= {item_id} & self._made["port"].keys()
         elif call.method == "DELETE" and "/os-interface/" not in call.path:
             self._deletes[call.path] -= status in (404, 409, 429, 503)
             self._deleted |= {item_id} if status == 204 else set()
@@ -139,6 +143,21 @@ class NetworkTenant:
             chosen["availability_zone"] = draw.choice([*self._site_networks])
         return Call("POST", SERVERS, {"server": (self._server or {}) | chosen})
 
+    def _follow(self) -> Call:
+        """As Terraform does, it makes a port with no site, and names one only for its server."""
+        draw, flat = self._random, self._site_networks
+        ports = [port for port in self._made["port"].values() if port["name"] == "follows"][-4:]
+        if not ports or draw.random() < 0.3:
+            network_id = self._made["subnet"].get(self._any("subnet"), {}).get("network_id")
+            port = {"name": "follows", "network_id": network_id or EXTERNAL_NETWORK}
+            return Call("POST", path_of("port"), {"port": port})
+        nic = {"port": draw.choice(ports)["id"]}
+        chosen = {"networks": [nic], "availability_zone": draw.choice([*flat])}
+        return Call("POST", SERVERS, {"server": (self._server or {}) | chosen})
+
+    def _look(self) -> Call:
+        return Call("GET", path_of("port", self._any("port")))
+
     def _destroy(self) -> Call:
         return Call("DELETE", path_of("server", self._any("server")))
 
@@ -152,6 +171,12 @@ class NetworkTenant:
     def audit(self, has_a_site_gone_back: bool) -> Audit:
         """Once the faults have ended. It raises Wrong, and leaves the project empty."""
         found = yield from self._everything()
+        if self._denied and not has_a_site_gone_back:
+            raise Wrong("durability", f"the port {min(self._denied)} got 404")
+        for port_id in sorted(self._made["port"].keys() & found["port"].keys()):
+            was, now = self._made["port"][port_id], found["port"][port_id]
+            if any(was[name] != now[name] for name in ("mac_address", "fixed_ips")):
+                raise Wrong("durability", f"the port {was} has become {now}")
         for kind, made in self._made.items():
             # A restore loses the ports that had no server, and brings deleted ones back.
             if kind == "server" or (kind in _AT_SITES and has_a_site_gone_back):

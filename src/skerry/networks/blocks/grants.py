@@ -67,7 +67,7 @@ class Grants:
         was, now = (
             {j.site: {*j.blocks} for j in js.values()} for js in (self._before, self._joins)
         )
-        return was != now and sum(bool(was[site] or now[site]) for site in now) > 1
+        return was != now and sum(bool(was.get(site) or now[site]) for site in now) > 1
 
     def _top_up(self, join: Join, subnet_id: str) -> int:
         if (subnet := self._plan.find(Subnet, subnet_id)) is None:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from skerry.mapper import Reader, Transaction
-from skerry.models.plans import Blocks, Network, Plan, Share, Spans, Use
+from skerry.models.plans import Blocks, MovedPort, Network, Plan, Share, Spans, Use
 from skerry.models.ports import Port, PortRow
 from skerry.networks import shares, subnets
 from skerry.networks.blocks import spans
@@ -74,6 +74,23 @@ def in_use(reader: Reader, project_id: str) -> Blocks:
         if not row.port.is_on_site_network:
             numbers.setdefault(row.network_id, []).append(row.number)
     return {key: spans.of(filter(None, listed)) for key, listed in numbers.items()}
+
+
+def leaving(reader: Reader, share: Share) -> tuple[MovedPort, ...]:
+    found = ((reader.get(PortRow, port_id), site) for port_id, site in share.leaving.items())
+    return tuple(MovedPort(row.port, site) for row, site in found if row)
+
+
+def surely_held(reader: Reader, share: Share) -> Blocks:
+    """Without the addresses of frozen ports, which the region may have passed on."""
+    blocks = dict(share.blocks)
+    for port in (each.port for each in leaving(reader, share) if covers(share, each.port)):
+        blocks[port.network_id] = spans.without(blocks[port.network_id], span_of(port))
+    return blocks
+
+
+def span_of(port: Port) -> Spans:
+    return spans.of([int(subnets.parse_address(port.address))])
 
 
 def keep_only(tx: Transaction, project_id: str, blocks: Blocks) -> None:

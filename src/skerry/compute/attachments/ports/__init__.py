@@ -99,13 +99,14 @@ def free_port(reader: Reader, project_id: str, port_id: str) -> PortRow:
     """One that a server can be given."""
     row = reader.get(PortRow, port_id)
     if row is None or row.project_id != project_id:
+        shares.require_not_moved(reader, port_id, project_id.__eq__)
         raise Invalid(f"Port {port_id} could not be found. Nothing was done.")
     if row.server_id:
         raise Conflict(f"Port {port_id} is still in use. Nothing was done.")
     if not row.port.address:
         raise Invalid(f"Port {port_id} requires a FixedIP in order to be used.")
     share = shares.share_of(reader, project_id)
-    if not (
+    if port_id in share.leaving or not (
         row.port.is_on_site_network
         or (shares.is_confirmed(reader, share) and covers(share, row.port))
     ):
@@ -129,7 +130,8 @@ def reserve(tx: Transaction, server: Server, offered: _Offer) -> Server:
 
 def attach(tx: Transaction, server: Server, port: Port) -> Port:
     """A free port or a draft. It is the caller's to add to the server."""
-    port = port if port.is_lasting else making.finished(tx, server.project_id, port)
+    if port.can_follow or not port.is_lasting:
+        port = making.finished(tx, server.project_id, port)
     return rows.put_port(tx, server.project_id, rows.stamped(tx, port), server.id).port
 
 

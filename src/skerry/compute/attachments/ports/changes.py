@@ -7,7 +7,7 @@ from msgspec import UNSET
 from skerry.compute.attachments import ports
 from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.attachments.interface import SiteFacts
-from skerry.compute.attachments.ports import floating, making, memberships, orders, rows
+from skerry.compute.attachments.ports import floating, making, memberships, moving, orders, rows
 from skerry.compute.attachments.ports.guards import labelled, own_row, require_changeable
 from skerry.compute.attachments.ports.orders import Done, PortFields, PortOrder
 from skerry.compute.launching import drivers
@@ -27,6 +27,7 @@ from skerry.networks.protocol import Lack, Readiness
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
 
 _TAKE_NICS = ("ACTIVE", "SHUTOFF", "PAUSED")
+_TAKE_MORE = (orders.MakePort, orders.MovePort, orders.MakeFloating, orders.Attach)
 
 
 def serve_changes(homes: Homes, tokens: Tokens) -> None:
@@ -35,12 +36,15 @@ def serve_changes(homes: Homes, tokens: Tokens) -> None:
     def change(tx: Transaction, asked: tuple[str, PortOrder]) -> Done:
         caller, order = tokens.check(asked[0]), asked[1]
         if not isinstance(order, orders.Regroup | orders.SetFirstGroups):
-            takes_more = isinstance(order, orders.MakePort | orders.MakeFloating | orders.Attach)
-            reconciled_settings(tx, homes.site, takes_more)
+            reconciled_settings(tx, homes.site, isinstance(order, _TAKE_MORE))
         site = SiteFacts(number, settings_of(tx, homes.site))
         match order:
             case orders.MakePort():
                 return _make(tx, site, caller, order)
+            case orders.MovePort():
+                owner = own_row(tx, caller, PortRow, order.port_id).project_id
+                moving.freeze(tx, ports.free_port(tx, owner, order.port_id), homes.site, order.site)
+                return Done()
             case orders.EditPort():
                 return _edit(tx, site, own_row(tx, caller, PortRow, order.port_id), order.fields)
             case orders.MakeFloating():
@@ -77,7 +81,9 @@ def _make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakePo
     is_stale = shares.confirmed_copy(tx, project_id).version < order.version
     if is_stale and order.nic.network_id != ids.site_network_id(site.number):
         raise shares.unready(Readiness(project_id))
-    port = replace(_draft(tx, site, project_id, order.nic), is_lasting=True)
+    port = replace(
+        _draft(tx, site, project_id, order.nic), is_lasting=True, is_pinned=order.is_pinned
+    )
     has_security = port.has_security if fields.has_security is UNSET else fields.has_security
     if fields.groups is UNSET and has_security:
         fields = replace(fields, groups=(DEFAULT_GROUP,))

@@ -1,5 +1,6 @@
 """What is checked before any change to a stored port or floating address."""
 
+from functools import partial
 from typing import TypeVar
 
 from msgspec import UNSET
@@ -11,7 +12,8 @@ from skerry.directory import Caller
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.ports import Floating, FloatingRow, Port, PortRow
 from skerry.models.servers import Server
-from skerry.networks import edits
+from skerry.networks import edits, shares
+from skerry.networks.protocol import Readiness
 
 R = TypeVar("R", PortRow, FloatingRow)
 T = TypeVar("T", Port, Floating)
@@ -20,8 +22,14 @@ T = TypeVar("T", Port, Floating)
 def own_row(reader: Reader, caller: Caller, kind: type[R], row_id: str) -> R:
     row = reader.get(kind, row_id)
     if row is None or not caller.has("reader", row.project_id):
+        shares.require_not_moved(reader, row_id, partial(caller.has, "reader"))
         raise edits.not_found(kind.schema.name.replace("_", " "), row_id)
     caller.require("member", row.project_id)
+    if isinstance(row, PortRow) and row.port.can_follow and not row.server_id:
+        # Only the region knows if a frozen port has left, or one that a restore has brought back.
+        share = shares.share_of(reader, row.project_id)
+        if row_id in share.leaving or not shares.is_confirmed(reader, share):
+            raise shares.unready(Readiness(row.project_id, for_ports=True))
     return row
 
 

@@ -7,7 +7,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from skerry.mapper import Procedure
 from skerry.models.directory import Name, Text
 from skerry.models.plans import Counts, Tags
-from skerry.models.ports import FloatingRow, NicOrder, PortRow
+from skerry.models.ports import FloatingRow, NicOrder, PortRow, Trail
 from skerry.models.servers import Server
 
 MAX_PAIRS = 10
@@ -43,6 +43,12 @@ class MakePort(Struct, frozen=True, tag=True):
     fields: PortFields
     # Of the project's plan, as the endpoint knows it.
     version: int
+    is_pinned: bool = False
+
+
+class MovePort(Struct, frozen=True, tag=True):
+    port_id: str
+    site: Name
 
 
 class MakeFloating(Struct, frozen=True, tag=True):
@@ -89,7 +95,15 @@ class SetFirstGroups(Struct, frozen=True, tag=True):
 
 
 PortOrder = (
-    MakePort | MakeFloating | EditPort | EditFloating | Attach | Detach | Regroup | SetFirstGroups
+    MakePort
+    | MovePort
+    | MakeFloating
+    | EditPort
+    | EditFloating
+    | Attach
+    | Detach
+    | Regroup
+    | SetFirstGroups
 )
 
 
@@ -120,6 +134,10 @@ class Scan(Struct, frozen=True, omit_defaults=True):
     after: str | None = None
     is_descending: bool = False
     limit: Annotated[int, Meta(ge=1, le=1001)] = 1000
+    # The ports whose floating addresses are sought.
+    port_ids: Annotated[tuple[str, ...], Meta(max_length=200)] = ()
+    # By project: the version of its plan that has brought a port to the asked site.
+    versions: dict[str, int] = {}
 
 
 class Found(Struct, frozen=True):
@@ -128,6 +146,10 @@ class Found(Struct, frozen=True):
     floating: list[Bound] = []
     # The last id that was read, if more rows follow it.
     reached: str | None = None
+    # The other sites to which such ports have moved.
+    trails: list[Trail] = []
+    # By project: that of the site's copy of the plan, if one project's ports were asked for.
+    versions: dict[str, int] = {}
 
 
 # Each takes a token.

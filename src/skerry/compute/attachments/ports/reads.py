@@ -1,5 +1,6 @@
 """Reads of a site's stored ports and floating addresses."""
 
+import asyncio
 from functools import partial
 from typing import TypeVar
 
@@ -7,29 +8,52 @@ from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.orders import Bound, Found, Scan
 from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
-from skerry.mapper import Homes, Reader, encode_record
-from skerry.models.plans import Counts
-from skerry.models.ports import FloatingRow, PortRow
+from skerry.mapper import Homes, Lagging, Reader, encode_record, replace
+from skerry.models.plans import Counts, PlanCopy
+from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import Server
 from skerry.net.rpc import any_node
+from skerry.networks.asking import PAUSE_S
 from skerry.networks.shares import share_of
 
-R = TypeVar("R", PortRow, FloatingRow)
+R = TypeVar("R", PortRow, FloatingRow, Trail)
 
 # About ten milliseconds of work.
 MAX_ROWS_READ = 2000
+# A read waits so long for the region's word about a port that is moving.
+MOVE_WAIT_S = 2.0
 
 
 def serve_reads(homes: Homes, tokens: Tokens) -> None:
     scan = partial(_scan, homes.site, tokens)
 
+    async def until_settled(asked: Scan) -> None:
+        for _ in range(int(MOVE_WAIT_S / PAUSE_S)):
+            if _awaits_move(homes.local, asked):
+                await asyncio.sleep(PAUSE_S)
+
+    def trails(reader: Reader, asked: Scan) -> tuple[list[Trail], str | None]:
+        """Of each network, the latest that leads to each other site."""
+        found, reached = scan(reader, Trail, replace(asked, needles=(), limit=MAX_ROWS_READ))
+        if _awaits_move(reader, asked):
+            message = f"A port is moving, and {homes.site} has yet to hear where it is. Try again."
+            raise Lagging(message, partial(until_settled, asked))
+        away = sorted((each for each in found if not each.is_here), key=lambda each: each.version)
+        return list({(each.network_id, each.site): each for each in away}.values()), reached
+
     def ports(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, PortRow, asked)
-        return Found([(row, is_active(reader, row)) for row in rows], reached=reached)
+        moved, last_trail = trails(reader, asked)
+        ends = sorted(filter(None, (reached, last_trail)), reverse=asked.is_descending)
+        shown = [(row, is_active(reader, row)) for row in rows]
+        copy = reader.get(PlanCopy, asked.project_id or "")
+        versions = {copy.project_id: copy.plan.version} if copy else {}
+        return Found(shown, reached=next(iter(ends), None), trails=moved, versions=versions)
 
     def floating(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, FloatingRow, asked)
-        return Found(floating=[bound(reader, row) for row in rows], reached=reached)
+        moved = trails(reader, replace(asked, ids=asked.port_ids))[0] if asked.port_ids else []
+        return Found(floating=[bound(reader, row) for row in rows], reached=reached, trails=moved)
 
     def counts(reader: Reader, asked: tuple[str, str]) -> Counts:
         tokens.check(asked[0]).require("reader", asked[1])
@@ -49,6 +73,14 @@ def is_active(reader: Reader, row: PortRow) -> bool:
 def bound(reader: Reader, row: FloatingRow) -> Bound:
     at = reader.get(PortRow, row.port_id)
     return Bound(row, at.port.address, at.server_id) if at else Bound(row, "", "")
+
+
+def _awaits_move(reader: Reader, scan: Scan) -> bool:
+    for project_id, version in scan.versions.items():
+        if not ((copy := reader.get(PlanCopy, project_id)) and copy.plan.version >= version):
+            return True
+    named = filter(None, (reader.get(PortRow, each) for each in scan.ids))
+    return any(row.id in share_of(reader, row.project_id).leaving for row in named)
 
 
 def _scan(

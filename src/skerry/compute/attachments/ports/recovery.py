@@ -14,7 +14,7 @@ from skerry.models.hosts import Address, Guest
 from skerry.models.ports import FloatingRow, Outlet, Port, PortRow
 from skerry.models.servers import Server
 from skerry.networks import shares
-from skerry.networks.blocks.holding import covers
+from skerry.networks.blocks.holding import covers, surely_held
 
 
 def recover(tx: Transaction, guest: Guest, evict: Evict) -> bool:
@@ -48,6 +48,8 @@ def take_back(tx: Transaction, server: Server, kept: Server) -> Server:
 
 
 def _take_back_port(tx: Transaction, server: Server, port: Port) -> None:
+    if _has_left_the_site(tx, server.project_id, port):
+        return
     if row := tx.get(PortRow, port.id):
         is_same = (row.project_id, row.port.address) == (server.project_id, port.address)
         if not is_same or row.port.changed_at > port.changed_at:
@@ -59,12 +61,10 @@ def _take_back_port(tx: Transaction, server: Server, port: Port) -> None:
     elif port.is_on_site_network:
         if not _makes_way(tx, port.address, port.id):
             return
-    elif _has_left_the_site(tx, server.project_id, port):
-        return
     elif rival := port_at(tx, port.network_id, port.address):
         if rival.id > port.id:
             return
-        _drop(tx, rival)
+        drop(tx, rival)
     holds_mac_block(tx, server.project_id, port.mac_step)
     if port.floating and not _takes_floating(tx, server.project_id, port):
         port = replace(port, floating=None)
@@ -74,7 +74,8 @@ def _take_back_port(tx: Transaction, server: Server, port: Port) -> None:
 def _has_left_the_site(tx: Transaction, project_id: str, port: Port) -> bool:
     """Its address, while its host was fenced."""
     share = shares.share_of(tx, project_id)
-    return shares.is_confirmed(tx, share) and not covers(share, port)
+    held = replace(share, blocks=surely_held(tx, share))
+    return shares.is_confirmed(tx, share) and not covers(held, port)
 
 
 def _takes_floating(tx: Transaction, project_id: str, port: Port) -> bool:
@@ -99,7 +100,7 @@ def _makes_way(tx: Transaction, address: str, claimant_id: str) -> bool:
         return False
     match other_holder(tx, held.server_id) or tx.get(Server, held.server_id):
         case PortRow() as row:
-            _drop(tx, row)
+            drop(tx, row)
         case FloatingRow() as floating:
             _unbind(tx, floating)
             rows.delete_floating(tx, replace(floating, port_id=""))
@@ -124,7 +125,7 @@ def _unbind(tx: Transaction, floating: FloatingRow) -> None:
         _unlist(tx, row, port)
 
 
-def _drop(tx: Transaction, row: PortRow) -> None:
+def drop(tx: Transaction, row: PortRow) -> None:
     rows.delete_port(tx, row)
     _unlist(tx, row, None)
 

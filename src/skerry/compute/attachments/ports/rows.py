@@ -38,6 +38,7 @@ def delete_port(tx: Transaction, row: PortRow) -> None:
         tx.put(bound, port_id="")
     if port.is_lasting:
         shares.count(tx, row.project_id, "port", -1)
+        shares.thaw(tx, row.project_id, {port.id})
     shares.hold(tx, row.project_id, port.id, uses_of(port), set())
     tx.delete(row)
 

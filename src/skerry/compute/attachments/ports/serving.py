@@ -3,6 +3,7 @@
 from functools import partial
 
 from skerry.compute.attachments.ports.changes import serve_changes
+from skerry.compute.attachments.ports.moving import settle
 from skerry.compute.attachments.ports.reads import serve_reads
 from skerry.compute.attachments.ports.relabelling import relabel
 from skerry.compute.far_ports import serve_far_ports
@@ -16,7 +17,9 @@ from skerry.networks.recovery import serve_shares
 def serve_ports(homes: Homes, tokens: Tokens) -> None:
     serve_changes(homes, tokens)
     serve_reads(homes, tokens)
-    holders = Holders(partial(require_all_known, site=homes.site), relabel)
+    holders = Holders(
+        partial(require_all_known, site=homes.site), relabel, partial(settle, homes.site)
+    )
     serve_shares(homes, holders.require_all_known)
     Copier(homes, tokens, holders)
     serve_far_ports(homes)

@@ -1,0 +1,129 @@
+"""Reading the sites that store a project's ports and floating addresses."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Collection, Iterable
+from functools import partial
+from typing import TypeVar
+
+from skerry.api.compute.ages import wants_ages, wants_every_site
+from skerry.api.messages import Request
+from skerry.api.services import Services
+from skerry.compute.attachments.ports.orders import Found, Scan
+from skerry.mapper import Procedure, replace
+from skerry.mapper.ages import some_of
+from skerry.mapper.large_tables import resumable
+from skerry.models.plans import NetworkNames
+from skerry.models.ports import Trail
+from skerry.net.topology import Topology
+from skerry.networks.moves import is_served
+from skerry.runtime.errors import Unavailable
+
+Asked = TypeVar("Asked")
+Answer = TypeVar("Answer")
+
+READ_WITHIN_S = 3.0
+
+
+class Leads(dict[str, dict[str, int]]):
+    """Sites to ask, each with the version that it must have of some projects' plans."""
+
+    def follow(self, topology: Topology, trail: Trail) -> bool:
+        """Whether that is news."""
+        known = self.get(trail.site, {})
+        if trail.version <= known.get(trail.project_id, 0) or not is_served(topology, trail.site):
+            return False
+        self[trail.site] = known | {trail.project_id: trail.version}
+        return True
+
+
+async def following_trails(
+    topology: Topology,
+    ask: Callable[[dict[str, Scan]], Awaitable[dict[str, Found]]],
+    leads: Leads,
+    scan: Scan,
+    network_ids: Collection[str] = (),
+) -> dict[str, Found]:
+    """A site is asked again if it may have answered before a port came that another had dropped."""
+    answers, due = dict[str, Found](), sorted(leads)
+    while due:
+        new = await ask({site: replace(scan, versions=leads[site]) for site in due})
+        answers |= new
+        for site, found in new.items():
+            leads[site] = leads[site] | found.versions
+        trails = (trail for found in new.values() for trail in found.trails)
+        meant = (each for each in trails if not network_ids or each.network_id in network_ids)
+        due = sorted({trail.site for trail in meant if leads.follow(topology, trail)})
+    return answers
+
+
+async def are_any_stored(services: Services, project_id: str | None) -> bool:
+    if project_id is not None:
+        return services.networks.names(project_id).has_ports
+    every = (n.has_ports or None for n in resumable(services.homes.local.query(NetworkNames)))
+    return any(await services.homes.runtime.long_work.collect("", every))
+
+
+async def holding_ports(
+    services: Services, request: Request, project_id: str | None, network_id: str = ""
+) -> list[str]:
+    """The sites that may store that project's ports and floating addresses, or one network's."""
+    if not await are_any_stored(services, project_id):
+        return []
+    if project_id is None:
+        return [site.name for site in services.homes.topology.served_sites()]
+    joins = await services.networks.joins(request.caller, project_id)
+    return [join.site for join in joins if join.has_ports and network_id in ("", *join.blocks)]
+
+
+class Canvass:
+    """One request's reads of several sites. Only a caller who reads ages can do without one."""
+
+    def __init__(self, services: Services, request: Request) -> None:
+        self._services, self._request, self._homes = services, request, services.homes
+        self._may_lack_sites = wants_ages(request) and not wants_every_site(request)
+        self.silent: set[str] = set()
+
+    async def sites_of(self, project_id: str, network_id: str) -> list[str]:
+        """Only the region knows them. Without it, any other site may have ports on the network."""
+        homes = self._homes
+        try:
+            return await holding_ports(self._services, self._request, project_id, network_id)
+        except Unavailable:
+            if not self._may_lack_sites:
+                raise
+        self.silent |= {site.name for site in homes.topology.served_sites()} - {homes.site}
+        return [homes.site]
+
+    async def ask(
+        self, sites: Iterable[str], question: Procedure[Asked, Answer], asked: Asked
+    ) -> list[Answer]:
+        return list((await self._ask_each(question, dict.fromkeys(sites, asked))).values())
+
+    async def scan(
+        self,
+        leads: Leads,
+        question: Procedure[Scan, Found],
+        scan: Scan,
+        network_ids: Collection[str] = (),
+    ) -> list[Found]:
+        topology, ask = self._homes.topology, partial(self._ask_each, question)
+        return list((await following_trails(topology, ask, leads, scan, network_ids)).values())
+
+    async def _ask_each(
+        self, question: Procedure[Asked, Answer], asked: dict[str, Asked]
+    ) -> dict[str, Answer]:
+        answers: dict[str, Answer] = {}
+
+        async def ask(site: str) -> None:
+            try:
+                answers[site] = await self._homes.read(site, question, asked[site], READ_WITHIN_S)
+            except Unavailable:
+                self.silent.add(site)
+
+        await asyncio.gather(*(ask(site) for site in asked if site not in self.silent))
+        if self.silent and not self._may_lack_sites:
+            raise Unavailable(
+                f"Cannot ask {some_of(sorted(self.silent))} for its ports and floating addresses. "
+                "Try again later, or narrow the search to another site's network, port or server."
+            )
+        return {site: answers[site] for site in asked if site in answers}

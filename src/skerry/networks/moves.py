@@ -1,0 +1,94 @@
+"""A region's decisions about ports that follow their servers. Nothing here does any I/O.
+
+A site freezes a free port, and offers it in each of its statements. In one transaction, the region
+passes the port's address and allowance to the new site, and writes the port into the plan. Each of
+the two sites then takes that plan and its own blocks in one transaction, which drops or stores the
+port. The plan says where the port is until its site says that it has been deleted.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from skerry.models.plans import Join, MovedPort, Plan
+from skerry.models.ports import Port
+from skerry.models.servers import site_number_of
+from skerry.net.topology import Topology
+from skerry.networks import edits
+from skerry.networks.allowances import allowance_of, with_more
+from skerry.networks.blocks import spans
+from skerry.networks.blocks.grants import with_blocks
+from skerry.networks.blocks.holding import span_of
+from skerry.networks.protocol import Statement
+
+# The rest of a plan's room is left to its groups and networks.
+MAX_MOVED_BYTES = edits.MAX_PLAN_BYTES // 2
+
+
+def without_deleted(topology: Topology, plan: Plan, site: str, deleted: dict[str, int]) -> Plan:
+    """Nor with those that have gone with a retired site."""
+    kept = {
+        port_id: each
+        for port_id, each in plan.moved.items()
+        if is_served(topology, each.site)
+        and (each.site, each.version) != (site, deleted.get(port_id))
+    }
+    return replace(plan, moved=kept)
+
+
+def with_moves(
+    topology: Topology, plan: Plan, joins: dict[str, Join], statement: Statement, version: int
+) -> Plan:
+    """For a statement that was made from the site's present blocks. It changes `joins`."""
+    site, kept = statement.join.site, dict(plan.moved)
+    plan = replace(plan, moved=kept)
+    # Even if all stay, so that a late copy of this statement cannot move what has been thawed.
+    joins[site] = with_blocks(joins[site], joins[site].blocks, after=joins[site])
+    usable = edits.usable(plan).keys() - plan.closing.keys()
+    for each in statement.leaving:
+        port, known = each.port, kept.get(each.port.id)
+        is_its_own = site == (known.site if known else first_site(topology, port.id))
+        is_sound = port.can_follow and not port.floating and usable >= {*port.names, *port.needs}
+        has_place = each.site != site and is_served(topology, each.site) and has_room(plan, port)
+        if is_its_own and is_sound and has_place and _holds_all_of(joins[site], port):
+            _hand_over(joins, site, each)
+            kept[port.id] = replace(each, version=version)
+    return plan
+
+
+def has_room(plan: Plan, port: Port) -> bool:
+    others = [each for each in plan.moved.values() if each.port.id != port.id]
+    return len(msgspec.msgpack.encode((others, port))) <= MAX_MOVED_BYTES
+
+
+def sites_in(topology: Topology, plan: Plan) -> tuple[str, ...]:
+    """Those that have a moved port, or made one, and so are asked about it."""
+    pairs = ((each.site, first_site(topology, port_id)) for port_id, each in plan.moved.items())
+    return tuple(sorted({site for pair in pairs for site in pair if site}))
+
+
+def first_site(topology: Topology, port_id: str) -> str | None:
+    """The one that its id names, even if that has retired."""
+    number = site_number_of(port_id)
+    site = None if number is None else topology.site_by_number(number)
+    return site.name if site else None
+
+
+def is_served(topology: Topology, name: str) -> bool:
+    site = topology.find(name)
+    return site is not None and site.kind == "site" and not site.retired
+
+
+def _holds_all_of(join: Join, port: Port) -> bool:
+    held = spans.common(join.blocks.get(port.network_id, ()), span_of(port))
+    return bool(held) and allowance_of(join, "port") > 0
+
+
+def _hand_over(joins: dict[str, Join], site: str, move: MovedPort) -> None:
+    giver, key, address = joins[site], move.port.network_id, span_of(move.port)
+    giver = replace(giver, returned=with_more(giver.returned, "port", 1))
+    left = spans.without(giver.blocks[key], address)
+    joins[site] = with_blocks(giver, giver.blocks | {key: left}, after=giver)
+    heir = joins.get(move.site) or Join(project_id=giver.project_id, site=move.site)
+    heir = replace(heir, granted=with_more(heir.granted, "port", 1), is_joined=True, has_ports=True)
+    held = spans.joined(heir.blocks.get(key, ()) + address)
+    joins[move.site] = with_blocks(heir, heir.blocks | {key: held}, after=heir)
