@@ -13,6 +13,7 @@ from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import Neutron, on, path_of
 from tests.networks.test_blocks import ALL_OF_SMALL, SMALL, ask, fill, given, region_of, zone_of
 from tests.networks.test_restores import lose_every_deposit as lose_every_deposit
+from tests.quota.test_repair import retire
 
 FIRST, NEXT, THIRD = "site-004", "site-002", "site-003"
 KEPT = ("id", "name", "mac_address", "fixed_ips", "security_groups", "allowed_address_pairs")
@@ -139,6 +140,33 @@ def test_a_moved_port_needs_only_its_new_site(fleet, neutron, network, cut, thro
     fleet.tenant.at(through).boot(site=NEXT, **on(port))
     neutron.at(through).delete("port", port).expect(204)
     neutron.at(through).get("port", port).expect(404)
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_neither_a_backup_nor_a_host_revives_a_moved_port(fleet, neutron, network, is_in_backup):
+    site, port = Site(fleet, NEXT), neutron.port(network)
+    backup, server_id = back_up(site), fleet.tenant.boot(site=NEXT, **on(port))
+    backup = back_up(site) if is_in_backup else backup
+    site.agent.kill()
+    neutron.delete("port", port).expect(204)
+    fleet.world.run_for(2)
+    go_back(site, backup)
+    assert neutron.ids("port") == neutron.ports_of(server_id) == []
+
+
+def test_a_moved_port_outlasts_its_first_site(make_fleet):
+    fleet = make_fleet(sites=4)
+    neutron = Neutron(fleet.tenant)
+    port = neutron.port(neutron.network(site=FIRST))
+    server_id = fleet.tenant.boot(site=NEXT, **on(port))
+    fleet.cut(FIRST)
+    fleet.world.run_for(10)
+    retire(fleet, FIRST)
+    fleet.world.run_for(10)
+    for client in (neutron, Neutron(fleet.admin)):
+        assert_has_it(fleet, client, server_id, port, [NEXT, THIRD])
+    neutron.destroy(server_id)
+    fleet.tenant.boot(site=THIRD, **on(port))
 
 
 def test_no_port_is_sent_to_a_cut_site(fleet, neutron, network):

@@ -44,8 +44,10 @@ def settle(
     """Make the site's ports agree with a new copy of the plan. The old copy had `seen`."""
     share = shares.share_of(tx, project_id)
     for port_id in sorted(seen.keys() - plan.moved.keys()):
-        if trail := tx.get(Trail, port_id):
+        if (trail := tx.get(Trail, port_id)) and trail.project_id == project_id:
             tx.delete(trail)
+            if revived := tx.get(PortRow, port_id):
+                drop(tx, revived)
     for port_id, moved in plan.moved.items():
         if moved == seen.get(port_id):
             continue

@@ -14,14 +14,14 @@ from skerry.compute.attachments.ports.memberships import (
 from skerry.mapper import Transaction, replace
 from skerry.models.plans import ChangedItem, Plan, Use
 from skerry.models.ports import FloatingRow, PortRow
-from skerry.models.servers import Fault, Server
+from skerry.models.servers import Fault, Server, site_number_of
 from skerry.networks import edits, shares
 from skerry.networks.blocks.holding import covers
 
 HOLDERS_AT_ONCE = 50
 
 
-def relabel(tx: Transaction, changed: ChangedItem, plan: Plan) -> bool:
+def relabel(site_number: int, tx: Transaction, changed: ChangedItem, plan: Plan) -> bool:
     """One batch of its holders. False if it has to wait for a server that is being built."""
     key = changed.item_id
     uses = tx.query(Use).where(project_id=changed.project_id, item_id=key)
@@ -30,7 +30,7 @@ def relabel(tx: Transaction, changed: ChangedItem, plan: Plan) -> bool:
     for use in batch:
         row = tx.get(PortRow, use.holder_id)
         server = tx.get(Server, row.server_id if row else use.holder_id)
-        if row and not covers(share, row.port):
+        if row and not (covers(share, row.port) and _can_be_found(site_number, plan, row.id)):
             rows.change_port(tx, row, None)
         elif not is_gone:
             _rename(tx, row or server, key, plan)
@@ -45,6 +45,11 @@ def relabel(tx: Transaction, changed: ChangedItem, plan: Plan) -> bool:
     else:
         tx.put(changed, after=batch[-1].holder_id)
     return True
+
+
+def _can_be_found(site_number: int, plan: Plan, port_id: str) -> bool:
+    """A moved port leaves the plan only once it has been deleted."""
+    return port_id in plan.moved or site_number_of(port_id) == site_number
 
 
 def _rename(tx: Transaction, holder: PortRow | Server | None, key: str, plan: Plan) -> None:

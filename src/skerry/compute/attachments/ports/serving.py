@@ -17,8 +17,11 @@ from skerry.networks.recovery import serve_shares
 def serve_ports(homes: Homes, tokens: Tokens) -> None:
     serve_changes(homes, tokens)
     serve_reads(homes, tokens)
+    number = homes.topology.group(homes.site).number
     holders = Holders(
-        partial(require_all_known, site=homes.site), relabel, partial(settle, homes.site)
+        partial(require_all_known, site=homes.site),
+        partial(relabel, number),
+        partial(settle, homes.site),
     )
     serve_shares(homes, holders.require_all_known)
     Copier(homes, tokens, holders)
