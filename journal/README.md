@@ -91,6 +91,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Keeping guests apart](design/isolation.md)
 - [Tenants' networks](design/tenant-networks.md)
 - [A tenant's network at many sites](design/networks-at-many-sites.md)
+- [A port follows its server](design/ports-that-follow.md)
 - [A site believes one agent for each host](design/host-identity.md)
 - [Placing around dead and failing hosts](design/sick-hosts.md)
 - [Fencing with nobody on site](design/fencing.md)

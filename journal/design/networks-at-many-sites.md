@@ -89,16 +89,9 @@ for longer than the lapse would mend that, but would add a row to every plain de
 
 A cut site used to list a network's ports, as it had them all. It now cannot tell whether another site has made one, so that list gets 503 unless the caller sends `freshness=true`.
 
-## A port does not follow its server
+## Ports that are made first
 
-kubespray makes its ports before it names a zone, so its plan over several zones gets 400. Two ways to mend that were weighed on paper, and neither is built.
-
-| Option | What it lacks |
-|---|---|
-| The port's site lends it, and keeps its address and quota | A restore of that site forgets the loan, and gives the address out again. |
-| The port moves with its address and allowance | Its id names its first site, so the region must record where it went, or that site's restore or retirement gives 404 for a port in use. The region must also pass the address on without ever freeing it. |
-
-The second is the sound one. kubespray makes its floating addresses with no site too, and those cannot move, as each belongs to a site's own network. So it would help only nodes that have none.
+At first a port stayed at the site that made it. [It now follows its server](ports-that-follow.md).
 
 ## A frozen region
 

@@ -168,6 +168,18 @@ def test_a_cut_site_serves_from_its_blocks_and_no_timer_takes_them(fleet, neutro
     assert given(neutron, network) == ALL_OF_SMALL
 
 
+def test_a_cut_site_launches_on_the_unhinted_networks_that_it_already_uses(fleet, neutron):
+    tenant, used, unseen = fleet.tenant.at(FAR), neutron.network(), neutron.network("unseen")
+    neutron.destroy(tenant.boot(4))
+    tenant.boot(site=FAR, **on(used))
+    fleet.world.run_for(20)
+    fleet.cut(FAR)
+    fleet.leader(FAR).kill()
+    fleet.world.run_for(60)
+    tenant.boot(**on(used)), tenant.boot(site=FAR, **on(used))
+    tenant.launch(site=FAR, **on(unseen)).expect(503)
+
+
 def test_a_site_gets_more_addresses_before_a_launch_has_to_wait_for_them(fleet, neutron):
     tenant, network = fleet.tenant.at(FAR), neutron.network()
     neutron.destroy(tenant.boot(4))
