@@ -6,8 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.lab import absence
-from skerry.lab.plan import Plan
+from skerry.lab import absence, launch
 from skerry.node.install.register import Register
 
 PARTS = 24
@@ -23,7 +22,15 @@ def test_every_part_publishes_the_unbuilt_site(make_real_fleet, tmp_path, monkey
         await asyncio.gather(*map(publish, parts))
 
     monkeypatch.setattr(absence, "_publish", publish_from_copies)
-    absence._import_unbuilt_site(lab, Plan.load(lab.folder))
+    absence.import_unbuilt_site(lab)
     for number in range(PARTS):
         with Register(tmp_path / f"part-{number}") as register:
             assert register.group(absence.UNBUILT) and not register.groups(unpublished=True)
+
+
+def test_a_machine_that_only_sends_load_says_that_it_adds_no_unbuilt_site(tmp_path):
+    launch.create(tmp_path / "lab", print, sites=2, hosts=1, machines=("127.0.0.2", "127.0.0.3"))
+    said = []
+    with absence.sites_missing(tmp_path / "lab", False, "site-002", said.append) as cut:
+        assert cut == "site-002"
+    assert absence.UNBUILT in said[0]

@@ -296,6 +296,10 @@ def test_copies_of_one_directory_make_one_fleet_over_several_machines(tmp_path):
         labs[2].down()
         assert eventually(lambda: tenant.show("site-002", first).expect(200))
         assert eventually(lambda: tenant.launch("site-002").expect(202))
+        launch.after_power_loss(labs[2], 2, [])
+        assert all(process.pid for process in labs[2].processes())
+        with pytest.raises(Conflict, match="has not lost power"):
+            launch.after_power_loss(labs[2], 2, [])
     finally:
         for lab in labs:
             lab.down()

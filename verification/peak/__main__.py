@@ -1,19 +1,18 @@
 """The commands in this folder's README."""
 
 import asyncio
-import signal
 import sys
 from pathlib import Path
 
 import click
 import zstandard
 
-from skerry.lab.chaos.guests import GuestsCopy, copying
-from skerry.lab.chaos.history import History
 from skerry.lab.control import Lab
+from verification.peak.attend import attend_machine
 from verification.peak.digest import Digest, digest_history
 from verification.peak.inflict import inflict, load_logs
-from verification.peak.judge import judge, timeline_lines
+from verification.peak.judge import judge
+from verification.peak.tables import refusal_lines, timeline_lines
 
 _lab_option = click.option("--dir", "directory", type=Path, required=True, help="The running lab.")
 _logs_option = click.option("--logs", type=Path, required=True, help="Holds every faults-K.json.")
@@ -44,25 +43,12 @@ def faults(
 @peak.command()
 @_lab_option
 @_out_option
-def guests(directory: Path, out: Path) -> None:
-    """Copy the records of this machine's hypervisors, until SIGTERM."""
-    lab, history = Lab(directory), History(out)
+@_logs_option
+@click.option("--machine", type=int, required=True)
+def attend(directory: Path, out: Path, logs: Path, machine: int) -> None:
+    """Copy this machine's hypervisors' records until SIGTERM. Run it again after a power loss."""
     out.mkdir(parents=True, exist_ok=True)
-    copies = [
-        GuestsCopy(
-            lab.folder.data_dir(agent.name) / "guests.jsonl", history.guests_path(agent.site)
-        )
-        for agent in lab.processes()
-        if agent.role == "agent"
-    ]
-
-    async def copy() -> None:
-        stop = asyncio.Event()
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
-        async with copying(copies):
-            await stop.wait()
-
-    asyncio.run(copy())
+    asyncio.run(attend_machine(Lab(directory), machine, out, logs / f"faults-{machine}.json"))
     for record in out.glob("guests/*.jsonl"):
         (out / f"{record.name}.zst").write_bytes(zstandard.compress(record.read_bytes()))
         record.unlink()
@@ -86,7 +72,7 @@ def judge_all(digests: Path, records: Path, logs: Path, parts: int | None) -> No
     """Judge the whole run. The exit status is 1 if a promise was broken."""
     all_digests, all_logs = list(map(Digest.load, digests.glob("digest-*.zst"))), load_logs(logs)
     verdict = judge(all_digests, all_logs, records, parts or all_logs[0].machines)
-    click.echo("\n".join([*timeline_lines(all_digests, all_logs[0].seconds), str(verdict)]))
+    click.echo("\n".join([*timeline_lines(all_digests), *refusal_lines(all_digests), str(verdict)]))
     sys.exit(0 if verdict.is_clean else 1)
 
 

@@ -19,7 +19,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from skerry.lab.chaos.checks.findings import Findings
-from skerry.lab.chaos.checks.service import ANSWER_WITHIN_S, HEAL_S
+from skerry.lab.chaos.checks.service import ANSWER_WITHIN_S, HEAL_S, Span, Spans
 from skerry.lab.chaos.checks.verdict import PartResult, check_part
 from skerry.lab.chaos.history import Call, Change, History, Launch, Part, Read, Run
 from verification.peak.inflict import Log
@@ -43,12 +43,29 @@ class Write(Struct, array_like=True):
     needs_only_home: bool
 
 
+class Refusal(Struct, array_like=True):
+    """A 429, 503 or 504. Its times are counted from the schedule's start."""
+
+    kind: str
+    status: int
+    sent: float
+    answered: float
+    site: int
+    node: int
+    home: int
+    tenant: int
+    message: str
+
+
 class Digest(Struct):
     run: Run
     results: list[PartResult] = []
     writes: list[Write] = []
     # By the second of sending, counted from the schedule's start.
     timeline: dict[int, dict[str, int]] = {}
+    # Likewise: how long each accepted launch took that entered at a running node of its own site.
+    launch_ms: dict[int, list[int]] = {}
+    refusals: list[Refusal] = []
 
     def save(self, path: Path) -> None:
         path.write_bytes(zstandard.compress(msgspec.json.encode(self, enc_hook=dict)))
@@ -67,6 +84,9 @@ def digest_history(path: Path, logs: list[Log]) -> Digest:
         for one in pool.map(partial(_digest_stored, history, run, logs), run.parts_by_tenants()):
             whole.results += one.results
             whole.writes += one.writes
+            whole.refusals += one.refusals
+            for second, times in one.launch_ms.items():
+                whole.launch_ms.setdefault(second, []).extend(times)
             for second, counts in one.timeline.items():
                 timeline[second].update(counts)
     whole.timeline = dict(timeline)
@@ -82,7 +102,8 @@ def digest_part(run: Run, part: Part, logs: list[Log]) -> Digest:
         knowing_faults(run, logs), Part(part.events, part.rows, watch.tap(part.reads))
     )
     result.findings.merge(watch.findings)
-    return Digest(run, [result], watch.writes, dict(watch.timeline))
+    by_second = dict(watch.timeline), dict(watch.launch_ms)
+    return Digest(run, [result], watch.writes, *by_second, watch.refusals)
 
 
 def knowing_faults(run: Run, logs: list[Log]) -> Run:
@@ -91,9 +112,12 @@ def knowing_faults(run: Run, logs: list[Log]) -> Run:
     outages = [
         replace(outage, began=outage.began - start - SKEW_S, ended=outage.ended - start + SKEW_S)
         for log in logs
-        for outage in log.outages
+        for outage in log.outages + log.power_losses
     ]
-    return replace(run, knows_faults=True, outages=outages, began_wall_s=start)
+    began, ended = (at + (run.began_wall_s - start) for at in run.paced)
+    # The idle CPU of a machine that sends load says nothing about the fleet's, and excuses no 429.
+    known = replace(run, knows_faults=True, outages=outages, idle_percents=[])
+    return replace(known, began_wall_s=start, paced=(began, ended))
 
 
 def _digest_stored(history: History, run: Run, logs: list[Log], parts: list[int]) -> Digest:
@@ -106,7 +130,12 @@ class _Watch:
     def __init__(self, run: Run, logs: list[Log]) -> None:
         self.findings, self.writes = Findings(), list[Write]()
         self.timeline = defaultdict[int, Counter[str]](Counter)
+        self.launch_ms, self.refusals = defaultdict[int, list[int]](list), list[Refusal]()
         self._run, self._start = run, logs[0].start_at
+        out = defaultdict[str, list[Span]](list)
+        for outage in knowing_faults(run, logs).outages:
+            out[outage.name].append((outage.began, outage.ended))
+        self._node_out = [[Spans(out[node]) for node in site.nodes] for site in run.sites]
         numbers = {node: n for n, site in enumerate(run.sites) for node in site.nodes}
         self._deposed = defaultdict[int, list[tuple[float, str]]](list)
         for episode in (episode for log in logs for episode in log.episodes):
@@ -124,8 +153,14 @@ class _Watch:
         call.answered += self._run.began_wall_s - self._start
         counts = self.timeline[int(call.sent // 1)]
         counts[_kind(call)] += 1
-        if call.status in (429, 503, 504) or call.status < 100:
-            counts[str(call.status) if call.status >= 100 else "no answer"] += 1
+        counts["no answer"] += call.status < 100
+        if call.status in (429, 503, 504):
+            counts[str(call.status)] += 1
+            when, where = (call.sent, call.answered), (call.site, call.node, call.home, call.tenant)
+            self.refusals.append(Refusal(_kind(call), call.status, *when, *where, call.message))
+        is_timed = isinstance(call, Launch) and call.is_done and call.site == call.home
+        if is_timed and not self._node_out[call.site][call.node].touch(call):
+            self.launch_ms[int(call.sent // 1)].append(round(1000 * (call.answered - call.sent)))
         counts["over 10 s"] += call.answered - call.sent > ANSWER_WITHIN_S
         if isinstance(call, Read) and call.is_done and not call.server:
             counts["partial"] += bool(call.unavailable)

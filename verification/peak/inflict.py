@@ -32,6 +32,12 @@ class Log(Struct):
     episodes: list[Episode] = []
     skipped: list[str] = []
     failures: list[str] = []
+    # Of each of the machine's processes. Unlike the schedule's faults, these may take a majority.
+    power_losses: list[Outage] = []
+
+    @staticmethod
+    def load(path: Path) -> "Log":
+        return msgspec.json.decode(path.read_bytes(), type=Log)
 
     def save(self, path: Path) -> None:
         # A fault that could not be undone never ends, and JSON has no infinity.
@@ -42,9 +48,11 @@ class Log(Struct):
 async def inflict(directory: Path, machine: int, seed: int, start_at: float, seconds: float) -> Log:
     lab = Lab(directory)
     levers = Levers(lab, time.time)
-    faults = plan_faults(lab.cluster, levers.index_nodes(), seed, seconds)
+    cluster, stay_cut = lab.cluster, lab.cuts
+    cluster["sites"] = [site for site in cluster["sites"] if site["name"] not in stay_cut]
+    faults = plan_faults(cluster, levers.index_nodes(), seed, seconds)
     own = {process.name for process in lab.processes()}
-    machines = len(lab.cluster["settings"]["machines"]) or 1
+    machines = len(cluster["settings"]["machines"]) or 1
     log = Log(machine, machines, start_at, seconds, len(faults), levers.outages)
     async with operate(lab.folder.fleet) as operator:
         share = _Share(levers, operator, own, log)
@@ -58,8 +66,7 @@ async def inflict(directory: Path, machine: int, seed: int, start_at: float, sec
 
 
 def load_logs(folder: Path) -> list[Log]:
-    paths = sorted(folder.glob("faults-*.json"))
-    return [msgspec.json.decode(path.read_bytes(), type=Log) for path in paths]
+    return list(map(Log.load, sorted(folder.glob("faults-*.json"))))
 
 
 class _Share:

@@ -1,7 +1,7 @@
 """Sums the machines' digests, and applies the checks that need all of them at once."""
 
 import io
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,22 +11,22 @@ from msgspec.structs import replace
 
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.hosts import Guest, Guests
+from skerry.lab.chaos.checks.room import Occupancy, check_room
 from skerry.lab.chaos.checks.service import RESUME_WITHIN_S, Spans, check_resumption
 from skerry.lab.chaos.checks.verdict import Verdict
 from skerry.lab.chaos.history import Episode, Run
 from verification.peak.digest import FRESH_AFTER_HEAL, Digest, Write, knowing_faults
 from verification.peak.inflict import Log
 
-STEP_S = 10
-COLUMNS = ("launches", "deletes", "shows", "listings", "partial", "429", "503", "504", "no answer")
-
 
 def judge(digests: list[Digest], logs: list[Log], records: Path, parts: int) -> Verdict:
     """`records` holds a SITE.jsonl.zst for each site. Whatever is missing is a violation."""
     findings, run = Findings(), knowing_faults(digests[0].run, logs)
     results = [result for digest in digests for result in digest.results]
+    occupancy = Occupancy()
     for result in results:
         findings.merge(result.findings)
+        occupancy.merge(result.occupancy)
     run = replace(
         run,
         # Only the sums of guests by project ask for it, and they trust the machines' clocks.
@@ -54,18 +54,8 @@ def judge(digests: list[Digest], logs: list[Log], records: Path, parts: int) -> 
         else:
             findings.violation("hosts", f"there is no record of the hypervisors of {site.name}")
     guests.check_quotas(limits)
+    check_room(run, occupancy, guests.shared_sites, findings)
     return Verdict(run, findings, records)
-
-
-def timeline_lines(digests: list[Digest], seconds: float) -> Iterator[str]:
-    """Calls a second, by when they were sent."""
-    steps = defaultdict[int, Counter[str]](Counter)
-    for digest in digests:
-        for second, counts in digest.timeline.items():
-            steps[second // STEP_S * STEP_S].update(counts)
-    yield "from s" + "".join(f"{column:>11}" for column in COLUMNS)
-    for step in range(0, int(seconds) + 2 * STEP_S, STEP_S):
-        yield f"{step:>6}" + "".join(f"{steps[step][c] / STEP_S:>11,.1f}" for c in COLUMNS)
 
 
 def _episodes(
@@ -112,8 +102,9 @@ def _check_schedule(run: Run, logs: list[Log], findings: Findings) -> None:
         flaws.append(f"there are logs of machines {logged}, and the lab has {logs[0].machines}")
     if not findings.counts[FRESH_AFTER_HEAL]:
         flaws.append("no listing was answered after a heal")
+    scheduled = knowing_faults(run, [replace(log, power_losses=[]) for log in logs]).outages
     for nodes in [site.nodes for site in run.sites] + list(run.regions.values()):
-        spans = [(outage.began, outage.ended) for outage in run.outages if outage.name in nodes]
+        spans = [(outage.began, outage.ended) for outage in scheduled if outage.name in nodes]
         if lost := Spans(spans, len(nodes) // 2 + 1).spans:
             flaws.append(f"the schedule took a majority of {nodes} at {lost}")
     findings.checked["progress"] += len(logs)

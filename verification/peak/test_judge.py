@@ -48,17 +48,19 @@ class Story:
         self.reads = [call(Read, HEALED_S + 11, 200, label="none")]
         self.guests = [guest("running"), guest("absent")]
         self.parts = self.copies = 1
+        self.more = []
 
     def judge(self, folder):
         sites = [
-            Site(name, [f"{name}/node-{n}" for n in range(3)], [Host("host", 4, 4, 4)])
+            Site(name, [f"{name}/node-{n}" for n in range(3)], [Host("host", 4, 16384, 40)])
             for name in ("site-1", "site-2")
         ]
         run = Run(seed=0, began_wall_s=START - EARLY_S, sites=sites, regions={}, parts=1)
         run.knows_faults, run.projects = False, {"project": 0}
+        run.paced = EARLY_S, EARLY_S + 600
         limit = call(Limit, 0, 200, instances=9, cores=2)
         launch = call(Launch, 1, 202, server="vm", home=0, label="vm-0", cores=1)
-        part = Part([limit, launch, self.write], [], self.reads)
+        part = Part([limit, launch, self.write, *self.more], [], self.reads)
         self.log.save(folder / "faults-0.json")
         logs = load_logs(folder)
         digest_part(run, part, logs).save(folder / "digest")
@@ -75,7 +77,20 @@ def test_the_true_story_passes(tmp_path):
     assert findings.checked["resumption"] == 1
 
 
+@pytest.mark.parametrize(("nodes", "broken"), [([0], {"service": 1}), ([0, 2], {})])
+def test_only_a_power_loss_that_takes_a_majority_excuses_a_503(tmp_path, nodes, broken):
+    story, when = Story(), (START + 400, START + 410)
+    story.reads.append(call(Read, 401, 503, home=0))
+    story.log.power_losses = [Outage(f"site-1/node-{n}", "kill", *when) for n in nodes]
+    assert story.judge(tmp_path).broken == broken
+
+
 DOCTORED = {
+    "a 429 as the load begins": ("service", lambda s: s.reads.insert(0, call(Read, 1, 429))),
+    "a 409 with room": (
+        "no room",
+        lambda s: s.more.append(call(Launch, 2, 409, home=0, label="vm-1", cores=1)),
+    ),
     "a 503 with a majority": ("service", lambda s: s.reads.insert(0, call(Read, 21, 503, home=0))),
     "a late answer": ("answers", lambda s: s.reads.append(call(Read, 200, 200, 10.1, label="a"))),
     "slow to resume": ("resumption", lambda s: setattr(s.write, "answered", EARLY_S + 21.1)),

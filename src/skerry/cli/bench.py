@@ -47,6 +47,14 @@ cut_option = click.option(
 @click.option("--warmup", "warmup_s", type=Between(0, 3600), default=20, help="Untimed, first.")
 @click.option("--load", type=Between(0.01, 2000), default=1, help="Times the peak's rates.")
 @click.option("--fullness", type=Between(0.05, 0.95), default=FULLNESS, help="Of the cores.")
+@click.option("--tenants", type=IntRange(20, 400_000), help="In place of 50 for every 3 sites.")
+@click.option(
+    "--set-up-seconds",
+    "set_up_s",
+    type=Between(0, 86400),
+    default=0,
+    help="Spread the making of tenants over this long, and then that of their VMs.",
+)
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
 @keys_option
@@ -91,6 +99,8 @@ def bench(
         raise click.UsageError("Give each --kind once. The stated load runs alone.")
     if plan.tools and STATED not in plan.kinds:
         raise click.UsageError("--tools goes only with the stated load.")
+    if plan.tenants and STATED not in plan.kinds:
+        raise click.UsageError("--tenants goes only with the stated load.")
     if combine != bool(files):
         raise click.UsageError("--combine and files go together.")
     if plan.part >= plan.parts or (plan.parts > 1 and None in (seed, plan.start_at)):

@@ -39,7 +39,10 @@ def sites_missing(
     plan = Plan.load(lab.folder)
     if cut_by_hand is not None and (cut_by_hand not in sites or len(sites) == 1):
         raise Invalid(f"--cut takes one of several sites, which are {sites[0]} to {sites[-1]}.")
-    _import_unbuilt_site(lab, plan)
+    if plan.settings.machines and plan.relays and not lab.is_running:
+        say(f"This machine has no relay to publish {UNBUILT} through, so that site is not added.")
+    else:
+        import_unbuilt_site(lab)
     if cut_by_hand is not None:
         lab.folder.spare_site.write_text(cut_by_hand)
         yield cut_by_hand
@@ -60,8 +63,9 @@ def sites_missing(
             lab.heal(spare)
 
 
-def _import_unbuilt_site(lab: Lab, plan: Plan) -> None:
+def import_unbuilt_site(lab: Lab) -> None:
     """It lies beside the first site, at addresses of the lab's own on which nothing listens."""
+    plan = Plan.load(lab.folder)
     beside, block = plan.sites[0], plan.block
     place = f"{UNBUILT},{beside.region},{beside.position[0]},{beside.position[1]}"
     rows = ["site,region,x_ms,y_ms,kind,name,address"]

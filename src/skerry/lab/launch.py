@@ -25,6 +25,7 @@ from skerry.node.config import AgentConfig, Api, NodeConfig, load_config, parse_
 from skerry.node.install.inventory import Inventory
 from skerry.node.install.register import Register
 from skerry.node.private_files import make_private_directory
+from skerry.node.process import boot_memory_path
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
 
 # Small enough that the first of a batch are not yet giving up on the last.
@@ -90,6 +91,24 @@ def up(
                 lab.down()
             raise
     return lab
+
+
+def after_power_loss(lab: Lab, machine: int, cut: list[str]) -> None:
+    """Starts that machine's processes with no boot marks, and with those sites still cut.
+
+    Returns when they listen. A replica may still be recovering.
+    """
+    folder, plan = lab.folder, Plan.load(lab.folder)
+    with _alone(folder):
+        if lab.is_running:
+            raise Conflict(f"The lab in {folder.path} is running, so it has not lost power.")
+        for node in (p for p in plan.on_machine(machine) if p.role != "agent"):
+            config = load_config(folder.config(node.name), NodeConfig)
+            boot_memory_path(config).unlink(missing_ok=True)
+        _start_supervisor(lab, machine, 0)
+        _prepare_restart(lab, plan, plan.settings)
+        save_wan(folder, replace(plan.wan(), cut=cut))
+        _start_new_processes(lab, lambda _: None, _barred(folder, plan))
 
 
 def grow(

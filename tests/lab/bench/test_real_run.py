@@ -34,3 +34,11 @@ def test_the_tools_load_looks_up_logs_in_and_makes_ports(make_real_fleet):
     figures = run_bench(make_real_fleet().lab.folder.path, plan, lambda _: None).figures
     assert figures.wrong_examples == []
     assert all(map(figures.size, ("look-up", "login", "new port", DEPLOYMENT)))
+
+
+@pytest.mark.slow
+def test_a_set_up_of_more_tenants_takes_the_time_that_it_is_given(make_real_fleet):
+    plan, said = Plan(1, 1, 0, fullness=0.05, tenants=60, set_up_s=4, whole=True, keep=True), []
+    result = run_bench(make_real_fleet().lab.folder.path, plan, said.append)
+    assert "Creating tenants (60)" in said and not result.wrong
+    assert min(result.step_seconds["create_tenants"], result.step_seconds["fill"]) > 3.9

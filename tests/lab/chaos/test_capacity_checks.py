@@ -134,6 +134,17 @@ def test_no_line_of_a_hypervisors_record_is_lost_when_it_is_compacted(tmp_path):
     assert copy.read_text() == "one\ntwo\nthree\n"
 
 
+def test_a_new_copier_repeats_no_line_and_leaves_none_out(tmp_path):
+    record, copy = tmp_path / "record", tmp_path / "copy"
+    record.write_text("two\nthree\nfour\n")
+    copy.write_text("one\ntwo\nthree\n")
+    follower = GuestsCopy(record, copy)
+    follower.carry_on()
+    follower.catch_up()
+    follower.close()
+    assert copy.read_text() == "one\ntwo\nthree\nfour\n"
+
+
 @pytest.mark.parametrize(("instances", "cores"), [(10, 24), (4, 8), (5, 5), (100, 317)])
 def test_a_refill_asks_for_the_whole_quota(instances, cores):
     sizes = sizes_that_fill(instances, cores)

@@ -14,7 +14,7 @@ from skerry.lab.bench.alarm import Alarm
 from skerry.lab.bench.books import NEVER, Books, Vm
 from skerry.lab.bench.calls import FOLLOW_FOR_S, LARGE_PAGE, PAGE, Calls, now
 from skerry.lab.bench.figures import Figures
-from skerry.lab.bench.fleet import SERVERS, Fleet, for_each
+from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, for_each_over
 from skerry.lab.bench.headlines import keep_apart
 from skerry.lab.bench.running import Running
 from skerry.lab.bench.traces import LONE, Amount, Life
@@ -25,6 +25,8 @@ from skerry.runtime.errors import Unavailable
 STATUS_CALLS, LISTINGS = 7.0, 1.0
 LARGE_PAGE_SHARE, POLL_SHARE = 0.01, 0.05
 FILL_ATTEMPTS = 12
+# Making a tenant takes about two seconds of round trips.
+MOST_TENANTS_A_LANE = 50
 # A burst's connections are opened this long before it. One process's handshakes would otherwise
 # queue behind each other for 30 ms, and be timed as the fleet's.
 CONNECT_AHEAD_S = 1.0
@@ -60,7 +62,7 @@ class Driver:
         self.advance: Callable[[], None] = lambda: None
         self.calls = Calls(fleet, workload, self._random, missing_sites)
 
-    async def create_tenants(self) -> None:
+    async def create_tenants(self, least_s: float = 0.0) -> None:
         async def create(tenant: Tenant) -> None:
             where = self._fleet, self._access, tenant.sites[0]
             project_id, token = await open_project(*where, f"{self._workload.kind}-{tenant.number}")
@@ -69,9 +71,10 @@ class Driver:
             self._books[tenant.number] = Books(tenant, project_id, token, sends_keys)
             self.advance()
 
-        await for_each(self._tenants, create, self._lanes)
+        lanes = max(self._lanes, len(self._tenants) // MOST_TENANTS_A_LANE)
+        await for_each_over(least_s, self._tenants, create, lanes)
 
-    async def fill(self) -> None:
+    async def fill(self, least_s: float = 0.0) -> None:
         async def launch(wanted: tuple[Books, Life]) -> None:
             books, (_, dies_s, site, cores, ram_mb, _) = wanted
             size, fields = Amount(1, cores, ram_mb), self._more_fields(books)
@@ -89,7 +92,7 @@ class Driver:
 
         base = [(books, vm) for books in self._books.values() for vm in books.tenant.prefill()]
         self._random.shuffle(base)
-        await for_each(base, launch, self._lanes)
+        await for_each_over(least_s, base, launch, self._lanes)
         gc.collect()
         gc.freeze()
 

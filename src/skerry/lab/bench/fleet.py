@@ -4,7 +4,7 @@ import asyncio
 import math
 import ssl
 import time
-from collections.abc import Awaitable, Callable, Container, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from random import Random
@@ -168,3 +168,17 @@ async def for_each(items: Iterable[T], work: Callable[[T], Awaitable[None]], at_
             await work(item)
 
     await asyncio.gather(*(lane() for _ in range(at_once)))
+
+
+async def for_each_over(
+    least_s: float, items: Sequence[T], work: Callable[[T], Awaitable[None]], at_once: int
+) -> None:
+    """No item begins before its even share of `least_s` has passed."""
+    began = time.monotonic()
+
+    async def in_turn(number: int) -> None:
+        if (early_s := began + least_s * number / len(items) - time.monotonic()) > 0:
+            await asyncio.sleep(early_s)
+        await work(items[number])
+
+    await for_each(range(len(items)), in_turn, at_once)

@@ -46,6 +46,10 @@ class Plan:
     warmup_s: float = 20.0
     load: float = 1.0
     fullness: float = FULLNESS
+    # Of the stated load, if they are not to follow from the number of sites.
+    tenants: int | None = None
+    # Making the tenants takes at least this long, and so does the fill.
+    set_up_s: float = 0.0
     reads: bool = True
     # Of the short-lived VMs, those that are polled until ACTIVE and until they are gone.
     follow: float = 1.0
@@ -102,10 +106,10 @@ def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> R
     )
     step_seconds = {}
 
-    def step(name: str, label: str, total: int) -> None:
+    def step(name: str, label: str, total: int, *arguments: float) -> None:
         say(f"{label} ({total:,})")
         started, tell = time.monotonic(), _now_and_then(say)
-        shares.do(name, lambda done: tell(f"  {done:,} of {total:,}"))
+        shares.do(name, lambda done: tell(f"  {done:,} of {total:,}"), *arguments)
         step_seconds[name] = time.monotonic() - started
 
     try:
@@ -113,8 +117,8 @@ def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> R
         full = full[plan.part :: plan.parts]
         say(f"Filling a few hosts ({len(full):,})")
         ballast_token = uvloop.run(fill_hosts(directory, access, full))
-        step("create_tenants", "Creating tenants", len(tenants))
-        step("fill", "Launching the long-lived VMs", base_vms)
+        step("create_tenants", "Creating tenants", len(tenants), plan.set_up_s)
+        step("fill", "Launching the long-lived VMs", base_vms, plan.set_up_s)
         rate = sum(workload.launches_per_s for workload in workloads)
         say(f"Holding {rate:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
         figures = Figures()
@@ -135,7 +139,9 @@ def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> R
 
 def _workloads(fleet: Fleet, plan: Plan) -> list[Workload]:
     if STATED in plan.kinds:
-        return [plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness)]
+        return [
+            plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness, plan.tenants)
+        ]
     positions, seconds = [site["position"] for site in fleet.sites], plan.warmup_s + plan.seconds
     traced = [trace_workload(kind, plan.seed, positions, seconds, plan.load) for kind in plan.kinds]
     check_room(fleet.sites, traced, seconds)

@@ -29,7 +29,7 @@ Wiring = dict[str, Any]
 
 
 class ToolsDriver(Driver):
-    async def create_tenants(self) -> None:
+    async def create_tenants(self, least_s: float = 0.0) -> None:
         async def furnish(books: Books) -> None:
             async def make(kind: str, **fields: object) -> str:
                 path, site = f"{NETWORK}/{kind.replace('_', '-')}s", books.tenant.sites[0]
@@ -47,7 +47,7 @@ class ToolsDriver(Driver):
         self._owned: dict[Books, tuple[str, str]] = {}
         self._deployments: dict[float, asyncio.Task[list[Wiring]]] = {}
         self._ports: dict[str, tuple[Books, int]] = {}
-        await super().create_tenants()
+        await super().create_tenants(least_s)
         await for_each(self._books.values(), furnish, self._lanes)
 
     async def clean_up(self) -> None:

@@ -162,7 +162,11 @@ def draw_cores(random: Random) -> int:
 
 
 def plan_workload(
-    site_cores: Sequence[int], seed: int, load: float = 1.0, fullness: float = FULLNESS
+    site_cores: Sequence[int],
+    seed: int,
+    load: float = 1.0,
+    fullness: float = FULLNESS,
+    tenant_count: int | None = None,
 ) -> Workload:
     """`load` multiplies the peak's rates per site; `site_cores` is each site's capacity."""
     random = Random(seed)
@@ -174,7 +178,7 @@ def plan_workload(
     life_s = min(MEAN_LIFE_S, *(v / 2 / (rate * h) for v, h in zip(site_vms, heat, strict=True)))
     base_vms = [vms - rate * share * life_s for vms, share in zip(site_vms, heat, strict=True)]
 
-    shares = zipf(max(TIGHT_EVERY, round(count * TENANTS_PER_SITE)), 1.0)
+    shares = zipf(tenant_count or max(TIGHT_EVERY, round(count * TENANTS_PER_SITE)), 1.0)
     used = [_choose_sites(heat, share * sum(site_vms), random) for share in shares]
     launch_weights = _balance(used, shares, heat)
     base_weights = _balance(used, shares, [vms / sum(base_vms) for vms in base_vms])

@@ -30,6 +30,13 @@ class GuestsCopy:
             self._source = self._record.open("rb")
             self._copy_whole_lines(self._source)
 
+    def carry_on(self) -> None:
+        """Takes over from a copier that has died. Call it before the agent starts again."""
+        if self._copy.exists() and (copied := self._copy.read_bytes().splitlines(keepends=True)):
+            self._source = self._record.open("rb")
+            before, last, _ = self._source.read().rpartition(copied[-1])
+            self._source.seek(len(before + last))
+
     def close(self) -> None:
         if self._source:
             self._source.close()
