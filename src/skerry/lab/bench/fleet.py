@@ -177,7 +177,7 @@ async def for_each_over(
     began = time.monotonic()
 
     async def in_turn(number: int) -> None:
-        if (early_s := began + least_s * number / len(items) - time.monotonic()) > 0:
+        if (early_s := began + least_s * (number + 1) / len(items) - time.monotonic()) > 0:
             await asyncio.sleep(early_s)
         await work(items[number])
 
