@@ -78,3 +78,16 @@ a tenth of its core for every route, and with charges turned off it does not.
 The flood of a site's report failed in one order of the tests. Half of its calls entered at another site, which had room to spare, and the
 node that served them queued only the kinds of call that it may shed. It now queues any call from another group for a project that it
 paces. The test had hidden this, as it watched only leaders and its floods shared a fleet. Each flood now has its own, and every node is watched.
+
+## Requests that had begun before the pacing
+
+The same test still failed now and then, as Python's own caches change a run's count of calls. On ten other seeds, the nine dearest routes left
+less than a tenth of the core in 6 floods of 90, and their median share was 0.81. All nine change the directory. A flood's first requests were
+admitted together, queued for their one record, and then ran unpaced for up to 1.7 s.
+
+| Option | Floods over 0.9 | Verdict |
+|---|---|---|
+| Let a gap shrink by at most a quarter for each request | 10 of 90 | My first guess was that a lull let in a burst. Mostly, nothing new had begun. |
+| **An edit that has queued for its record waits for its project's gap, or 0.1 s** | 1 of 90 | The median is 0.69. The one left was a change of network limits, which did not queue. |
+| Also wait before each confirmation | 3 of 90, on three network routes and 30 seeds | It was 2 of 90 without. |
+| **Changes of one project's network limits queue too** | 0 of those 90 | The highest is 0.85. |

@@ -5,8 +5,8 @@ still the version. `home.py` explains how a unique name is claimed and challenge
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
@@ -124,22 +124,33 @@ class Editor:
         await confirm(partial(_is_same, stored))
         return stored
 
-    async def _edit_in_turn(
-        self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
-    ) -> R | None:
-        """This process's edits of one record take turns, so that only other processes' can race.
-
-        A loser is sent the new version, and so is back a round trip before the winner's next edit.
-        """
+    @asynccontextmanager
+    async def turn(self, kind: type[R], key: Key) -> AsyncIterator[float]:
+        """This process changes a record for one request at a time. Gives the last time to begin."""
         runtime = self._homes.runtime
         begin_by = deadline_within(runtime.clock) - LAST_ATTEMPT_S
         turn = self._turns.setdefault(Address(kind.schema.name, key), asyncio.Lock())
+        must_queue = turn.locked()
         try:
             async with asyncio.timeout(begin_by - runtime.clock.monotonic()):
                 await turn.acquire()
         except TimeoutError:
             raise _contended(kind) from None
         try:
+            if must_queue:
+                await runtime.charges.give_way()
+            yield begin_by
+        finally:
+            turn.release()
+
+    async def _edit_in_turn(
+        self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
+    ) -> R | None:
+        """Only other processes' edits can race with it.
+
+        A loser is sent the new version, and so is back a round trip before the winner's next edit.
+        """
+        async with self.turn(kind, key) as begin_by:
             before, version = await self.fetch(kind, key)
             while True:
                 try:
@@ -149,11 +160,9 @@ class Editor:
                     if "stale" not in conflict.details:
                         raise
                     found = conflict.details.get("found")
-                if runtime.clock.monotonic() > begin_by:
+                if self._homes.runtime.clock.monotonic() > begin_by:
                     raise _contended(kind)
                 before, version = _read(kind, *found) if found else await self.fetch(kind, key)
-        finally:
-            turn.release()
 
     async def fetch(self, kind: type[R], key: Key) -> tuple[R | None, int]:
         address = Address(kind.schema.name, key)

@@ -131,7 +131,8 @@ class Networks:
 
     async def set_limits(self, caller: Caller, project_id: str, limits: Limits) -> Plan:
         """It returns only once no site can pass them."""
-        plan = await self.change(caller, project_id, Edit(limits=limits))
+        async with self._editor.turn(NetworkNames, (project_id,)):
+            plan = await self.change(caller, project_id, Edit(limits=limits))
         for kind in (kind for kind in ALLOWED_KINDS if kind in limits):
             try:
                 joins = await self.joins(caller, project_id)

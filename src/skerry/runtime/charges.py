@@ -30,6 +30,8 @@ LEAST_SHARE, FAIR_SHARE = 0.1, 0.4
 COMPANY_S, MAX_SEEN = 2.0, 256
 # A paced project may catch up by this much, since timers ring late.
 SLACK_S = 0.002
+# A request that has begun has a deadline, and others may be queued behind it.
+LONGEST_GIVING_WAY_S = 0.1
 # Its pacing ends once none of its requests has had to wait for this long.
 RELEASE_AFTER_S = 1.0
 # For this long after a change of leader, a full core is what the election held up, and no flood.
@@ -111,6 +113,11 @@ class Charges:
         pace.began_at = max(pace.began_at + pace.gap_s, now - SLACK_S)
         pace.begun += 1
         return 0.0
+
+    async def give_way(self) -> None:
+        """For a request that has queued since it began, as its project may be paced by now."""
+        if (running := ticket.get()) and (pace := self.paced.get(running.project_id)):
+            await asyncio.sleep(min(pace.gap_s, LONGEST_GIVING_WAY_S))
 
     def _review(self, now: float) -> None:
         if (span_s := now - self._reviewed_at) < REVIEW_EVERY_S:
