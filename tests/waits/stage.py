@@ -6,17 +6,16 @@ time and with the right result, it waited for nobody else. Each trial runs in a 
 """
 
 import math
-import os
-import pickle
 import random
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import product
 
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.layout import member
+from simulation.forks import Died, in_forks
 from simulation.world import World
 from simulation.world.network import LAN_DELAY_S, SimulatedNetwork
 from skerry.directory.membership import Memberships
@@ -104,22 +103,22 @@ class Stage:
     def round_trips(
         self, prepare: Callable[["Stage"], Trial], waits_for: list[str], most: int
     ) -> int | str:
-        """How many it made with only those to wait for, or why it did not end within `most`."""
+        """How many it made with only those to wait for, or why it did not end within `most`.
+
+        This spoils the fleet, so call it in a fork.
+        """
 
         def is_of_one_region(choice: tuple[list[str], ...]) -> bool:
             named = zip(waits_for, choice, strict=True)
             return len({names[0] for who, names in named if who in ("keepers", "trustees")}) < 2
 
-        def count() -> int | str:
-            trial = prepare(self)
-            every = product(*(self._choices(who, trial) for who in waits_for))
-            *choices, last = filter(is_of_one_region, every)
-            for choice in choices:
-                if isinstance(outcome := _in_a_fork(partial(self._run, trial, choice, most)), int):
-                    return outcome
-            return self._run(trial, last, most)
-
-        return _in_a_fork(count)
+        trial = prepare(self)
+        every = product(*(self._choices(who, trial) for who in waits_for))
+        *runs, last = (partial(self._run, trial, c, most) for c in every if is_of_one_region(c))
+        for _, outcome in outcomes_in_forks(runs, jobs=1):
+            if isinstance(outcome, int):
+                return outcome
+        return last()
 
     def _choices(self, who: str, trial: Trial) -> Iterator[list[str]]:
         """The groups or nodes that a word of the table stands for. Any one choice must do."""
@@ -162,19 +161,15 @@ class Stage:
         return work.fault() or count
 
 
-def _in_a_fork(work: Callable[[], int | str]) -> int | str:
-    reading, writing = os.pipe()
-    if (pid := os.fork()) == 0:
-        try:
-            try:
-                outcome = work()
-            except Exception:
-                outcome = traceback.format_exc(-3)
-            os.write(writing, pickle.dumps(outcome))
-        finally:
-            os._exit(0)
-    os.close(writing)
-    with open(reading, "rb") as pipe:
-        outcome = pickle.load(pipe)
-    os.waitpid(pid, 0)
-    return outcome
+def outcomes_in_forks(
+    works: Iterable[Callable[[], int | str]], jobs: int
+) -> Iterator[tuple[Callable[[], int | str], int | str]]:
+    for work, outcome in in_forks(_outcome_of, works, jobs):
+        yield work, str(outcome) if isinstance(outcome, Died) else outcome
+
+
+def _outcome_of(work: Callable[[], int | str]) -> int | str:
+    try:
+        return work()
+    except Exception:
+        return traceback.format_exc(-3)

@@ -1,7 +1,9 @@
 """No request and no background job waits for more than table.toml allows."""
 
 import gc
+import os
 import tomllib
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -11,8 +13,9 @@ from tests.api.route_table import CASES
 from tests.api.things import SITE
 from tests.waits.jobs import JOBS, shorten_timers
 from tests.waits.requests import SITUATIONS, name_of, routes
-from tests.waits.stage import Stage
+from tests.waits.stage import Stage, outcomes_in_forks
 
+MOST_FORKS = 4
 RULES = tomllib.loads(Path(__file__).with_name("table.toml").read_text())
 # What Skerry does not offer is refused on the spot, unless the table says otherwise.
 UNOFFERED = {name_of(case) for case in CASES if case.status == 501}
@@ -32,7 +35,7 @@ def test_the_table_has_every_route_and_job_once():
 def breaches(stage, is_cut):
     at = routes(stage)
     stage.settle()
-    others = SITUATIONS | JOBS
+    others, labels = SITUATIONS | JOBS, {}
     gc.freeze()  # A fork's collector would copy every page.
     for row, name in ROWS.items():
         rule = RULES[name]
@@ -43,8 +46,10 @@ def breaches(stage, is_cut):
         if row in at and rule["waits_for"] == ["home"]:
             trials.append((at[row](SITE), [], 0))
         for trial in trials:
-            if isinstance(outcome := stage.round_trips(*trial), str):
-                yield f"{row}, with {trial[1] or 'nobody'} to wait for: {outcome}"
+            labels[partial(stage.round_trips, *trial)] = f"{row}, with {trial[1] or 'nobody'}"
+    for work, outcome in outcomes_in_forks(labels, min(MOST_FORKS, len(os.sched_getaffinity(0)))):
+        if isinstance(outcome, str):
+            yield f"{labels[work]} to wait for: {outcome}"
 
 
 @pytest.mark.slow
