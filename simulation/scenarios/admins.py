@@ -91,9 +91,11 @@ class Admins:
         admin = self._load.somewhere(self._admin)
         self.send_limits(self._chance.choice(self._project_ids), admin)
 
-    def send_limits(self, project_id: str, admin: Client | None = None) -> Pending[Reply]:
+    def send_limits(
+        self, project_id: str, admin: Client | None = None, **chosen: int
+    ) -> Pending[Reply]:
         admin = admin or self._load.somewhere(self._admin)
-        limits = _random_limits(self._chance, self._scale)
+        limits = _random_limits(self._chance, self._scale) | chosen
         pending = admin.begin_set_limits(project_id, **limits)
         check = partial(self._check_refusal, project_id, limits)
         return self._follow_setting(admin, project_id, limits, pending, (200, 404, 409), check)

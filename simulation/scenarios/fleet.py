@@ -37,6 +37,7 @@ from simulation.scenarios.load import Load
 from simulation.scenarios.repairs import Repairs
 from simulation.scenarios.seekers import Seekers
 from simulation.scenarios.tenants import Tenants
+from simulation.scenarios.traps import Traps
 from simulation.scenarios.workers import WorkerFaults
 from simulation.world import Process, World
 from skerry.agent.fake import Faults
@@ -161,7 +162,7 @@ class FleetScenario:
         self.repairs = repairs = Repairs(
             fleet, desk, targets, records, logged_in, self._watch, tenants.scatter_spare_groups
         )
-        storm = self._storm(list(targets.values()), repairs)
+        storm = self._storm(list(targets.values()), repairs, Traps(load, tenants, admins))
         storm.rage()
         worker_faults = WorkerFaults(fleet, storm, may_end_connections=self.style != "wan")
         world.run_for(STORM_S * self.pace)
@@ -177,6 +178,7 @@ class FleetScenario:
         world.run_for(STRAGGLERS_S)
 
         audit.eventually("every repair ends", lambda: repairs.under_way)
+        seekers.poll_once_more()
         audit.eventually("every request is answered", lambda: load.waiting)
         audit.check_settling(effects)
         audit.eventually("directories catch up", admins.stale_directories)
@@ -237,7 +239,7 @@ class FleetScenario:
                     surviving[reserve_key(project_id, site)] = amounts(reserve)
         return surviving
 
-    def _storm(self, targets: list[Target], repairs: Repairs) -> Storm:
+    def _storm(self, targets: list[Target], repairs: Repairs, traps: Traps) -> Storm:
         own = {
             "cut_site": self._cut_site,
             "cut_sites_apart": self._cut_sites_apart,
@@ -248,7 +250,8 @@ class FleetScenario:
         if self.style == "wan":
             kinds, favoured = own | {"lose_one_node": self._lose_one_node}, tuple(own)
         else:
-            kinds, favoured = own | KINDS | {"repair": repairs.strike}, (*own, *["repair"] * 3)
+            kinds = own | KINDS | traps.kinds | {"repair": repairs.strike}
+            favoured = (*own, *traps.kinds, *["repair"] * 3)
         return Storm(self.world, targets, kinds, MEAN_FAULT_GAP_S, self.pace, favoured)
 
     def _flood(self, tenants: Tenants) -> None:

@@ -162,7 +162,10 @@ class GuestsScenario:
             self._world.try_until(lambda: self._hypervisor.guest(host, server_id) != guest, 3)
         self._switch(host)
         if chance.random() < 0.25:
-            return host, "wiped", self._wipe()
+            self._wipe()
+            if returns_at_once := chance.random() < 0.7:
+                self._switch(host)
+            return host, "wiped", returns_at_once
         self._fence()
         if chance.random() < 0.4:
             return host, "fenced", self._spend_elsewhere()

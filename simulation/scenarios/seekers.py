@@ -68,8 +68,13 @@ class Seekers:
         pending = client.begin("GET", f"{COMPUTE}/servers?{query}")
         load.follow(f"seek {query}", client, pending, (200,), judge)
 
-    def _poll(self) -> None:
-        load, chain = self._load, self._load.chance.choice(self._chains)
+    def poll_once_more(self) -> None:
+        """Whatever the storm kept from the pollers is due once it is over."""
+        for chain in self._chains:
+            self._poll(chain)
+
+    def _poll(self, chain: _Chain | None = None) -> None:
+        load, chain = self._load, chain or self._load.chance.choice(self._chains)
         client = load.somewhere(chain.client)
         node = load.fleet.endpoint(client.endpoint)
         if node.program is None:

@@ -1,6 +1,7 @@
 """Tenants who take servers through their whole life, from any endpoint."""
 
 from collections import Counter, defaultdict
+from functools import partial
 
 from simulation.checks import Violation
 from simulation.checks.answers import UNKNOWN_OUTCOME, Effects, Reads
@@ -52,7 +53,7 @@ class Tenants:
         self._large_share = LARGE_SHARE * is_bulky
         self._load, self._fleet, self._chance = load, load.fleet, load.chance
         self._records, self._effects, self._reads = records, effects, reads
-        self._clients = {client.project_id: client for client in clients}
+        self.clients = {client.project_id: client for client in clients}
         pinned = PINNED_SPECS if load.world.random_for("pins").random() < PINNED_SHARE else {}
         admin = load.fleet.admin
         self._pinned = {n: add_flavor(admin, f"pinned{n}", n, specs) for n, specs in pinned.items()}
@@ -82,6 +83,10 @@ class Tenants:
         for owner, group in self._spare_groups:
             site = self._chance.choice(self._fleet.sites)
             self._send_launch(self._load.somewhere(owner, site), site, 1, 1, 1, group, False)
+
+    def launch_beside(self, server: Server) -> None:
+        owner = self._load.somewhere(self.clients[server.project_id], server.site)
+        self._send_launch(owner, server.site, 1, 1, 1, None, False)
 
     def _launch(self) -> None:
         chance, tenant = self._chance, self._any_tenant()
@@ -152,7 +157,7 @@ class Tenants:
         send(tenant, 1)
 
     def _delete(self) -> None:
-        if server := self._any_server():
+        if server := self.any_server():
             client, is_local = self._owner(server)
 
             def judge(began: float, reply: Reply) -> None:
@@ -166,7 +171,7 @@ class Tenants:
             self._load.follow(f"delete {server.id}", client, pending, statuses, judge, is_local)
 
     def _act(self) -> None:
-        if not (server := self._any_server()):
+        if not (server := self.any_server()):
             return
         chance, host = self._chance, self._records.hosts.get(server.host or "")
         fitting = ("evacuate",) if host and host.fenced else ACTIONS_BY_STATUS.get(server.status)
@@ -200,10 +205,10 @@ class Tenants:
         )
 
     def _rename(self) -> None:
-        if server := self._any_server():
-            self._rename_through(server, *self._owner(server))
+        if server := self.any_server():
+            self.rename_through(server, *self._owner(server))
 
-    def _rename_through(self, server: Server, client: Client, is_local: bool) -> None:
+    def rename_through(self, server: Server, client: Client, is_local: bool = False) -> None:
         name = self._load.unique("name-")
         self._load.follow(
             f"rename {server.id} {name}",
@@ -218,19 +223,18 @@ class Tenants:
         """An owner who hears 504 turns to the server's own site, which the call may yet reach."""
         self._effects.change_answered(token, server.site, began, reply)
         if reply.status == UNKNOWN_OUTCOME and self._load.is_running:
-            at_home = self._load.somewhere(self._clients[server.project_id], server.site)
+            at_home = self._load.somewhere(self.clients[server.project_id], server.site)
             self._load.tally["changes after a 504"] += 1
-            self._rename_through(server, at_home, is_local=True)
+            self.rename_through(server, at_home, is_local=True)
 
     def _show(self) -> None:
-        if server := self._any_server():
-            client, is_local = self._owner(server)
+        if server := self.any_server():
+            self.show_through(server, *self._owner(server))
 
-            def judge(began: float, reply: Reply) -> None:
-                self._reads.show(server.id, began, reply)
-
-            pending = client.begin("GET", f"{COMPUTE}/servers/{server.id}?freshness=true")
-            self._load.follow(f"show {server.id}", client, pending, (200, 404), judge, is_local)
+    def show_through(self, server: Server, client: Client, is_local: bool = False) -> None:
+        judge = partial(self._reads.show, server.id)
+        pending = client.begin("GET", f"{COMPUTE}/servers/{server.id}?freshness=true")
+        self._load.follow(f"show {server.id}", client, pending, (200, 404), judge, is_local)
 
     def _list(self, client: Client | None = None) -> None:
         load, client = self._load, client or self._any_tenant()
@@ -278,21 +282,21 @@ class Tenants:
         ask(f"freshness=true&limit={PAGE_ROWS}")
 
     def _any_tenant(self) -> Client:
-        return self._load.somewhere(self._chance.choice(list(self._clients.values())))
+        return self._load.somewhere(self._chance.choice(list(self.clients.values())))
 
-    def _any_server(self) -> Server | None:
+    def any_server(self) -> Server | None:
         """Mostly one that exists, and sometimes one that did."""
         records = self._records
         ids = list(records.living if self._chance.random() < 0.9 else records.servers)
         if not ids:
             return None
         server = next(filter(None, reversed(records.servers[self._chance.choice(ids)].since(0))))
-        return server if server.project_id in self._clients else None
+        return server if server.project_id in self.clients else None
 
     def _owner(self, server: Server) -> tuple[Client, bool]:
         """Its owner at some endpoint, and whether that is at the server's own site."""
         site = self._chance.choice((None, server.site))
-        client = self._load.somewhere(self._clients[server.project_id], site)
+        client = self._load.somewhere(self.clients[server.project_id], site)
         return client, self._load.site_of(client) == server.site
 
 
