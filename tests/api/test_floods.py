@@ -115,6 +115,17 @@ def test_a_flood_of_a_public_route_leaves_room_wherever_the_samples_fall():
             assert flood(fleet, case)[0] < MOST_SHARE
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "route", ["PATCH /identity/v3/users/{spare_user}", "PUT /network/v2.0/quotas/{spare_project}"]
+)
+def test_changes_that_queued_before_their_project_was_paced_leave_room_too(route):
+    case = next(case for case in CASES if str(case) == route)
+    for seed in range(2, 12):
+        with counted_fleet(seed) as fleet:
+            assert flood(fleet, case)[0] < MOST_SHARE
+
+
 def test_a_far_node_paces_a_flood_that_its_entry_site_has_room_for(fleet):
     case = next(case for case in CASES if case.path == f"/fleet/v1/groups/{SITE}")
     del fleet.watched["site-002"]  # Alone there, the project may have nearly all of the core.
