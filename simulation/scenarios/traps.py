@@ -6,6 +6,10 @@ from simulation.faults import Storm
 from simulation.scenarios.admins import Admins
 from simulation.scenarios.load import Load
 from simulation.scenarios.tenants import Tenants
+from simulation.world import Process
+
+# Longer than a client waits.
+HELD_S = 9.5
 
 
 class Traps:
@@ -30,21 +34,25 @@ class Traps:
     def _strand_rights(self, storm: Storm) -> None:
         """A limit falls while a site with rights hears no other, and that site then launches."""
         if server := self._tenants.any_server():
-            self._deafen(storm, server.site, 3.0)
+            self._deafen(storm, self._fleet.nodes(server.site), 3.0)
             self._admins.send_limits(server.project_id, instances=1)
             for after_s in (1.0, 2.0, 2.5):
                 self._after(after_s, self._tenants.launch_beside, server)
 
     def _hold_a_change(self, storm: Storm) -> None:
-        """A change is on its way to a server's site until its client has given up on it."""
+        """A change waits at a frozen node of the server's site until its client has given up."""
         if server := self._tenants.any_server():
-            self._deafen(storm, server.site, 9.5)
+            nodes = self._fleet.nodes(server.site)
+            frozen, *others = storm.chance.sample(nodes, len(nodes))
+            storm.freeze(frozen, HELD_S, HELD_S)
+            self._deafen(storm, others, HELD_S)
             owner = self._tenants.clients[server.project_id]
             self._tenants.rename_through(server, self._load.somewhere(owner))
 
-    def _deafen(self, storm: Storm, site: str, least_s: float) -> None:
+    def _deafen(self, storm: Storm, nodes: list[Process], least_s: float) -> None:
+        site = nodes[0].identity.site
         outside = [each for each in storm.world.processes.values() if each.identity.site != site]
-        pairs = [(other, node) for other in outside for node in self._fleet.nodes(site)]
+        pairs = [(other, node) for other in outside for node in nodes]
         storm.sever(pairs, least_s + 2, least_s)
 
     def _after(self, delay_s: float, send: Callable[..., None], *arguments: object) -> None:
