@@ -39,6 +39,9 @@ The entry keeps the whole port, and not only its site. A site can then compare i
 The first version let a restore bring back a deleted port, as it does for any other. The network scenario failed 3 of its first 38 seeds. In the two that were traced, the port was listed, but its entry had left the plan, so
 its id led nowhere and nobody could delete it. A port away from its first site now exists only while the plan has it.
 
+It also gave up a port that was on its way when the region lost its deposits, on the guess that this was too rare to matter. The next dozen seeds met it. No site vouched for the address, so the new site
+refused the port. Such an address now goes to the site that the recovered plan names, or else back to the site that froze the port.
+
 ## Floating addresses
 
 kubespray makes its floating addresses with no site too, and the tool has seen each address before any zone is named. An address belongs to one site's own network, so it cannot move. Carrying its packets

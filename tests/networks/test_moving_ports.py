@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from skerry.models.plans import StoredPlan
 from skerry.models.ports import PortRow, Trail
 from skerry.networks import moves
 from skerry.networks.shares import share_of
@@ -152,6 +153,29 @@ def test_neither_a_backup_nor_a_host_revives_a_moved_port(fleet, neutron, networ
     fleet.world.run_for(2)
     go_back(site, backup)
     assert neutron.ids("port") == neutron.ports_of(server_id) == []
+
+
+@pytest.mark.parametrize("deaf", [[], [FIRST], [NEXT], [FIRST, NEXT]])
+def test_a_region_that_loses_its_deposits_during_a_move_loses_no_port(
+    fleet, neutron, network, lose_every_deposit, deaf
+):
+    neutron.set_limits(port=2).expect(200)
+    port, backup = neutron.port(network), back_up(region_of(fleet))
+    sent, region = fleet.tenant.begin_launch(site=NEXT, **on(port)), fleet.leader(fleet.regions[0])
+    fleet.world.run_until(lambda: region.program.homes.local.query(StoredPlan).first().plan.moved)
+    for site in deaf:
+        fleet.cut(site)
+    sent.result()
+    for site in deaf:
+        for node in (nodes := [fleet.world.processes[m.name] for m in fleet.groups[site].members]):
+            node.kill()
+        fleet.world.after(30, lambda nodes=nodes: [node.start() for node in nodes])
+    fleet.heal()
+    fleet.world.run_for(10)
+    lose_every_deposit(backup)
+    server_id = neutron.show("port", port)["device_id"]
+    assert_has_it(fleet, neutron, server_id or fleet.tenant.boot(site=NEXT, **on(port)), port)
+    assert_counts_once(neutron, network, 2)
 
 
 def test_a_moved_port_outlasts_its_first_site(make_fleet):

@@ -250,6 +250,8 @@ class Join(Record, kw_only=True, frozen=True):
     blocks: Blocks = {}  # noqa: RUF012 (msgspec copies it)
     # It rises whenever those change.
     blocks_version: int = 0
+    # Once deposits are lost: the addresses of its frozen ports, which it keeps unless they moved.
+    frozen: Blocks = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("plan_copy", home="site", key=("project_id",), is_cached=True)

@@ -130,7 +130,9 @@ class PlanHome:
         for token in dict.fromkeys(each.token for each in statement.block_wants):
             self._tokens.check(token).require("member", project_id)
         stored = {each.site: each for each in self._joins(tx, project_id)}
-        join = stored.setdefault(site, Join(project_id=project_id, site=site))
+        stored.setdefault(site, Join(project_id=project_id, site=site))
+        moves.mend(self._homes.topology, project_id, plan, joins := dict(stored))
+        join, was_mended = joins[site], joins != stored
         is_level = said.turn >= join.turn and said.blocks_version == join.blocks_version
         if said.turn >= join.turn:
             # It may have left before it heard that a port has come to it.
@@ -139,9 +141,9 @@ class PlanHome:
             join = replace(join, turn=said.turn)
         given = {kind: min(n, join.granted.get(kind, 0)) for kind, n in said.returned.items()}
         join = replace(join, returned=highest(join.returned, given))
-        joins = stored | {site: _covering(join, statement.used)}
+        joins[site] = _covering(join, statement.used)
         # Every site must then ask again, as what it was granted may no longer fit the limit.
-        has_come_back = joins[site] != join
+        has_come_back = was_mended or joins[site] != join
 
         def free(kind: Allowed) -> int:
             return limit_of(plan, kind) - sum(allowance_of(each, kind) for each in joins.values())

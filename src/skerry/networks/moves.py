@@ -9,14 +9,14 @@ port. The plan says where the port is until its site says that it has been delet
 import msgspec
 from msgspec.structs import replace
 
-from skerry.models.plans import Join, MovedPort, Plan
+from skerry.models.plans import Join, MovedPort, Plan, Spans
 from skerry.models.ports import Port
 from skerry.models.servers import site_number_of
 from skerry.net.topology import Topology
 from skerry.networks import edits
 from skerry.networks.allowances import allowance_of, with_more
 from skerry.networks.blocks import spans
-from skerry.networks.blocks.grants import with_blocks
+from skerry.networks.blocks.grants import apart_from, with_blocks
 from skerry.networks.blocks.holding import span_of
 from skerry.networks.protocol import Statement
 
@@ -49,10 +49,35 @@ def with_moves(
         is_its_own = site == (known.site if known else first_site(topology, port.id))
         is_sound = port.can_follow and not port.floating and usable >= {*port.names, *port.needs}
         has_place = each.site != site and is_served(topology, each.site) and has_room(plan, port)
-        if is_its_own and is_sound and has_place and _holds_all_of(joins[site], port):
+        is_held = _has_address(joins[site], port) and allowance_of(joins[site], "port") > 0
+        if is_its_own and is_sound and has_place and is_held:
             _hand_over(joins, site, each)
             kept[port.id] = replace(each, version=version)
     return plan
+
+
+def mend(topology: Topology, project_id: str, plan: Plan, joins: dict[str, Join]) -> None:
+    """A region that lost its deposits hears of no holder for the address of a port on its way.
+
+    That goes to the site that the plan names, or else back to the one that froze the port.
+    """
+
+    def unheld(key: str, addresses: Spans) -> Spans:
+        return apart_from({key: addresses}, joins.values())[key] if key in plan.items else ()
+
+    for move in plan.moved.values():
+        is_whole = move.site in joins and _has_address(joins[move.site], move.port)
+        if (
+            not is_whole
+            and is_served(topology, move.site)
+            and unheld(move.port.network_id, span_of(move.port))
+        ):
+            _give(project_id, joins, move)
+    for site in [site for site in joins if joins[site].frozen]:
+        for key, addresses in joins[site].frozen.items():
+            if free := unheld(key, addresses):
+                joins[site] = _with_addresses(joins[site], key, free)
+        joins[site] = replace(joins[site], frozen={})
 
 
 def has_room(plan: Plan, port: Port) -> bool:
@@ -78,9 +103,8 @@ def is_served(topology: Topology, name: str) -> bool:
     return site is not None and site.kind == "site" and not site.retired
 
 
-def _holds_all_of(join: Join, port: Port) -> bool:
-    held = spans.common(join.blocks.get(port.network_id, ()), span_of(port))
-    return bool(held) and allowance_of(join, "port") > 0
+def _has_address(join: Join, port: Port) -> bool:
+    return spans.has(join.blocks.get(port.network_id, ()), span_of(port)[0][0])
 
 
 def _hand_over(joins: dict[str, Join], site: str, move: MovedPort) -> None:
@@ -88,7 +112,15 @@ def _hand_over(joins: dict[str, Join], site: str, move: MovedPort) -> None:
     giver = replace(giver, returned=with_more(giver.returned, "port", 1))
     left = spans.without(giver.blocks[key], address)
     joins[site] = with_blocks(giver, giver.blocks | {key: left}, after=giver)
-    heir = joins.get(move.site) or Join(project_id=giver.project_id, site=move.site)
+    _give(giver.project_id, joins, move)
+
+
+def _give(project_id: str, joins: dict[str, Join], move: MovedPort) -> None:
+    heir = joins.get(move.site) or Join(project_id=project_id, site=move.site)
     heir = replace(heir, granted=with_more(heir.granted, "port", 1), is_joined=True, has_ports=True)
-    held = spans.joined(heir.blocks.get(key, ()) + address)
-    joins[move.site] = with_blocks(heir, heir.blocks | {key: held}, after=heir)
+    joins[move.site] = _with_addresses(heir, move.port.network_id, span_of(move.port))
+
+
+def _with_addresses(join: Join, key: str, more: Spans) -> Join:
+    held = spans.joined(join.blocks.get(key, ()) + more)
+    return with_blocks(join, join.blocks | {key: held}, after=join)

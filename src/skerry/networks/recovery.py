@@ -39,7 +39,8 @@ PLANS = Resource(
     "security groups it uses. Nothing was done. Try again.",
 )
 
-_Held = tuple[Share, Plan | None]
+# With the addresses of frozen ports, which are not in that share.
+_Held = tuple[Share, Plan | None, Blocks]
 # It takes the project after which to go on.
 _SHARES = Procedure[str, list[_Held]]("networks.shares", str, list[_Held])
 SHARES_AT_ONCE = 100
@@ -79,7 +80,10 @@ def serve_shares(homes: Homes, require_all_known: Callable[[Reader], None]) -> N
         later = reader.query(Share).where(project_id__gt=after).limit(SHARES_AT_ONCE)
         its_own = later.keep(lambda s: project_region(homes.topology, s.project_id) == region)
         copies = ((share, reader.get(PlanCopy, share.project_id)) for share in its_own)
-        held = ((vouched(reader, share), copy.plan if copy else None) for share, copy in copies)
+        held = (
+            (vouched(reader, share), copy.plan if copy else None, holding.frozen(reader, share))
+            for share, copy in copies
+        )
         return list(until_full(held, lambda each: len(msgspec.msgpack.encode(each))))
 
     homes.serve_read(_SHARES, shares, regions)
@@ -117,7 +121,7 @@ def recover_plans(homes: Homes, deposits: Deposits) -> None:
 
 def _merge(tx: Transaction, site: str, held: _Held) -> None:
     require_restored(tx)
-    (share, plan), project_id = held, held[0].project_id
+    (share, plan, frozen), project_id = held, held[0].project_id
     said = replace(as_join(share, site), granted=share.granted)
     known = tx.get(Join, project_id, site) or said
     later, earlier = (said, known) if said.turn >= known.turn else (known, said)
@@ -125,6 +129,7 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
         with_blocks(later, _make_way(tx, said, is_sure=bool(share.confirmed)), after=earlier),
         granted=highest(known.granted, said.granted),
         returned=highest(known.returned, said.returned),
+        frozen=frozen,
     )
     own, names = _stored(tx, project_id), tx.get(NetworkNames, project_id)
     if plan and names and _is_later(plan, own, names):

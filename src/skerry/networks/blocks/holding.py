@@ -81,12 +81,17 @@ def leaving(reader: Reader, share: Share) -> tuple[MovedPort, ...]:
     return tuple(MovedPort(row.port, site) for row, site in found if row)
 
 
-def surely_held(reader: Reader, share: Share) -> Blocks:
-    """Without the addresses of frozen ports, which the region may have passed on."""
-    blocks = dict(share.blocks)
-    for port in (each.port for each in leaving(reader, share) if covers(share, each.port)):
-        blocks[port.network_id] = spans.without(blocks[port.network_id], span_of(port))
+def frozen(reader: Reader, share: Share) -> Blocks:
+    """The addresses of those ports, which the region may have passed on."""
+    blocks: Blocks = {}
+    for port in (each.port for each in leaving(reader, share)):
+        blocks[port.network_id] = spans.joined(blocks.get(port.network_id, ()) + span_of(port))
     return blocks
+
+
+def surely_held(reader: Reader, share: Share) -> Blocks:
+    doubted = frozen(reader, share)
+    return {key: spans.without(held, doubted.get(key, ())) for key, held in share.blocks.items()}
 
 
 def span_of(port: Port) -> Spans:
