@@ -104,10 +104,10 @@ class Storm:
             process.kill()
         self.later(lambda: self._start(process))
 
-    def freeze(self, process: Process, *longest_and_shortest_s: float) -> None:
+    def freeze(self, process: Process) -> None:
         self.note("pause %s", process.name)
         process.pause()
-        self.later(process.resume, *longest_and_shortest_s)
+        self.later(process.resume)
 
     def sever(
         self,

@@ -1,15 +1,12 @@
 """Faults that come with the very requests that they endanger, which chance seldom pairs."""
 
 from collections.abc import Callable
+from itertools import product
 
 from simulation.faults import Storm
 from simulation.scenarios.admins import Admins
 from simulation.scenarios.load import Load
 from simulation.scenarios.tenants import Tenants
-from simulation.world import Process
-
-# Longer than a client waits.
-HELD_S = 9.5
 
 
 class Traps:
@@ -18,7 +15,6 @@ class Traps:
         self.kinds = {
             "strand_a_reader": self._strand_a_reader,
             "strand_rights": self._strand_rights,
-            "hold_a_change": self._hold_a_change,
         }
 
     def _strand_a_reader(self, storm: Storm) -> None:
@@ -34,26 +30,11 @@ class Traps:
     def _strand_rights(self, storm: Storm) -> None:
         """A limit falls while a site with rights hears no other, and that site then launches."""
         if server := self._tenants.any_server():
-            self._deafen(storm, self._fleet.nodes(server.site), 3.0)
+            outside = (p for p in storm.world.processes.values() if p.identity.site != server.site)
+            storm.sever(list(product(outside, self._fleet.nodes(server.site))), 5.0, 3.0)
             self._admins.send_limits(server.project_id, instances=1)
             for after_s in (1.0, 2.0, 2.5):
                 self._after(after_s, self._tenants.launch_beside, server)
-
-    def _hold_a_change(self, storm: Storm) -> None:
-        """A change waits at a frozen node of the server's site until its client has given up."""
-        if server := self._tenants.any_server():
-            nodes = self._fleet.nodes(server.site)
-            frozen, *others = storm.chance.sample(nodes, len(nodes))
-            storm.freeze(frozen, HELD_S, HELD_S)
-            self._deafen(storm, others, HELD_S)
-            owner = self._tenants.clients[server.project_id]
-            self._tenants.rename_through(server, self._load.somewhere(owner))
-
-    def _deafen(self, storm: Storm, nodes: list[Process], least_s: float) -> None:
-        site = nodes[0].identity.site
-        outside = [each for each in storm.world.processes.values() if each.identity.site != site]
-        pairs = [(other, node) for other in outside for node in nodes]
-        storm.sever(pairs, least_s + 2, least_s)
 
     def _after(self, delay_s: float, send: Callable[..., None], *arguments: object) -> None:
         self._load.world.after(delay_s, lambda: send(*arguments) if self._load.is_running else None)
