@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from operator import attrgetter
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -15,6 +16,7 @@ BOUND_MS = 5000
 MAX_DRIFT = 0.002
 
 Item = TypeVar("Item", covariant=True)
+_ID = attrgetter("id")
 
 
 class Freshness(msgspec.Struct, frozen=True):
@@ -40,6 +42,15 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
     wall: float | None = None
     # In an order in which rows move: a cursor that no row ever comes after.
     end: str | None = None
+    # From a row's id. Rows that it maps to one value are all available, or all unavailable.
+    source_of: Callable[[str], str] = str
+
+    def has_unavailable_row(self) -> bool:
+        if not self.freshness.unavailable_sites:
+            return False
+        ids = list(map(_ID, self.rows))
+        one_of_each = dict(zip(map(self.source_of, ids), ids, strict=True))
+        return any(self.age_of(row_id)[1] for row_id in one_of_each.values())
 
 
 def held_up(page: AgedPage[Item], waited_ms: int) -> AgedPage[Item]:

@@ -67,7 +67,7 @@ def rows_of(
             cursor = page.cursor_after(page.rows[len(rows) - 1])
     for at, status in enumerate((host_statuses or ())[: len(rows)]):
         rows[at] = b'%b,"host_status":"%b"}' % (rows[at][:-1], status.encode())
-    if wants_ages or page.freshness.unavailable_sites:
+    if wants_ages or page.has_unavailable_row():
         for at, server in enumerate(page.rows[: len(rows)]):
             age_ms, is_unavailable = page.age_of(server.id)
             if is_unavailable:

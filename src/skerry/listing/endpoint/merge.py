@@ -8,6 +8,7 @@ import dataclasses
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
+from operator import itemgetter
 
 from msgspec.structs import replace
 
@@ -32,6 +33,7 @@ LAST_KNOWN_AGE_S = UNKNOWN_AGE_S / 2
 EXACT_FOR_S = 0.06
 
 MixedPage = AgedPage[Server | Rendered]
+_site_digits = itemgetter(slice(19, 23))
 
 
 @dataclasses.dataclass(slots=True, frozen=True)
@@ -147,7 +149,9 @@ def merge(
     is_blind = not all(_is_known(site.number, winners, copies, now) for site in named)
     freshness = Freshness(age_ms, BOUND_MS, tuple([site.name for site in named]))
     age_of = partial(_age_of, winners, notes, now)
-    return AgedPage(servers, freshness, cursor, age_of, is_blind, query.cursor_after)
+    return AgedPage(
+        servers, freshness, cursor, age_of, is_blind, query.cursor_after, source_of=_site_digits
+    )
 
 
 def after_empty(empty: MixedPage, page: MixedPage, elapsed_s: float) -> MixedPage:
@@ -188,7 +192,7 @@ def of_parts(query: ListQuery, pages: Sequence[MixedPage], ages_s: Sequence[floa
 
 def site_in(server_id: str) -> int:
     """A listed id's fourth group is its site, and slicing it out is cheaper than parsing the id."""
-    return int(server_id[19:23], 16) - 0x8000
+    return int(_site_digits(server_id), 16) - 0x8000
 
 
 def _winners(copies: Iterable[Copy], sites: int, now: float) -> list[tuple[Copy, int]]:
