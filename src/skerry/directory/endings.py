@@ -28,7 +28,8 @@ KINDS = (User, Project, Grant, ApplicationCredential)
 
 
 def of(reader: Reader, kind: type[DirectoryRecord], key: Key) -> list[Ending]:
-    if kind not in KINDS and kind is not Revocation:
+    # There are seldom any, and a token's first check at a node asks five times.
+    if (kind not in KINDS and kind is not Revocation) or reader.last(Ending) is None:
         return []
     named = reader.query(Ending).where(kind=kind.schema.name, subject_id=key[0])
     return named.where(second_id="".join(key[1:])).all()
