@@ -24,6 +24,7 @@ from skerry.runtime.charges import Ticket, ticket
 from skerry.runtime.errands import TIMEOUT_S, Errand, errand
 from skerry.runtime.errors import (
     Forbidden,
+    NotFound,
     OutcomeUnknown,
     SkerryError,
     Unauthenticated,
@@ -66,7 +67,7 @@ class Gateway:
         self._standing = tokens.copy.standing
         self.may_glance: Callable[[], bool] = self._standing.is_level
         self._deadlines: dict[asyncio.Task[Any], float] = {}
-        self._is_watching = False
+        self._is_watching, self._is_worker = False, homes.is_worker
         # A worker's writes queue again at its node, so its own turns guard only its own loop.
         self._admission = homes.rpc.admission
         if not homes.is_worker:
@@ -79,11 +80,13 @@ class Gateway:
         """A glance is answered from a callback, as a task would cost more than it does.
 
         It checks the token again once its read is confirmed, so a worker need not first bring its
-        copy level. Whatever goes wrong with it, the request takes the usual way and ends there.
+        copy level. What a node knows to be gone needs no read. Whatever else goes wrong with a
+        glance, the request takes the usual way and ends there.
         """
         request.id = f"{self._id_stem}{self._random_bits(12):03x}-{self._random_bits(48):012x}"
         began_at = self._now() - request.waited_s
         if request.method == "GET" and not request.body:
+            may = False
             try:
                 route, request.params = self.routes.match("GET", request.path)
                 if route.glance:
@@ -97,6 +100,12 @@ class Gateway:
                         visit = _Visit(request, respond, began_at, route)
                         then = partial(self._answer_glance, visit, answer)
                         return self._after_sync(then, TIMEOUT_S)
+            except NotFound as error:
+                if may and not self._is_worker:
+                    refusal = partial(self._response_to, error, request)
+                    visit = _Visit(request, respond, began_at, route)
+                    return self._answer_glance(visit, refusal, None)
+                request.authenticated = None
             except Exception:
                 request.authenticated = None
         self.usual_way(request, respond, began_at)

@@ -174,3 +174,12 @@ def test_without_a_majority_only_a_server_known_to_be_deleted_is_answered(fleet)
     tenant.show(deleted).expect(404)
     never_made = kept[:-12] + "0" * 12
     assert [tenant.show(server_id).status for server_id in (kept, never_made)] == [503, 503]
+
+
+def test_a_revoked_token_is_not_told_that_a_server_is_deleted(fleet):
+    tenant = fleet.tenant.at(fleet.leader("site-001"))
+    tenant.destroy(deleted := tenant.boot(1, "site-001")).expect(204)
+    tenant.wait_for(deleted, "DELETED")
+    tenant.delete("/identity/v3/auth/tokens", {"X-Subject-Token": tenant.token}).expect(204)
+    fleet.world.run_for(5)
+    tenant.show(deleted).expect(401)
