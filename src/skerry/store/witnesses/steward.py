@@ -33,11 +33,15 @@ LONGEST_REJOIN_S = 60.0
 LONG_OUT_S = 2 * LONGEST_REJOIN_S
 
 
+def seats_among(hosts: int) -> int:
+    """A majority of two is both, which is less likely to be there than one."""
+    return SEATS if hosts >= SEATS else min(hosts, 1)
+
+
 def spread(present: list[str], seated: tuple[str, ...]) -> tuple[str, ...]:
     """One from each third of the hosts, as those with neighbouring names tend to share a rack."""
     ordered = sorted(present, key=lambda s: re.sub(r"\d+", lambda n: n[0].zfill(20), host_of(s)))
-    # A majority of two is both, which is less likely to be there than one.
-    count, chosen = SEATS if len(ordered) >= SEATS else min(len(ordered), 1), []
+    count, chosen = seats_among(len(ordered)), []
     for n in range(count):
         part = ordered[n * len(ordered) // count : (n + 1) * len(ordered) // count]
         chosen.append(next((seat for seat in part if seat in seated), part[(len(part) - 1) // 2]))
@@ -139,7 +143,8 @@ class Steward:
         present = self._panel.present(now)
         if set(witnessing.seats) <= set(present):
             self._all_present_at = now
-            if len(witnessing.seats) == SEATS and now - self._spread_at < SPREAD_EVERY_S:
+            is_full = len(witnessing.seats) == seats_among(len(present))
+            if is_full and now - self._spread_at < SPREAD_EVERY_S:
                 return witnessing.seats
         elif now - self._all_present_at < ABSENCE_S and self._panel.is_quorate(witnessing, now):
             return witnessing.seats
