@@ -116,6 +116,20 @@ def answer_frame(call_id: int, kind: int, body: Any) -> bytes:
     return frame
 
 
+class Lane(msgspec.Struct):
+    """The short way in for one kind of message, which this peer is always allowed to send."""
+
+    head: bytes
+    decode: Callable[[bytes], Any]
+    run: Callable[[Identity, Any], None]
+    crash: Callable[[BaseException], None]
+
+
+def head_of(method: Method[Any, None]) -> bytes:
+    """What comes before the body in each frame of such a message."""
+    return encode((MESSAGE, 0, method.name, msgspec.Raw()))
+
+
 class Call(Generic[Reply]):
     """One attempt. Cancelling `answer` withdraws it if it has not been sent."""
 
@@ -194,6 +208,7 @@ class Channel:
         self.peer = link.peer
         self.calls: dict[int, Call[Any]] = {}
         self.serving = 0
+        self.lane: Lane | None = None
         self.closed = self.is_set_aside = False
         # Whether this end dialled it, and whether it keeps it open even while it is idle.
         self.is_own = self.is_kept = False
@@ -357,6 +372,16 @@ class Channel:
         if self.is_set_aside:
             self.is_set_aside = False
             self._on_change(self)
+        if (lane := self.lane) and frame.startswith(lane.head) and now < self._link_clock.tell_at:
+            try:
+                message = lane.decode(frame[len(lane.head) :])
+            except MALFORMED:
+                self.lane = None
+            else:
+                try:
+                    return lane.run(self.peer, message)
+                except Exception as error:
+                    return lane.crash(error)
         try:
             envelope = _decode_envelope(frame)
         except MALFORMED:

@@ -93,6 +93,8 @@ class Rpc(Server):
         super().__init__(runtime, network.identity, topology)
         self.network = network
         self._dialer = Dialer(runtime, network, topology, self._dispatch)
+        # Takes a member, a method's name and a message.
+        self.send_directly = self._dialer.message
         self._last_answered: dict[tuple[str, str], str] = {}
         self._last_call_id = 0
         self._retries, self._failure_log = retry_budget(runtime.clock), FailureLog(runtime.clock)
@@ -168,7 +170,7 @@ class Rpc(Server):
         if method.may_detour and (carrier := self.carrier_for(member)):
             self.send_through(carrier, member, method, message)
         else:
-            self._dialer.message(member, method.name, message)
+            self.send_directly(member, method.name, message)
 
     def send_through(
         self, carrier: str, member: str, method: Method[Request, None], message: Request

@@ -18,8 +18,10 @@ from skerry.net.channel import (
     Call,
     Channel,
     Envelope,
+    Lane,
     Method,
     answer_frame,
+    head_of,
 )
 from skerry.net.page_window import UNCOUNTED_BYTES, PageWindow
 from skerry.net.routes import RELAY
@@ -68,6 +70,7 @@ class Server:
         self.witness: Callable[[Identity, str, Any, Awaitable[Any]], Awaitable[Any]] | None = None
         self._calls: dict[str, _Handler] = {}
         self._messages: dict[str, _Handler] = {}
+        self._lanes: dict[str, Lane] = {}
         self._twins = Twins()
         # When a page for each site was last refused.
         self._full_at: dict[str, float] = {}
@@ -108,6 +111,10 @@ class Server:
         allow: Allow,
     ) -> None:
         self._messages[method.name] = _Handler(method, handler, allow)
+        # Other rules may change their answer while a link is open.
+        if allow == self.own_group:
+            lane = Lane(head_of(method), method.decode_request, handler, self.runtime.crash)
+            self._lanes[method.name] = lane
 
     def _caller(self, peer: Identity, origin: Identity | None) -> Identity:
         if origin is None:
@@ -148,6 +155,8 @@ class Server:
             else:
                 self._workers.run(self._serve(channel, envelope, deadline))
         else:
+            if envelope.method in self._lanes and self.own_group(channel.peer):
+                channel.lane = self._lanes[envelope.method]
             self._take_message(channel.peer, envelope.method, envelope.body)
 
     def _take_message(self, peer: Identity, name: str, body: Raw) -> None:

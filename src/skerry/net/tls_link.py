@@ -78,7 +78,8 @@ class TlsLink:
                 self._sent_at, self._sent_lately = now, 0
             self._sent_lately += 1
             if self._sent_lately <= MAX_LONE_FRAMES:
-                return self._send(data)
+                written = 0 if self._backlog or self._closed else self._write(data)
+                return None if written == len(data) else self._hold(data[written:])
             self._loop.call_soon(self._send_gathered)
         self._gathered.append(data)
         self.backlog_bytes += len(frame)
@@ -86,17 +87,14 @@ class TlsLink:
     def _send_gathered(self) -> None:
         data, self._gathered = b"".join(self._gathered), []
         self.backlog_bytes = len(self._backlog)
-        if data:
-            self._send(data)
+        written = 0 if self._backlog or self._closed or not data else self._write(data)
+        if written < len(data):
+            self._hold(data[written:])
 
-    def _send(self, data: bytes) -> None:
+    def _hold(self, data: bytes) -> None:
         if self._closed:
             return
         if not self._backlog:
-            written = self._write(data)
-            if written == len(data) or self._closed:
-                return
-            data = data[written:]
             self._loop.add_writer(self._descriptor, self._write_backlog)
         self._backlog += data
         self.backlog_bytes = len(self._backlog)
@@ -119,9 +117,8 @@ class TlsLink:
         now = monotonic()
         is_busy = now - self._read_at < BUSY_WITHIN_S or self._lone_reads >= MAX_LONE_READS
         self._read_at, self._lone_reads = now, 0 if is_busy else self._lone_reads + 1
-        for earlier in range(MAX_RECORDS_A_TURN if is_busy else 1):
-            if self._closed:
-                return
+        earlier = 0
+        while not self._closed:
             try:
                 data = self._receive(RECORD_BYTES)
                 frames = self._reader.feed(data)
@@ -137,6 +134,8 @@ class TlsLink:
             for frame in frames:
                 if not self._closed:
                     self._on_frame(frame)
+            if not is_busy or (earlier := earlier + 1) == MAX_RECORDS_A_TURN:
+                return
 
     def _write(self, data: bytes | bytearray) -> int:
         """OpenSSL wants a write that it could not finish to be offered again, unchanged."""

@@ -16,21 +16,21 @@ class Detours:
 
     def __init__(self, timing: Timing) -> None:
         self._lease_s = LEASE_BEATS * timing.heartbeat_s
-        self._ways: dict[str, tuple[str, float]] = {}
+        self.ways: dict[str, tuple[str, float]] = {}
         self._offers: dict[str, float] = {}
 
     def carrier_for(self, member: str, now: float) -> str | None:
-        way = self._ways.get(member)
+        way = self.ways.get(member)
         return way[0] if way and now < way[1] else None
 
     def open(self, member: str, carrier: str, now: float) -> None:
-        self._ways[member] = carrier, now + self._lease_s
+        self.ways[member] = carrier, now + self._lease_s
 
     def close(self, member: str) -> None:
-        self._ways.pop(member, None)
+        self.ways.pop(member, None)
 
     def close_all(self) -> None:
-        self._ways.clear()
+        self.ways.clear()
 
     def take_offer(self, carrier: str, now: float) -> None:
         self._offers[carrier] = now + self._lease_s

@@ -50,7 +50,6 @@ T = TypeVar("T")
 Reader = tuple[int, float, Callable[[Refused | None], None]]
 
 RAFT: Method[Message, None] = Method("raft", Message, None, may_detour=True)
-RAFT_DIRECTLY: Method[Message, None] = Method(RAFT.name, Message, None)
 MAX_WAITING_READS = 16_384
 LOCAL_PATIENCE_S = 8.0
 REVIEW_EVERY_S = 0.2
@@ -449,11 +448,12 @@ class Replica:
         self.raft.admit_loss(leap(self._runtime.clock.wall(), highest), now)
 
     def _send(self, member: str, message: Message, now: float) -> None:
-        if type(message) in MAY_DETOUR:
+        kind, detours = type(message), self.raft.detours
+        if detours.ways and kind in MAY_DETOUR:
             return self._rpc.send(member, RAFT, message)
-        self._rpc.send(member, RAFT_DIRECTLY, message)
-        if isinstance(message, Vote | VoteRequest):
-            for carrier in self.raft.detours.vote_carriers(member, now):
+        self._rpc.send_directly(member, RAFT.name, message)
+        if kind is Vote or kind is VoteRequest:
+            for carrier in detours.vote_carriers(member, now):
                 self._rpc.send_through(carrier, member, RAFT, message)
 
     def _apply(self, now: float) -> None:
