@@ -17,6 +17,8 @@ from contextvars import Context, ContextVar
 import msgspec
 
 SAMPLE_EVERY_S = 0.005
+# Below this share of its core a process paces nobody, and each look finds its caches cold.
+QUIET_SHARE, QUIET_SAMPLE_EVERY_S = 0.1, 0.025
 REVIEW_EVERY_S = 0.025
 # How far back it looks, for shares of the core and for the cost of a request.
 SHARE_MEMORY_S, COST_MEMORY_S = 0.2, 1.0
@@ -172,12 +174,22 @@ class Charges:
 def start_sampling(charges: Charges) -> None:
     """For a real process. The timer counts CPU time, so it never wakes one that is idle."""
     loop, context, used_s = asyncio.get_running_loop(), Context(), time.thread_time()
+    sampled_at, is_quiet = time.monotonic(), False
 
     def sample(*_: object) -> None:
-        nonlocal used_s
+        nonlocal used_s, sampled_at, is_quiet
         before_s, used_s = used_s, time.thread_time()
+        since, sampled_at = sampled_at, time.monotonic()
+        # One look says too little about so long a span to blame anybody for it.
+        payer = None if is_quiet else ticket.get()
         # This runs between any two bytecodes, so it must change nothing itself.
-        loop.call_soon_threadsafe(charges.charge, ticket.get(), used_s - before_s, context=context)
+        loop.call_soon_threadsafe(charges.charge, payer, used_s - before_s, context=context)
+        if is_quiet != (used_s - before_s < QUIET_SHARE * (sampled_at - since)):
+            is_quiet = not is_quiet
+            every_s = QUIET_SAMPLE_EVERY_S if is_quiet else SAMPLE_EVERY_S
+            # A signal may be handled just after `stop_sampling`.
+            if signal.getitimer(signal.ITIMER_PROF)[1]:
+                signal.setitimer(signal.ITIMER_PROF, every_s, every_s)
 
     signal.signal(signal.SIGPROF, sample)
     signal.siginterrupt(signal.SIGPROF, False)
