@@ -10,7 +10,7 @@ plant = BUGS.plant
 
 @plant("compute.sets.members.note", TOO_MANY)
 def count_no_member_that_a_host_brings_back(note, tx, server):
-    return note(tx, server) if server.status == "BUILD" else None
+    return note(tx, server) if server.created_at == tx.now_ms else None
 
 
 @plant("compute.sets.planning.SetAtSite._next_to_roll", ROLLS_TOO_FAST)

@@ -140,13 +140,17 @@ class SetScenario(FleetScenario):
         return self.fleet.tenant.get(SETS).expect(200).json["server_sets"]
 
     def _unfinished_sets(self) -> object:
-        """Only after a region has lost changes may a site need its tenant's word."""
+        """A set needs its tenant only if a region has lost changes, or a site was retired."""
         tenant, living = self.fleet.tenant, self.records.living.values()
         for wish in self._sets():
             shown = tenant.get(f"{SETS}/{wish['id']}").expect(200).json["server_set"]
             went_back = not self.records.went_back_at.keys().isdisjoint(self.fleet.regions)
             if went_back and any("with a PUT" in (s["reason"] or "") for s in shown["status"]):
                 begin_set_change(tenant, wish["id"]).result()
+            if len(left := [s for s in wish["sites"] if s in self.fleet.sites]) < len(
+                wish["sites"]
+            ):
+                begin_set_change(tenant, wish["id"], sites=left).result()
             (tag,), flavor_id = shown["server"]["tags"], shown["server"]["flavorRef"]
             wanted = [(site, "ACTIVE", flavor_id, (tag,)) for site in wish["sites"]]
             members = (s for s in living if s.in_set and s.in_set.id == wish["id"])
