@@ -41,6 +41,9 @@ class LaunchOrder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     nics: tuple[NicOrder, ...] = ()
     # Its endpoint sets this if it names such NICs, or security groups of its project's own.
     known: KnownNames | None = None
+    # It goes to the site with room that is nearest to this one, and within that round trip of it.
+    near: str | None = None
+    within_ms: float | None = None
 
 
 class Launched(msgspec.Struct, frozen=True, array_like=True):

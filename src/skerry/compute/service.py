@@ -19,6 +19,8 @@ from skerry.compute.idempotency.key_life import KeyLife
 from skerry.compute.idempotency.key_passwords import KeyPasswords
 from skerry.compute.launch import LAUNCH, Launch, Launches, Recall, recall_at
 from skerry.compute.launching import demands
+from skerry.compute.launching.canvass import Question
+from skerry.compute.launching.nearness import SiteRoom, sites_near
 from skerry.compute.launching.placement import Scheduler
 from skerry.compute.launching.resolving import launch_of
 from skerry.compute.launching.siting import MIN_ATTEMPT_S, Siting
@@ -45,7 +47,7 @@ from skerry.compute.steps.books import Books
 from skerry.compute.upkeep import Upkeep
 from skerry.compute.usage.at_site import serve_usage
 from skerry.compute.usage.upkeep import UsageUpkeep
-from skerry.directory import Caller, Directory, Tokens
+from skerry.directory import Caller, Directory, Tokens, ticks
 from skerry.directory.placement import home_of
 from skerry.images.service import current_image
 from skerry.listing import SiteListing
@@ -170,6 +172,24 @@ class Compute:
                 return first
             ended = rival.revision  # Nothing can land on a host that has left.
         return await self.launch(caller, here, request_id, claim.fingerprint)
+
+    async def sites_near(
+        self,
+        caller: Caller,
+        origin: str,
+        within_ms: float | None,
+        most: int | None,
+        flavor_id: str | None,
+    ) -> list[SiteRoom]:
+        """With no flavor, it asks nobody."""
+        await self._require_site(origin)
+        names, question = sites_near(self._homes.topology, origin, within_ms)[:most], None
+        if flavor_id is not None:
+            if not ticks.has_begun(self._homes.local):
+                raise Unavailable("Some nodes are not upgraded yet, and cannot count their room.")
+            flavor = await self._flavor(caller, flavor_id)
+            question = Question(caller.project_id, flavor, None, 1, is_survey=True)
+        return await self._siting.survey(origin, names, question)
 
     def _noted(self, caller: Caller, launched: Launched) -> Launched:
         self._listing.note_launch(caller.project_id, launched.server_ids, launched.rows())
@@ -379,9 +399,14 @@ class Compute:
     async def _resolve(self, caller: Caller, order: LaunchOrder, request_id: str) -> Launch:
         """Look up what the order names, so that its transaction needs nothing from outside."""
         if order.site is not None:
-            if self._homes.topology.find(order.site) is None:
-                await self._copy.catch_up_everywhere()  # It may have joined a moment ago.
-            known_site(self._homes, order.site)
+            await self._require_site(order.site)
+        if order.near is not None:
+            await self._require_site(order.near)
+            if order.site is not None and not self._siting.is_in_range(order, order.site):
+                raise Conflict(
+                    f"The launch's zone, host or network puts it at {order.site}, which is not "
+                    f"that near {order.near}. Nothing was done."
+                )
         flavor = await self._flavor(caller, order.flavor_id)
         image = await self._image(caller, order.image_id)
         launch = launch_of(order, flavor, image, request_id)
@@ -396,12 +421,19 @@ class Compute:
                     f"Server group {group.id} belongs to another project, and a group's members "
                     "are of its own. Nothing was done."
                 )
+            if order.near is not None and group.policy == "affinity":
+                raise Invalid("An affinity group chooses its own site, so it takes no hint 'near'.")
             made = home_of(self._homes.topology, group.id).number, group.sequence
             rule = GroupRule(group.id, group.policy, group.max_server_per_host or 1, *made)
         fingerprint = b"" if order.idempotency_key is None else keys.fingerprint(order)
         return replace(
             launch, token=caller.token, group=rule, fingerprint=fingerprint, public_key=key
         )
+
+    async def _require_site(self, name: str) -> None:
+        if self._homes.topology.find(name) is None:
+            await self._copy.catch_up_everywhere()  # It may have joined a moment ago.
+        known_site(self._homes, name)
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
         look_up = self._directory.flavors.get(caller, flavor_id)

@@ -16,6 +16,8 @@ Role = Literal["site", "region", "agent", "operator"]
 # A large fleet's listing index is split by project. None stands for the whole of a smaller one's.
 INDEX_PARTS = 3
 IndexPart = int | None
+# What a round trip costs besides the distance that it covers.
+ACCESS_MS = 20.0
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True):
@@ -239,6 +241,9 @@ class Topology:
         if a.position and len(a.position) == len(b.position):
             return math.dist(a.position, b.position)
         return 0.0 if a is b else 30.0 if a.region == b.region else 150.0
+
+    def round_trip_ms(self, one: str, other: str) -> float:
+        return 0.0 if one == other else ACCESS_MS + self.distance_ms(one, other)
 
     def nearest(self, origin: str, groups: Iterable[Group]) -> list[Group]:
         """Those groups, the origin's own region first and then by distance."""

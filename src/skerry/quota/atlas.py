@@ -8,8 +8,6 @@ from zlib import crc32
 from skerry.models.size import Size
 from skerry.net.topology import Group, Topology
 
-# What a round trip costs besides the distance that it covers.
-ACCESS_MS = 20.0
 # In a fleet with more, neighbours count as one, so that a project's hubs and deals stay few.
 MOST_REGIONS = 20
 TRIPS_KEPT = 4096
@@ -33,7 +31,7 @@ class Atlas:
         self._serving: frozenset[str] | None = None
         self._around: dict[tuple[str, float], tuple[str, ...]] = {}
         self._counted_as: dict[str, str] = {}
-        self.round_trip_ms = lru_cache(TRIPS_KEPT)(self._round_trip_ms)
+        self.round_trip_ms = lru_cache(TRIPS_KEPT)(self._topology.round_trip_ms)
         topology.watch(self._forget)
 
     @property
@@ -109,16 +107,13 @@ class Atlas:
             self._around[key] = tuple(name for name in self.regions if near[name] <= within_ms)
         return self._around[key]
 
-    def _round_trip_ms(self, one: str, other: str) -> float:
-        return 0.0 if one == other else ACCESS_MS + self._topology.distance_ms(one, other)
-
     def _merged(self, sites: dict[str, str]) -> dict[str, str]:
         """Given a site of each region, the nearest to each of some regions that lie far apart."""
         nearest = {region: (math.inf, region) for region in sites}
         for _ in range(min(MOST_REGIONS, len(sites))):
             _, farthest = max((gap_ms, region) for region, (gap_ms, _) in nearest.items())
             for region, site in sites.items():
-                gap_ms = self._round_trip_ms(site, sites[farthest])
+                gap_ms = self._topology.round_trip_ms(site, sites[farthest])
                 nearest[region] = min(nearest[region], (gap_ms, farthest))
         return {region: chosen for region, (_, chosen) in nearest.items()}
 

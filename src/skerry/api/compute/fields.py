@@ -27,6 +27,7 @@ Tag = Annotated[str, Meta(min_length=1, max_length=MAX_TAG_CHARS, pattern=r"\A[^
 Metadata = dict[Key, Text]
 DiskConfig = Literal["AUTO", "MANUAL"]
 Count = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
+Milliseconds = Annotated[float, Meta(ge=0, le=MAX_INTEGER)]
 # Nova takes numbers and booleans in quotes too; `number` and `flag` read them.
 Numeral = int | Text
 Flag = bool | Text

@@ -15,6 +15,7 @@ from skerry.api.compute.fields import (
     Flag,
     Key,
     Metadata,
+    Milliseconds,
     Name,
     Numeral,
     Tag,
@@ -76,6 +77,12 @@ class _SecurityGroup(Fields):
 
 
 _Hints = dict[Key, Any]
+
+
+class _KnownHints(Fields):
+    group: Key | None = None
+    near: Key | None = None
+    within_ms: Milliseconds | None = None
 
 
 class _NewServer(Fields, kw_only=True):
@@ -215,7 +222,6 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
         min_count=min_count,
         max_count=number(max_count, "max_count", least=min_count),
         wants_address=sent.networks != "none",
-        group_id=_group(hints) if hints else None,
         key_name=sent.key_name,
         user_data=sent.user_data or None,
         admin_password=sent.admin_password or None,
@@ -229,6 +235,8 @@ def _order(call: Call, sent: _NewServer, hints: _Hints | None) -> LaunchOrder:
         config_drive=flag(sent.config_drive, "config_drive"),
         idempotency_key=_idempotency_key(call),
     )
+    if hints:
+        order = _with_hints(order, hints)
     if isinstance(sent.networks, list) and sent.networks:
         return launch_networks.with_networks(call, order, sent.networks)
     return order
@@ -266,14 +274,17 @@ def _check_is_root_image(disk: _Disk) -> None:
             raise Invalid(f"Skerry does not support choosing the root disk's {name}.")
 
 
-def _group(hints: _Hints) -> str | None:
+def _with_hints(order: LaunchOrder, hints: _Hints) -> LaunchOrder:
     for name in hints:
-        if name != "group":
+        if name not in _KnownHints.__struct_fields__:
             raise Invalid(
-                f"Skerry does not support the scheduler hint {name!r}. It takes only 'group': "
-                "a server group's policy keeps servers together or apart."
+                f"Skerry does not support the scheduler hint {name!r}. It takes only 'near', "
+                "'within_ms' and 'group': a server group's policy keeps servers together or apart."
             )
-    return None if hints["group"] is None else convert(hints["group"], Key, "server group")
+    known = convert(hints, _KnownHints, "scheduler hint")
+    if known.within_ms is not None and known.near is None:
+        raise Invalid("The hint within_ms needs the hint near, which names a site.")
+    return replace(order, group_id=known.group, near=known.near, within_ms=known.within_ms)
 
 
 def _idempotency_key(call: Call) -> str | None:

@@ -5,14 +5,16 @@ from functools import partial
 from skerry.api.fleet.healthz import check_health
 from skerry.api.fleet.metrics import MetricsRoutes
 from skerry.api.fleet.quotas import QuotaRoutes
-from skerry.api.fleet.resources import FleetRoutes
+from skerry.api.fleet.resources import ROOT, FleetRoutes
 from skerry.api.fleet.server_sets import SetRoutes
+from skerry.api.fleet.sites import list_sites
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
 
 
 def add_routes(routes: Routes, services: Services) -> None:
     routes.add("GET", "/healthz", partial(check_health, services.homes), Access.PUBLIC)
+    routes.add("GET", f"{ROOT}/sites", partial(list_sites, services), Access.READER)
     MetricsRoutes(services).add_to(routes)
     FleetRoutes(services).add_to(routes)
     QuotaRoutes(services).add_to(routes)

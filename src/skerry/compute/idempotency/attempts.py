@@ -95,6 +95,13 @@ class Attempts:
                 raise not_taken(site, refusal) from None
             raise
 
+    async def pass_over(self) -> Launched | str:
+        """In place of `send`, for a site that the launch is not to go to unless it has landed."""
+        while not await self.withdraw():
+            if first := await self.recall(self.site):
+                return first
+        return DECLINED_BEFORE
+
     async def withdraw(self) -> bool:
         """Whether the present attempt never lands."""
         return await self._claims.withdraw(self._claim())

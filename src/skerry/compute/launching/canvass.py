@@ -14,9 +14,12 @@ from typing import Annotated
 
 import msgspec
 
+from skerry.compute.launching import placement
 from skerry.compute.launching.drivers import RunsOn
 from skerry.compute.launching.placement import Need, Scheduler
+from skerry.compute.site.settings import unheard_host
 from skerry.mapper import Homes, Procedure, Reader
+from skerry.models.hosts import Host
 from skerry.models.servers import GroupRule, ServerFlavor
 from skerry.net.channel import Method, encode
 from skerry.net.rpc import any_node
@@ -41,6 +44,8 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
     group: GroupRule | None
     count: int
     runs_on: RunsOn = ""
+    # For a tenant's survey: every site is awaited, and counts all that fit on any kind of host.
+    is_survey: bool = False
 
 
 # For each site that answered, how many such servers fit; 0 if fewer than `count` do.
@@ -57,6 +62,8 @@ def serve_room(homes: Homes) -> None:
     scheduler = Scheduler(homes.site)
 
     def room_for(reader: Reader, question: Question) -> int:
+        if question.is_survey:
+            return placement.room_for(reader, reader.query(Host), question.flavor)
         need = Need(question.flavor, question.group, runs_on=question.runs_on)
         least = question.count
         try:
@@ -65,7 +72,11 @@ def serve_room(homes: Homes) -> None:
             return 0
 
     def answer(reader: Reader, questions: list[Question]) -> list[Room]:
-        return [{homes.site: room_for(reader, question)} for question in questions]
+        is_unsure = unheard_host(reader, homes.site) is not None
+        return [
+            {} if question.is_survey and is_unsure else {homes.site: room_for(reader, question)}
+            for question in questions
+        ]
 
     homes.serve_read(ROOM, answer, any_node)
 
@@ -80,7 +91,7 @@ def serve_region_room(homes: Homes) -> None:
         for patience_s in (PATIENCE_S, SITE_TIMEOUT_S) if asked else ():
             done, _ = await asyncio.wait(asked, timeout=patience_s)
             room = {site: n for one in asked if one in done for site, n in one.result().items()}
-            if any(room.values()):
+            if any(room.values()) and not question.is_survey:
                 break
         return room
 

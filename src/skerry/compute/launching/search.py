@@ -9,17 +9,20 @@ from collections.abc import Iterator
 from skerry.compute.launching import canvass
 from skerry.compute.launching.canvass import PATIENCE_S, Canvass, Question, Room
 from skerry.compute.launching.delays import long_wait
+from skerry.compute.launching.nearness import NEAR_SITES, sites_near
+from skerry.compute.orders import LaunchOrder
 from skerry.mapper import Homes
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import NoCapacity, Overloaded, OverQuota, Refused, Unavailable
 
-NEAR_SITES = 6
 NEAR_REGIONS = 3
 # When regions do not speak for their sites, the nearest so many of those are asked directly.
 MOST_ASKED_DIRECTLY = 32
 SITES_NAMED = 5
 # Each costs a census, and a project may have a reserve that is too small at every site.
 MOST_RESERVES_TRIED = 4
+# Once some site has room, a launch that wants the nearest waits this long for nearer ones.
+NEARER_PATIENCE_S = 1.0
 
 
 def not_taken(site: str, refusal: Refused) -> Refused:
@@ -32,6 +35,7 @@ class Search:
     def __init__(self, homes: Homes, sites: Canvass, regions: Canvass, question: Question) -> None:
         self._homes, self._sites, self._regions, self._question = homes, sites, regions, question
         self._ranked = homes.topology.served_around(homes.site)
+        self._scope = "in the fleet"
         self._rings = self._widen()
         self._asked: list[asyncio.Future[Room]] = []
         self._room: Room = {}
@@ -59,13 +63,10 @@ class Search:
         """
         runtime = self._homes.runtime
         while (left_s := time_left(runtime.clock) - spare_s) > 0:
-            for answer in self._asked:
-                self._room |= answer.result() if answer.done() else {}
-            self._asked = [answer for answer in self._asked if not answer.done()]
+            self._take_answers()
             left = self._undecided()
-            sites = left if self._over_quota else self._room
-            if fit := {s: n for s in sites if (n := self._room.get(s)) and s not in self._refusals}:
-                return runtime.random.choices(list(fit), list(fit.values()))[0]
+            if site := await self._choose(left, left_s):
+                return site
             if not left:
                 break
             ring = next(self._rings, None)
@@ -89,18 +90,31 @@ class Search:
         if self._over_quota:
             return self._over_quota[0]
         nearest = next(iter(self._refusals.values()), "No valid host was found.")
-        return NoCapacity(f"{nearest} No site in the fleet can take this launch.")
+        return NoCapacity(f"{nearest} No site {self._scope} can take this launch.")
+
+    async def _choose(self, left: list[str], _within_s: float) -> str | None:
+        sites = left if self._over_quota else self._room
+        fit = {s: n for s in sites if (n := self._room.get(s)) and s not in self._refusals}
+        return self._homes.runtime.random.choices(list(fit), list(fit.values()))[0] if fit else None
+
+    def _take_answers(self) -> None:
+        for answer in self._asked:
+            self._room |= answer.result() if answer.done() else {}
+        self._asked = [answer for answer in self._asked if not answer.done()]
+
+    def _in_rings(self, regions: list[str]) -> list[list[str]]:
+        return [regions[:1], regions[1:NEAR_REGIONS], regions[NEAR_REGIONS:]]
 
     def _undecided(self) -> list[str]:
         return [s for s in self._ranked if self._room.get(s) != 0 and s not in self._refusals]
 
     def _widen(self) -> Iterator[list[asyncio.Future[Room]]]:
         topology, question = self._homes.topology, self._question
-        near = [site for site in self._ranked[: NEAR_SITES + 1] if site not in self._refusals]
+        near = [site for site in self._ranked[:NEAR_SITES] if site not in self._refusals]
         yield [self._sites.ask(site, question) for site in near]
         far = [site for site in self._undecided() if site not in near]
         regions = list(dict.fromkeys(topology.group(site).region for site in far))
-        for ring in (regions[:1], regions[1:NEAR_REGIONS], regions[NEAR_REGIONS:]):
+        for ring in self._in_rings(regions):
             yield [self._regions.ask(region, question) for region in ring]
         for _ in range(round(canvass.SITE_TIMEOUT_S / PATIENCE_S)):
             yield []
@@ -109,3 +123,32 @@ class Search:
     def _ask_directly(self, asked: list[str]) -> Iterator[list[asyncio.Future[Room]]]:
         left_out = [site for site in self._undecided() if site not in asked]
         yield [self._sites.ask(site, self._question) for site in left_out[:MOST_ASKED_DIRECTLY]]
+
+
+class NearestSearch(Search):
+    """For the hint `near`. It takes the nearest site with room, and passes over a silent one."""
+
+    def __init__(
+        self, homes: Homes, sites: Canvass, regions: Canvass, question: Question, order: LaunchOrder
+    ) -> None:
+        assert order.near is not None
+        super().__init__(homes, sites, regions, question)
+        self._ranked = sites_near(homes.topology, order.near, order.within_ms)
+        if order.within_ms is not None:
+            self._scope = f"within {order.within_ms:g} ms of {order.near}"
+
+    async def _choose(self, left: list[str], within_s: float) -> str | None:
+        now = self._homes.runtime.clock.monotonic
+        patient_until = now() + min(within_s, NEARER_PATIENCE_S)
+        while best := next((site for site in left if self._room.get(site)), None):
+            if best == left[0] or not self._asked or now() >= patient_until:
+                break
+            wait_s = max(patient_until - now(), 0.001)
+            await asyncio.wait(self._asked, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+            self._take_answers()
+            left = self._undecided()
+        return best
+
+    def _in_rings(self, regions: list[str]) -> list[list[str]]:
+        """All at once, as any region may have a site that is nearer than another's."""
+        return [regions]

@@ -9,8 +9,9 @@ from skerry.compute.idempotency.key_claims import KeyClaims
 from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch
 from skerry.compute.launching import canvass
 from skerry.compute.launching.delays import long_wait
-from skerry.compute.launching.search import Search
-from skerry.compute.orders import Launched
+from skerry.compute.launching.nearness import SiteRoom, room_near, sites_near
+from skerry.compute.launching.search import NearestSearch, Search
+from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.server_groups.affinity import Overtaken
 from skerry.mapper import Homes
 from skerry.runtime.errands import time_left
@@ -31,11 +32,15 @@ class Siting:
     async def launch(self, launch: Launch, project_id: str) -> Launched:
         if launch.order.idempotency_key is not None:
             return await self._launch_keyed(launch, project_id)
-        try:
-            return await self.launch_at(self._homes.site, launch)
-        except NoCapacity as refusal:
-            search = self.search(launch, project_id)
-            search.rule_out(self._homes.site, refusal)
+        here, lack = self._homes.site, None
+        if launch.order.near in (None, here):
+            try:
+                return await self.launch_at(here, launch)
+            except NoCapacity as refusal:
+                lack = refusal
+        search = self.search(launch, project_id)
+        if lack:
+            search.rule_out(here, lack)
         while site := await search.site_with_room(MIN_ATTEMPT_S):
             try:
                 return await self.launch_at(site, launch)
@@ -71,7 +76,17 @@ class Siting:
             await attempts.advance(site)
 
     def search(self, launch: Launch, project_id: str) -> Search:
-        return Search(self._homes, self._sites, self._regions, _question(launch, project_id))
+        asking = self._homes, self._sites, self._regions, _question(launch, project_id)
+        return NearestSearch(*asking, launch.order) if launch.order.near else Search(*asking)
+
+    async def survey(
+        self, origin: str, names: list[str], question: canvass.Question | None
+    ) -> list[SiteRoom]:
+        return await room_near(self._homes, self._sites, self._regions, origin, names, question)
+
+    def is_in_range(self, order: LaunchOrder, site: str) -> bool:
+        topology = self._homes.topology
+        return order.near is None or site in sites_near(topology, order.near, order.within_ms)
 
     def time_for_attempt(self) -> float:
         left_s = time_left(self._clock)
@@ -86,11 +101,15 @@ class Siting:
 
     async def _launch_keyed(self, launch: Launch, project_id: str) -> Launched:
         here, attempts = self._homes.site, await self._attempts(launch, project_id)
-        search, is_full_here = None, False
+        # Attempts begin and end here, so one that wants to be near another site passes those over.
+        skips_here = is_for_elsewhere = launch.order.near not in (None, here)
+        search, chosen = None, None
         while True:
             site = attempts.site
+            is_unwanted = is_for_elsewhere and site == here != chosen
+            is_unwanted |= not self.is_in_range(launch.order, site)
             try:
-                outcome = await attempts.send()
+                outcome = await (attempts.pass_over() if is_unwanted else attempts.send())
             except OverQuota as refusal:
                 # It goes on to a reserve's site only if that attempt has been withdrawn.
                 if site in (here, attempts.site) or not refusal.details.get("reserves"):
@@ -103,8 +122,8 @@ class Siting:
             search = search or self.search(launch, project_id)
             if outcome != DECLINED_BEFORE:
                 search.rule_out(attempts.site, NoCapacity(outcome))
-                is_full_here |= attempts.site == here
-            elif await attempts.advance(None if is_full_here else here):
+                skips_here |= attempts.site == here
+            elif await attempts.advance(None if skips_here else here):
                 continue
             if chosen := await search.site_with_room(2 * MIN_ATTEMPT_S):
                 await attempts.advance(chosen)
