@@ -174,6 +174,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [Ansible skipped a start after a stop that it had waited for](start-skipped-after-waited-stop.md)
 - [CI took an hour on 32 cores](ci-length.md)
 - [Calls got 503 long after a cut had healed](short-deadlines-after-a-cut.md)
+- [Clients that keep overfilling a subnet get some 503s](overfilled-subnet.md)
 - [Connections that never began TLS locked everybody out of a node](silent-connections.md)
 - [Disks that all went back let launches in before guests were compared](launch-after-rollback.md)
 - [Failures on machines that were short of CPU](starved-fleet.md)

@@ -75,6 +75,9 @@ servers takes one, and a silent site makes it 503. Putting such ports in the ind
 openstacksdk's `list_servers()` asks for each server's ports and floating addresses in turn. Answering every such call from a cache would show a client old ports just after
 it changed them elsewhere. So only a token that has asked for eight servers in a listing's order gets the next from one page of the index.
 
+What is left is the client's. For 10,000 servers, one run on a crowded machine took 129.6 s. The client computed for 105.6 s, waited 16.2 s for a core, and waited 7.8 s for its 20,016 answers, which is 0.4 ms each.
+It makes the two calls for each server unless the cloud has no floating addresses, so no true answer spares them. With `floating_ip_source: none`, it took 35.9 s, and waited 1.0 s for Skerry.
+
 Each site sends a whole page, and at first the endpoint built all of their rows before it asked the index. These are medians of 11 calls in milliseconds, for 10,000 servers at four sites.
 The three versions took turns on one lab, three times.
 

@@ -1,0 +1,31 @@
+"""With no fault, a request for an address gets one, or is told that none is free."""
+
+import random
+
+import pytest
+
+from tests.networks.neutron import path_of
+from tests.networks.test_blocks import ALL_OF_SMALL, SMALL, ask
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(sites=6, regions=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/overfilled-subnet.md")
+def test_no_request_runs_out_of_time_while_sites_race_for_the_last_addresses(fleet, neutron):
+    network, choose, held = neutron.network(cidr=SMALL), random.Random(1).choice, []
+
+    def another():
+        return ask(neutron, network, choose(fleet.sites), choose([None, choose(ALL_OF_SMALL)]))
+
+    calls = [another() for _ in range(24)]
+    for _ in range(500):
+        fleet.world.run_until(lambda: any(call.done for call in calls))
+        calls.remove(call := next(call for call in calls if call.done))
+        reply = call.result().expect(201, 204, 409)
+        if reply.status == 201:
+            held.append(path_of("port", reply.json["port"]))
+        makes_room = reply.status == 409 and held and choose([True, False, False])
+        calls.append(neutron.client.begin("DELETE", held.pop(0)) if makes_room else another())
