@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from skerry.lab.chaos.checks.findings import Findings
 from skerry.lab.chaos.checks.service import ANSWER_WITHIN_S, HEAL_S, Span, Spans
 from skerry.lab.chaos.checks.verdict import PartResult, check_part
+from skerry.lab.chaos.driver import FIRST_FAMILY_TENANT
 from skerry.lab.chaos.history import Call, Change, History, Launch, Part, Read, Run
 from verification.peak.inflict import Log
 from verification.peak.schedule import QUIET_AFTER_HEAL_S
@@ -63,7 +64,7 @@ class Digest(Struct):
     writes: list[Write] = []
     # By the second of sending, counted from the schedule's start.
     timeline: dict[int, dict[str, int]] = {}
-    # Likewise: how long each accepted launch took that entered at a running node of its own site.
+    # Likewise: the stated load's accepted launches that entered at a running node of their site.
     launch_ms: dict[int, list[int]] = {}
     refusals: list[Refusal] = []
 
@@ -159,6 +160,7 @@ class _Watch:
             when, where = (call.sent, call.answered), (call.site, call.node, call.home, call.tenant)
             self.refusals.append(Refusal(_kind(call), call.status, *when, *where, call.message))
         is_timed = isinstance(call, Launch) and call.is_done and call.site == call.home
+        is_timed &= call.tenant < FIRST_FAMILY_TENANT
         if is_timed and not self._node_out[call.site][call.node].touch(call):
             self.launch_ms[int(call.sent // 1)].append(round(1000 * (call.answered - call.sent)))
         counts["over 10 s"] += call.answered - call.sent > ANSWER_WITHIN_S
