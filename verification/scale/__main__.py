@@ -34,6 +34,8 @@ KNOWN_MISSES: dict[tuple[str, str], tuple[float, float]] = {
     (RELAY, "WAN messages a second"): (1.25, 4),
     (RELAY, "lines run a second"): (1.25, 7.8),
 }
+# A miss that is near its target meets it on some seeds. Below this share of it, the miss has gone.
+CLEARLY_MET = 0.75
 
 
 def measure(size: Size) -> Costs:
@@ -47,8 +49,11 @@ def verdict(cost: tuple[str, str], values: list[float]) -> str:
 
     if cost[1] == UNCHECKED:
         return "not checked"
-    if is_within(tuple(size.allowed for size in SIZES[1:])):
-        return "FAILS: it is no longer a miss" if cost in KNOWN_MISSES else "met"
+    targets = tuple(size.allowed for size in SIZES[1:])
+    if cost in KNOWN_MISSES and is_within(tuple(CLEARLY_MET * each for each in targets)):
+        return "FAILS: it is no longer a miss"
+    if is_within(targets):
+        return "met"
     return "a known miss" if cost in KNOWN_MISSES and is_within(KNOWN_MISSES[cost]) else "FAILS"
 
 
