@@ -112,8 +112,9 @@ def restore(
 ) -> None:
     """Put every replica of GROUP back to the backup in FILE.
 
-    All its nodes must be running, with or without data. Each keeps its present files in its data
-    directory, under before-restore-*. If the command is interrupted, run it again as it was.
+    All its nodes must be running, with or without data, though a region can do without one. Each
+    that answers keeps its present files in its data directory, under before-restore-*. If the
+    command is interrupted, run it again as it was.
 
     \b
     Example:

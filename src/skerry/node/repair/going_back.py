@@ -18,9 +18,8 @@ from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Brief, Learn
 from skerry.node.install.inventory import Machine
 from skerry.node.operator import MAP_TIMEOUT_S
-from skerry.node.repair import logbook, versions
+from skerry.node.repair import versions
 from skerry.node.repair.crew import Crew, Failures, listed
-from skerry.node.repair.logbook import Unfinished
 from skerry.runtime.errors import Invalid, OutcomeUnknown, Unavailable
 
 NO_WORD = Word()
@@ -48,7 +47,6 @@ async def check_versions(crew: Crew, group: Group, word: Word) -> None:
 
 async def brief(crew: Crew, group: Group, nodes: list[Machine], revision: int, word: Word) -> None:
     """The group's own state may name members and keys that are long gone, and lack hosts."""
-    logbook.write(crew.register, group.name, Unfinished())
     # A revoked host is not enrolled until it rejoins, but its guests run on. Once a rotation has
     # revoked every older certificate, nothing says which of the unenrolled hosts had one.
     mapped = crew.register.group(group.name)

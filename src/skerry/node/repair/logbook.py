@@ -21,6 +21,10 @@ class Unfinished(msgspec.Struct, frozen=True):
 
     revision: int = 0
     sha256: bytes = b""
+    # The node that it goes on without, if any.
+    spared: str = ""
+    # The nodes that it may have stopped, even before then. No later attempt can spare those.
+    held: tuple[str, ...] = ()
 
 
 class Fullest(msgspec.Struct, frozen=True):

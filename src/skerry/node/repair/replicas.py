@@ -12,7 +12,7 @@ from skerry.node.install.token_keys import signing_with
 from skerry.node.repair import going_back, logbook
 from skerry.node.repair.crew import Crew, first_unwell, listed
 from skerry.node.repair.going_back import NO_WORD
-from skerry.node.repair.logbook import Leap
+from skerry.node.repair.logbook import Leap, Unfinished
 from skerry.runtime.errors import Conflict, Invalid, NotFound, OutcomeUnknown, Unavailable
 from skerry.store.founding import leap
 from skerry.store.interface import Status
@@ -79,17 +79,26 @@ async def _end_wait(
         )
     if goes_back:
         await going_back.check_versions(crew, group, word)
-    known = (max(status.term, status.commit) for status in heard)
-    highest = max(logbook.read(crew.register, name, Leap).revision, *known)
-    term = leap(crew.rpc.runtime.clock.wall(), highest)
-    logbook.write(crew.register, name, Leap(term))
-    if goes_back:
-        nodes = [crew.register.machine(status.name) for status in heard]
-        await going_back.brief(crew, group, nodes, term, word)
-    for status in waiting:
-        await crew.rpc.call(status.name, VOUCH, Vouch(accept_loss, term), CALL_TIMEOUT_S)
+        logbook.write(crew.register, name, Unfinished())
+    await vouch_for(crew, group, heard, accept_loss, word if goes_back else None)
     await crew.until_well(name, [status.name for status in heard])
     return [status.name for status in waiting]
+
+
+async def vouch_for(
+    crew: Crew, group: Group, heard: list[Status], accept_loss: bool, word: Word | None
+) -> None:
+    """Those of them that wait. With a `word`, the group goes back, and is briefed first."""
+    known = (max(status.term, status.commit) for status in heard)
+    highest = max(logbook.read(crew.register, group.name, Leap).revision, *known)
+    term = leap(crew.rpc.runtime.clock.wall(), highest)
+    logbook.write(crew.register, group.name, Leap(term))
+    if word is not None:
+        nodes = [crew.register.machine(status.name) for status in heard]
+        await going_back.brief(crew, group, nodes, term, word)
+    for status in heard:
+        if status.recovering or status.held_up:
+            await crew.rpc.call(status.name, VOUCH, Vouch(accept_loss, term), CALL_TIMEOUT_S)
 
 
 async def hand_over(crew: Crew, name: str, to: str | None) -> str:
