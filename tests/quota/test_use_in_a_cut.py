@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.listing.endpoint import totals
 from skerry.quota.usage import Inquirer
 from tests.quota.probes import FAR, HUB, NEAR, fill, settle_at
 
@@ -116,15 +117,56 @@ def test_a_cut_site_that_restarts_does_not_give_its_own_use_as_the_projects(flee
     assert {answer[:2] for answer in each_answer(tenant.at(FAR))} == {(60, 17)}
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its kept rows are never current")
-def test_a_cut_site_gives_the_last_known_use_of_a_project_that_was_busy_elsewhere(fleet):
+def busy_elsewhere(fleet):
+    """Its rows change faster than FAR can afford to be sent them."""
     tenant, text = fleet.new_tenant("web"), fleet.world.random_for("metadata").randbytes
     tenant.at(FAR).boot(1, FAR)
     tenant.at(NEAR).boot(1, NEAR, metadata={str(n): text(100).hex() for n in range(100)})
-    for _ in range(60):
+    churn(tenant, 60)
+    return tenant
+
+
+def churn(tenant, times):
+    for _ in range(times):
         tenant.at(NEAR).destroy(tenant.at(NEAR).boot(1, NEAR))
-        fleet.world.run_for(1)
+        tenant.fleet.world.run_for(1)
+
+
+@pytest.mark.slow
+def test_a_cut_site_gives_the_last_known_use_of_a_project_that_was_busy_elsewhere(fleet):
+    tenant = busy_elsewhere(fleet)
     fleet.cut(FAR)
     fleet.world.run_for(CUT_FOR_S)
     assert tenant.at(FAR).get(f"{COMPUTE}/limits").status == 200
+
+
+@pytest.mark.slow
+def test_that_use_is_from_just_before_the_cut_and_outlasts_a_restart(fleet):
+    tenant = busy_elsewhere(fleet)
+    tenant.at(NEAR).boot(16, NEAR)
+    churn(tenant, 30)
+    fleet.cut(FAR)
+    fleet.world.run_for(2 * totals.GOOD_FOR_S)
+    tenant.at(FAR).boot(4, FAR)
+    tenant.at(FAR).get(f"{COMPUTE}/servers").expect(503)
+    for _ in range(2):
+        for _, used, headers in each_answer(tenant.at(FAR)):
+            assert used in (22, 23) and headers["skerry-unavailable-sites"] == "9"
+            assert int(headers["skerry-last-known-age-ms"]) > 2000 * totals.GOOD_FOR_S
+        for node in fleet.nodes(FAR):
+            node.kill()
+            node.start()
+        fleet.world.run_for(CUT_FOR_S)
+
+
+@pytest.mark.slow
+def test_a_total_from_long_before_the_cut_is_not_given_as_the_last_known_use(fleet, monkeypatch):
+    async def ask_in_vain(*_):
+        pass
+
+    tenant = busy_elsewhere(fleet)
+    monkeypatch.setattr(totals.Totals, "_ask", ask_in_vain)
+    churn(tenant, 80)
+    fleet.cut(FAR)
+    fleet.world.run_for(CUT_FOR_S)
+    assert_use_is_refused(tenant.at(FAR))

@@ -17,6 +17,7 @@ from skerry.listing.copies.site_copy import Update
 from skerry.listing.polling.consensus import Span
 from skerry.listing.query import TO_HASH, ListQuery, Rendered, SiteSummary
 from skerry.models.servers import Server
+from skerry.models.size import Size
 from skerry.net.channel import MALFORMED, encode
 from skerry.net.rpc import Method
 from skerry.net.topology import IndexPart
@@ -216,6 +217,18 @@ class Provided(msgspec.Struct, array_like=True):
     dropped: list[int]
 
 
+class AddUp(msgspec.Struct, array_like=True):
+    # As in Provide.
+    reserved: tuple[str, ...]
+    part: IndexPart
+
+
+class Totals(msgspec.Struct, array_like=True):
+    ages: Ages
+    # By the key of a project that uses the asking site, what its servers elsewhere take.
+    used: dict[int, Size]
+
+
 SUBSCRIBE: Method[Subscribe, Subscribed] = Method("listing.subscribe", Subscribe, Subscribed)
 # To a site's replica that another has replaced. If it is lost, the subscription soon lapses.
 UNSUBSCRIBE: Method[None, None] = Method("listing.unsubscribe", None, None)
@@ -237,6 +250,7 @@ LOOK_UP: Method[LookUp, Answer] = Method("listing.look_up", LookUp, Answer, may_
 # It takes a token and a project. For each site it has one Rendered: some server's id, and a Size.
 USE = Method[tuple[str, str], Answer]("listing.use", tuple[str, str], Answer, may_shed=True)
 PROVIDE: Method[Provide, Provided] = Method("listing.provide", Provide, Provided)
+ADD_UP: Method[AddUp, Totals] = Method("listing.add_up", AddUp, Totals, may_shed=True)
 SUMMARIES: Method[str, list[SiteSummary]] = Method("listing.summaries", str, list[SiteSummary])
 
 _decode_updates = msgspec.msgpack.Decoder(list[Update]).decode

@@ -3,6 +3,7 @@
 import msgspec
 
 from skerry.mapper import Record, model
+from skerry.models.size import Size
 
 
 class Moment(msgspec.Struct, frozen=True, array_like=True):
@@ -47,3 +48,14 @@ class KeptRows(Record, kw_only=True, frozen=True):
     # By each server's id.
     names: dict[str, str]
     packed: bytes
+
+
+@model("kept_totals", home="site", key=("site",))
+class KeptTotals(Record, kw_only=True, frozen=True):
+    """What its projects' servers at all other sites take of their quota."""
+
+    # As in its IndexContact.
+    site: str
+    dating: Dating
+    # By each project's key.
+    used: dict[int, Size]

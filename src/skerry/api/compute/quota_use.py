@@ -28,6 +28,15 @@ class KnownUse(NamedTuple):
     fault: str | None = None
     # Why the use is unknown, if it is. The holdings are then only those of the sites that answered.
     doubt: str | None = None
+    # At a cut site that has only a total for the other sites, which no holding then includes.
+    elsewhere: Size = NOTHING
+    elsewhere_age_ms: int = 0
+
+    @property
+    def used(self) -> Size:
+        """Rights may have come here since that total, and would then be seen twice."""
+        used, ceiling = self.usage.used, _ceiling(self.usage.limits)
+        return (used + self.elsewhere).at_most(ceiling.at_least(used).at_least(self.elsewhere))
 
 
 async def known_use(
@@ -53,6 +62,9 @@ async def known_use(
     try:
         known, freshness = await services.listing.last_known_use(request.caller, project_id, exact)
     except Unavailable as error:
+        if fault and (total := await services.listing.last_known_total(request.caller, project_id)):
+            elsewhere, age_ms, freshness = total
+            return KnownUse(usage, freshness, fault, None, elsewhere, age_ms)
         cause = fault or f"{some_of(usage.unavailable)} did not answer."
         silent = usage.unavailable or {*inquirer.atlas.sites()} - {services.homes.site}
         doubt = f"The project's use cannot be counted. {cause} {error}"
@@ -69,8 +81,9 @@ def last_known_limits(services: Services, project_id: str) -> Limits | None:
 
 def use_response(request: Request, body: dict[str, Any], found: KnownUse) -> Response:
     reply = aged_response(request, body, found.freshness)
-    if ages := [h.age_ms for h in found.usage.holdings if h.is_unavailable and h.age_ms]:
-        reply.headers["Skerry-Last-Known-Age-Ms"] = str(max(ages))
+    ages = [h.age_ms or 0 for h in found.usage.holdings if h.is_unavailable]
+    if oldest_ms := max([found.elsewhere_age_ms, *ages]):
+        reply.headers["Skerry-Last-Known-Age-Ms"] = str(oldest_ms)
     return reply
 
 

@@ -201,7 +201,7 @@ async def _usage(call: Call, project_id: str) -> tuple[KnownUse, dict[str, int]]
         raise Unavailable(found.doubt)
     groups = call.services.directory.server_groups.of_project(call.request.caller, project_id)
     own_groups = sum(group.project_id == project_id for group in groups)
-    return found, _amounts(found.usage.used) | {"server_groups": own_groups}
+    return found, _amounts(found.used) | {"server_groups": own_groups}
 
 
 def _reply(quota_set: dict[str, Any], limits: Limits) -> Response:

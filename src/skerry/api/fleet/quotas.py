@@ -54,7 +54,7 @@ class QuotaRoutes:
         usage = found.usage
         body: dict[str, Any] = {
             "limit": asdict(usage.limits.requested),
-            "used": None if found.doubt else asdict(usage.used),
+            "used": None if found.doubt else asdict(found.used),
             "holdings": [
                 spelt_out(h) for h in usage.holdings if h.held or h.reserve or h.age_ms != 0
             ],

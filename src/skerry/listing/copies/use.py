@@ -1,14 +1,15 @@
 """What a project's listed servers take of its quota, added up where the rows are."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterable
 
 import msgspec
 
 from skerry.listing import rows
-from skerry.listing.copies.shelf import Shelf
+from skerry.listing.copies.shelf import Block, Shelf
 from skerry.listing.query import Rendered
 from skerry.models.servers import Server
 from skerry.models.size import Size
+from skerry.runtime.budget import Budget
 
 
 class _Total(msgspec.Struct):
@@ -27,6 +28,21 @@ def by_site(shelf: Shelf) -> Generator[None, None, list[Rendered]]:
             yield None
     named = [_Total(rows.unpack(row).id, total) for row, total in totals.values()]
     return [Rendered(total.id, msgspec.json.encode(total)) for total in named]
+
+
+def elsewhere(block: Block, site: int, budget: Budget) -> Size | None:
+    """At all sites but one. None if that would decode more rows than the budget has left."""
+    if (_charge,) not in block.known and not budget.take(permits=len(block.rows)):
+        return None
+    return block.summary(_charge) - block.summary(_charge_at, site)
+
+
+def _charge(held: Iterable[rows.Row]) -> Size:
+    return sum((rows.unpack(row).charge for row in held), Size())
+
+
+def _charge_at(held: list[rows.Row], site: int) -> Size:
+    return _charge(row for row in held if rows.site_of(row) == site)
 
 
 def size_of(listed: Server | Rendered) -> Size:

@@ -17,6 +17,7 @@ from skerry.listing.endpoint.keeper import OUTDATE, contact_key, is_current, kee
 from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, Copy
 from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.moments import Moments
+from skerry.listing.endpoint.totals import Totals
 from skerry.listing.parts import part_holding
 from skerry.listing.protocol import Ages, Codec
 from skerry.listing.query import Rendered
@@ -35,6 +36,7 @@ class Kept:
     def __init__(self, homes: Homes, mirror: Mirror, indexes: Indexes, codec: Codec) -> None:
         self._homes, self._mirror, self._codec = homes, mirror, codec
         self._moments, self._outdating = Moments(homes), set[str]()
+        self.totals = Totals(homes, mirror, indexes, self._moments)
         if not homes.is_worker:
             keep_rows(homes, indexes, self._moments, codec)
             homes.watch(IndexContact, lambda _: self._learn_leaders_clock())

@@ -153,6 +153,23 @@ class SiteListing:
             found[site] = used + use.size_of(row), page.age_of(row.id)[0]
         return found, page.freshness
 
+    async def last_known_total(
+        self, caller: Caller, project_id: str
+    ) -> tuple[Size, int, Freshness] | None:
+        """What its servers took at all other sites together just before a cut, and how long ago."""
+        require_reader(caller, project_id)
+        if (found := await self._sources.kept.totals.elsewhere(project_id)) is None:
+            return None
+        (used, copy), query = found, ListQuery(project_id=project_id)
+        others = self._sources.every_site & ~(1 << self._number)
+        wanted = Wanted(caller, Sought(query, Filters(query), None, 1), AS_STORED, others)
+        page, now = self._sources.merge(wanted, [copy], []), self._clock.monotonic()
+        counted = (
+            s.number for s in self._topology.sites() if (copy.sites & others) >> s.number & 1
+        )
+        age_ms = max((copy.age_ms(number, now) for number in counted), default=0)
+        return None if page.is_blind else (used, age_ms, page.freshness)
+
     async def last_known(self, caller: Caller, server_id: str) -> Listed | None:
         """A server whose home is out of reach. None does not mean that it does not exist."""
         if site_number_of(server_id) is None:

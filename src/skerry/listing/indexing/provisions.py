@@ -10,18 +10,21 @@ once this index has every change from before that need arose.
 import asyncio
 import math
 from collections import defaultdict
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from skerry.listing import rounds, rows
+from skerry.listing.copies import use
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import Shelf
 from skerry.listing.indexing.tenancies import Tenancies
 from skerry.listing.parts import is_in, share_of
 from skerry.listing.protocol import NO_AGES, Codec, Provide, Provided, Provision
 from skerry.listing.rows import key_of
+from skerry.models.size import Size
 from skerry.runtime import Clock
+from skerry.runtime.budget import Budget
 
 # Of a project's rows at other sites: about 600 ordinary servers.
 MAX_PROJECT_BYTES = 256 << 10
@@ -30,6 +33,9 @@ MAX_PROJECTS = 1000
 # An answer ends with the project that takes it past this.
 ANSWER_BYTES = 64 << 10
 HOLD_S = 240.0
+# For one site's totals, and for those of all sites that ask this node.
+MAX_ROWS_ADDED_UP = 20_000
+ROWS_DECODED_PER_S = 5000
 
 _NO_ROWS = Shelf()
 
@@ -56,6 +62,7 @@ class Provisions:
     def __init__(self, clock: Clock, index: Index, tenancies: Tenancies, codec: Codec) -> None:
         self._clock, self._index, self._tenancies, self._codec = clock, index, tenancies, codec
         self._users: defaultdict[int, _Users] = defaultdict(_Users)
+        self._decoding = Budget(clock, ROWS_DECODED_PER_S, 5 * MAX_ROWS_ADDED_UP)
 
     async def provide(self, site: int, request: Provide, check: Callable[[], None]) -> Provided:
         """`check` raises once this node's silence would no longer show that nothing changed."""
@@ -97,6 +104,26 @@ class Provisions:
                 if sent or outdated or dropped or is_overdue or request.is_renewal:
                     return Provided(NO_AGES, sent, outdated, dropped)
             await asyncio.sleep(rounds.ROUND_S if ripe_at == math.inf else rounds.MARGIN_S)
+
+    def totals(self, site: int, reserved: tuple[str, ...]) -> Iterator[tuple[int, Size] | None]:
+        """Long work: by their keys, the use elsewhere of the site's smallest projects."""
+        index, share, users = self._index, share_of(self._index.part), self._users_of(site)
+        late = {project for copy in index.partial.values() for project in copy.late}
+        sized, room = [], MAX_ROWS_ADDED_UP * share
+        for project in sorted({*users.values(), *map(str.encode, reserved[:MAX_PROJECTS])} - late):
+            if is_in(index.part, project.decode()) and not self._tenancies.is_unknown(project):
+                sized.append((len(index.shelves.get(project, _NO_ROWS)), project))
+            yield None
+        for count, project in sorted(sized)[: int(MAX_PROJECTS * share)]:
+            if (room := room - count) < 0:
+                return
+            total = Size()
+            for block in list(index.shelves.get(project, _NO_ROWS).blocks_from(None, False)):
+                if (size := use.elsewhere(block, site, self._decoding)) is None:
+                    return
+                total += size
+                yield None
+            yield key_of(project), total
 
     def _known_sites(self) -> tuple[int, list[int]]:
         """When these change, so do the ages that date a site's rows."""

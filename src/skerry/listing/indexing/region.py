@@ -3,6 +3,7 @@
 import asyncio
 import math
 from contextlib import suppress
+from functools import partial
 from hashlib import blake2b
 from typing import NamedTuple
 
@@ -26,6 +27,7 @@ from skerry.listing.polling.fleet_time import FLEET_TIME
 from skerry.listing.polling.notices import WAKE_S
 from skerry.listing.polling.polls import Debt, News, Poll
 from skerry.listing.protocol import (
+    ADD_UP,
     LOOK_UP,
     NO_AGES,
     PAGE,
@@ -33,6 +35,7 @@ from skerry.listing.protocol import (
     PROVIDE,
     SUMMARIES,
     USE,
+    AddUp,
     Ages,
     Answer,
     Codec,
@@ -40,6 +43,7 @@ from skerry.listing.protocol import (
     PageRequest,
     Provide,
     Provided,
+    Totals,
     first_that_fit,
 )
 from skerry.listing.query import BOUND_MS, ListQuery, SiteSummary
@@ -86,6 +90,7 @@ class RegionListing:
         self._searcher = Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
         self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
+        homes.rpc.serve(ADD_UP, self._serve_add_up, lambda peer: peer.role == "site")
         homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
         homes.rpc.serve(PAGE, self._serve_page, any_node)
         homes.rpc.serve(POLL, self._serve_poll, any_node)
@@ -311,16 +316,23 @@ class RegionListing:
 
     async def _serve_provide(self, peer: Identity, request: Provide) -> Provided:
         arrived_at, site = self._clock.monotonic(), self._rpc.topology.group(peer.site).number
-
-        def check() -> None:
-            self._require_ready()
-            self._require_part(request.part)
-            if self._lateness.state(EVERY_PROJECT, peer.site) > State.LEVEL:
-                raise self._behind()
-
+        check = partial(self._require_level, peer, request.part)
         news = await self._provisions.provide(site, request, check)
         news.ages = _date(set(), arrived_at, self._standing(peer, EVERY_PROJECT, []))
         return news
+
+    async def _serve_add_up(self, peer: Identity, request: AddUp) -> Totals:
+        self._require_level(peer, request.part)
+        ages = _date(set(), self._clock.monotonic(), self._standing(peer, EVERY_PROJECT, []))
+        site = self._rpc.topology.group(peer.site).number
+        steps = self._provisions.totals(site, request.reserved)
+        return Totals(ages, dict(await self._rpc.runtime.long_work.collect("totals", steps)))
+
+    def _require_level(self, peer: Identity, part: IndexPart) -> None:
+        self._require_ready()
+        self._require_part(part)
+        if self._lateness.state(EVERY_PROJECT, peer.site) > State.LEVEL:
+            raise self._behind()
 
     async def _serve_summaries(self, peer: Identity, token: str) -> list[SiteSummary]:
         self._require_ready()
