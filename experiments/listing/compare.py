@@ -79,8 +79,8 @@ class Trial:
         group = self.topology.group(rpc.group)
         if group.kind == "site":
             listing = SiteListing(Homes(rpc, store := self.stores[group.number]), TOKENS)
-            duty = store.duties.pop()
-            if rpc.name == group.members[0].name:
+            duties, store.duties = store.duties, []
+            for duty in duties if rpc.name == group.members[0].name else ():
                 process.runtime.spawn(duty(), "keep rows for a cut")
         else:
             kind = DemandListing if self.design == "on-demand" else RegionListing

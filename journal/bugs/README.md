@@ -16,7 +16,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)
 - [A credential or a grant outlived the deletion that should have ended it](cascade-skipped.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
-- [A cut site refuses `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
+- [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](deleted-marker.md)
 - [A deleted server's spare copy shared its address with a new server](address-of-a-spare-copy.md)

@@ -29,4 +29,12 @@ of aggregates, and still fails at a cut site.
 **What cannot be fixed.** A host that is enrolled during its site's cut is not listed elsewhere, as other nodes see the same whether or not it exists.
 A search that finds nothing therefore still gets 503.
 
+Nor can a cut site give a whole list. In one history nothing changes after the cut. In another, an aggregate or a host is added at another
+site. The cut site sees the same in both, so any list that it gives is short in the second. `hypervisor show` needs only the host's own
+aggregates, but it sends the same `GET os-aggregates` as `aggregate list`, so it cannot be answered apart.
+
+A cut site could keep and give the *last known* lists, as it does for servers. That is possible, and was not chosen. It would end the promise that
+[a named aggregate is never missing from a list](aggregate-made-in-a-cut-not-listed.md), and a list of hosts would be uncertain at every site but one.
+Each site would also store every host of the fleet. So the refusal stays, as [a limit](../../docs/guarantees.md#other-limits).
+
 **Tests.** `tests/api/compute/test_hosts_in_a_cut.py`.

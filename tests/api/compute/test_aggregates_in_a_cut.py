@@ -48,12 +48,16 @@ def test_a_cut_site_finds_its_aggregate_by_name_as_the_stock_client_first_asks(f
     inside.delete(f"{URL}/ssd").expect(404)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It keeps no other site's aggregates")
-def test_a_cut_site_answers_both_requests_of_the_stock_clients_hypervisor_show(fleet):
+@pytest.mark.parametrize("made_since", [[], ["gpu"]])
+def test_a_cut_site_refuses_the_list_whether_or_not_it_would_lack_an_aggregate(fleet, made_since):
+    """These are the two requests of the stock client's `hypervisor show`."""
     inside = fleet.admin.at(SITE)
     fleet.cut(SITE)
+    for name in made_since:
+        fleet.admin.post(URL, {"aggregate": {"name": name}}).expect(200)
+    assert names(fleet.admin) == made_since
     inside.get(f"{COMPUTE}/os-hypervisors/{SITE}-host-01").expect(200)
-    inside.get(URL).expect(200)
+    assert b"partial=true" in inside.get(URL).expect(503).body
 
 
 @pytest.mark.parametrize("is_renamed", [False, True])
