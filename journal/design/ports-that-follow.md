@@ -42,6 +42,19 @@ its id led nowhere and nobody could delete it. A port away from its first site n
 It also gave up a port that was on its way when the region lost its deposits, on the guess that this was too rare to matter. The next dozen seeds met it. No site vouched for the address, so the new site
 refused the port. Such an address now goes to the site that the recovered plan names, or else back to the site that froze the port.
 
+## What a move costs
+
+This is one run in a lab of four sites with fake hosts, on two shared cores. Each port had a name and one group.
+
+| Launch on a port | Median | Slowest |
+|---|---|---|
+| At the port's own site, 9 in turn | 0.01 s | 0.11 s |
+| At another site, 9 in turn | 0.44 s | 0.46 s |
+| The same, ten at once, the first 99 | 0.80 s | 1.17 s |
+| The same, after 400 ports had moved | 1.46 s | 2.64 s |
+
+The plan was full at 570 moved ports. Of the 33 launches past that, 32 got 409, and one that raced for the last room got 503.
+
 ## Floating addresses
 
 kubespray makes its floating addresses with no site too, and the tool has seen each address before any zone is named. An address belongs to one site's own network, so it cannot move. Carrying its packets

@@ -67,9 +67,12 @@ class TenantSite(Site):
             dns_nameservers=["192.0.2.53"],
         )
 
-    def allow(self, tenant, port=None, **rule):
+    def web_of(self, tenant):
         found = self.send(tenant, "GET", f"{NETWORK}/security-groups?name=web").json
-        rule |= {"security_group_id": found["security_groups"][0]["id"], "direction": "ingress"}
+        return found["security_groups"][0]["id"]
+
+    def allow(self, tenant, port=None, **rule):
+        rule |= {"security_group_id": self.web_of(tenant), "direction": "ingress"}
         rule |= {
             "protocol": "tcp" if port else "icmp",
             "port_range_min": port,
@@ -77,7 +80,7 @@ class TenantSite(Site):
         }
         return self.make(tenant, "security_group_rule", **rule)
 
-    def launch_on(self, tenant, number, subnet, zone=SITE):
+    def launch_on(self, tenant, number, subnet, zone=SITE, port_first=False):
         name, gateway = f"{tenant}{number}", self.addresses["gateway"]
         script = PROBER.format(name=name, other=13 - number, gateway=gateway).encode()
         server = {"name": name, "flavorRef": "42", "imageRef": BOOTABLE_IMAGE}
@@ -87,6 +90,16 @@ class TenantSite(Site):
             "availability_zone": zone,
             "user_data": base64.b64encode(script).decode(),
         }
+        if port_first:
+            fixed_ips = [{"ip_address": server["networks"][0]["fixed_ip"]}]
+            port = self.make(
+                tenant,
+                "port",
+                network_id=subnet["network_id"],
+                fixed_ips=fixed_ips,
+                security_groups=[self.web_of(tenant)],
+            )
+            server["networks"] = [{"port": port["id"]}]
         made = self.send(tenant, "POST", SERVERS, {"server": server}).expect(202).json["server"]
         self.servers[name] = self.tenants[tenant], made["id"]
         self.tenants[tenant].wait_for(SITE, made["id"], "ACTIVE")
@@ -170,7 +183,8 @@ def test_guests_at_two_sites_reach_their_groups_members(make_real_fleet, tmp_pat
             web = site.make(tenant, "security_group", name="web")
             site.allow(tenant, 80, remote_group_id=web["id"])
             subnet = site.subnet(tenant, "192.168.1.0/24")
-            site.launch_on(tenant, 1, subnet), site.launch_on(tenant, 2, subnet, "site-003")
+            site.launch_on(tenant, 1, subnet)
+            site.launch_on(tenant, 2, subnet, "site-003", port_first=tenant == "red")
         reached = {f"{t}{n}": {f"{t}{3 - n}:80"} for t in site.tenants for n in (1, 2)}
         site.expect(**reached)
         site.lab.cut("site-003")
