@@ -13,6 +13,7 @@ from simulation.checks.records import Records
 from simulation.checks.sets import SetSteps
 from simulation.fleet import COMPUTE, Client, Reply
 from simulation.fleet.desk import Desk
+from simulation.fleet.fleet import RAM_MB_PER_CORE
 from simulation.fleet.sets import SETS, begin_new_set, begin_set_change, template
 from simulation.scenarios.admins import Admins
 from simulation.scenarios.audit import Audit
@@ -95,6 +96,7 @@ class _Owner:
 
 class SetScenario(FleetScenario):
     STYLES: ClassVar = {"violent": 1, "slow": 2, "wan": 1}
+    kept_cores = 0
 
     def _run(self, desk: Desk) -> Counter[str]:
         world, fleet, records = self.world, self.fleet.start(), self.records
@@ -103,6 +105,7 @@ class SetScenario(FleetScenario):
         records.on_history = lambda _: None
         self.admins = Admins(load, records, [fleet.tenant.project_id], self.scale)
         self.admins.set_first_limits()
+        self._reserve_room()
         load.start(_Owner(load, records, steps).habits, MEAN_REQUEST_GAP_S)
         world.run_for(self.chance.uniform(2, 5))
         targets, clients = self._targets(), [fleet.admin, fleet.tenant]
@@ -127,8 +130,27 @@ class SetScenario(FleetScenario):
         audit.check_settling(effects)
         audit.eventually("every set becomes whole", self._unfinished_sets)
         audit.eventually("a deleted set leaves no server", self._members_of_deleted_sets())
+        audit.eventually("hosts keep just the reserved room", self._wrongly_kept_room)
         audit.check_replicas(self.true_logs)
         return load.tally + storm.counts + steps.tally
+
+    def _reserve_room(self) -> None:
+        """In half of the seeds, the members at the first site come and go through kept room."""
+        if self.world.random_for("room").random() < 0.5:
+            project_id, site = self.fleet.tenant.project_id, self.fleet.sites[0]
+            size = {"instances": 1, "cores": 1, "ram": RAM_MB_PER_CORE}
+            self.records.limits.sent(self.records.limits.begin_reserve(project_id, site), size)
+            url = f"/fleet/v1/quotas/{project_id}/reserves/{site}"
+            self.fleet.admin.put(url, {"reserve": size | {"room": {"c1": 1}}}).expect(200)
+            self.kept_cores = 1
+
+    def _wrongly_kept_room(self) -> object:
+        """A server that a lost set has left may still have the place."""
+        site, records = self.fleet.sites[0], self.records
+        left = [s for s in records.living.values() if (s.site, s.flavor.id) == (site, "c1")]
+        hosts = [host for host in records.hosts.values() if host.capacity != host.physical]
+        kept = sum(host.physical.vcpus - host.capacity.vcpus for host in hosts)
+        return None if kept == self.kept_cores * (not any(s.host for s in left)) else (kept, hosts)
 
     def _raise_quota(self) -> object:
         project_id, limits = self.fleet.tenant.project_id, dict.fromkeys(UNITS, 1 << 20)

@@ -80,16 +80,34 @@ def if_cut(fleet_dir: Path, as_json: bool, site: str) -> None:
 @click.option("--instances", type=AMOUNT, required=True)
 @click.option("--cores", type=AMOUNT, required=True)
 @click.option("--ram-mb", type=AMOUNT, required=True)
-def reserve(fleet_dir: Path, as_json: bool, project: str, site: str, **amounts: int) -> None:
+@click.option(
+    "--room",
+    type=(str, AMOUNT),
+    multiple=True,
+    metavar="FLAVOR_ID COUNT",
+    help="Also keep room on hosts for that many servers. It may be repeated.",
+)
+def reserve(
+    fleet_dir: Path,
+    as_json: bool,
+    project: str,
+    site: str,
+    room: tuple[tuple[str, int], ...],
+    **amounts: int,
+) -> None:
     """Keep part of PROJECT's limit for SITE, what it uses there included.
 
     \b
     Example:
       skerry quota reserve shop oslo --instances 8 --cores 24 --ram-mb 98304
     """
-    size = Size(**amounts)
-    _with_reserves(fleet_dir, project, lambda reserves: reserves.set(site, size))
-    finish(as_json, f"{site} holds {_words(size)} for {project}.", site=site, reserve=amounts)
+    size, counts = Size(**amounts), dict(room)
+    if len(counts) < len(room):
+        raise click.BadParameter("Name each flavor once.", param_hint="--room")
+    _with_reserves(fleet_dir, project, lambda reserves: reserves.set(site, size, counts))
+    shown = {**amounts, "room": counts} if counts else amounts
+    message = f"{site} holds {_with_room(size, counts)} for {project}."
+    finish(as_json, message, site=site, reserve=shown)
 
 
 @quota.command()
@@ -103,7 +121,10 @@ def reserves(fleet_dir: Path, as_json: bool, project: str) -> None:
         echo_json(list(map(spelt_out, found)))
     elif found:
         states = {True: "held", False: "not filled", None: "no answer"}
-        rows = [(r.site, states[r.is_held], _words(r.size), _words(r.used)) for r in found]
+        rows = [
+            (r.site, states[r.is_held], _with_room(r.size, r.room or {}), _words(r.used))
+            for r in found
+        ]
         echo_table(("site", "state", "reserve", "in use"), rows)
     else:
         click.echo(f"{project} has no reserves.")
@@ -131,6 +152,11 @@ def _with_reserves(fleet_dir: Path, project: str, use: Callable[[Reserves], Awai
         return await use(Reserves(homes, atlas_of(homes), None, project_id))
 
     return with_crew(fleet_dir, work)
+
+
+def _with_room(size: Size, room: dict[str, int]) -> str | None:
+    servers = " and ".join(f"{count} of {_safe(flavor)}" for flavor, count in room.items())
+    return f"{_words(size)}, and room for {servers}" if room else _words(size)
 
 
 def _forecast_row(row: Headroom) -> list[str | None]:

@@ -17,6 +17,7 @@ from skerry.compute.idempotency import keys
 from skerry.compute.idempotency.key_claims import KeyClaims
 from skerry.compute.idempotency.key_life import KeyLife
 from skerry.compute.idempotency.key_passwords import KeyPasswords
+from skerry.compute.kept_room.keeper import RoomKeeper
 from skerry.compute.launch import LAUNCH, Launch, Launches, Recall, recall_at
 from skerry.compute.launching import demands
 from skerry.compute.launching.canvass import Question
@@ -119,6 +120,7 @@ class Compute:
         serve_usage(homes, tokens)
         homes.while_leading(lambda: UsageUpkeep(homes).run())
         Upkeep(homes, books)
+        RoomKeeper(homes, tokens)
         serve_fencing(homes, tokens, books, sessions)
         DeadBoots(homes, books, sessions)
         KeyLife(homes)

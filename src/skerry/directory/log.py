@@ -34,6 +34,7 @@ from skerry.models.directory import (
     Republication,
 )
 from skerry.models.endings import Ending
+from skerry.models.kept_room import RoomReserve
 from skerry.models.moves import Handover, SlotTerms
 from skerry.models.plans import NetworkNames
 from skerry.models.server_sets import ServerSet
@@ -73,6 +74,7 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         NetworkNames,
         Handover,
         ServerSet,
+        RoomReserve,
     )
 }
 _URGENT = {

@@ -29,6 +29,7 @@ from skerry.models.directory import (
     User,
 )
 from skerry.models.endings import Ending
+from skerry.models.kept_room import RoomReserve
 from skerry.models.server_sets import ServerSet
 from skerry.net.topology import Group, Topology, group_of
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, OverQuota, Unavailable
@@ -140,7 +141,7 @@ def casualties(
         owned = (KeyPair, ApplicationCredential, Revocation, Grant)
         return [row for kind in owned for row in _some(tx, kind, user_id=before.id)]
     if after is None and isinstance(before, Project):
-        owned = (Grant, ServerGroup, ServerSet)
+        owned = (Grant, ServerGroup, ServerSet, RoomReserve)
         rows = [row for kind in owned for row in _some(tx, kind, project_id=before.id)]
         grants = [row for row in rows if isinstance(row, Grant)]
         return [*rows, *(row for grant in grants for row in casualties(context, grant, None))]

@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from skerry.compute.agents import images
 from skerry.compute.attachments.addresses.network import count_free, network_of
+from skerry.compute.kept_room import places
 from skerry.compute.launching.demands import image_fits, minimum_of, promised
 from skerry.compute.launching.placement import room_for
 from skerry.compute.site.settings import settings_of, unheard_host
@@ -152,7 +153,7 @@ class _Forecaster:
         )
         smallest = None
         for flavor in islice(usable, MAX_FLAVORS):
-            if (forecast := self._with(flavor, row.idle)).servers:
+            if (forecast := self._with(flavor, row)).servers:
                 return forecast
             smallest = smallest or forecast
         return smallest or Forecast(0, "flavors")
@@ -175,13 +176,13 @@ class _Forecaster:
                     break
         return found
 
-    def _with(self, flavor: ServerFlavor, idle: Size) -> Forecast:
+    def _with(self, flavor: ServerFlavor, row: Headroom) -> Forecast:
         if flavor.id not in self._room:
             self._room[flavor.id] = room_for(self._reader, self._hosts, flavor)
-        room = self._room[flavor.id]
+        room = self._room[flavor.id] + places.empty_for(self._reader, row.project_id, flavor)
         is_serving = room or any(host.takes_guests for host in self._hosts)
         bounds: dict[Bound, int] = {"room" if is_serving else "hosts": room}
-        for unit, held, each in zip(_QUOTAS, astuple(idle), astuple(flavor.size), strict=True):
+        for unit, held, each in zip(_QUOTAS, astuple(row.idle), astuple(flavor.size), strict=True):
             bounds[unit] = held // each
         tightest = min(bounds, key=bounds.__getitem__)
         if self._addresses < bounds[tightest]:

@@ -67,6 +67,7 @@ ADVICE = {
     "split_group": "A restore forgot a fence. Migrate the members on one host to the other.",
     "short_set": "`GET /fleet/v1/server-sets/ID` says more. It may need quota or room at the site.",
     "lost_set": "If the set or its project is gone, nothing else will delete these servers.",
+    "short_room": "Return a host to service, or free some room. The reserve then takes it.",
     "stuck": "The host has not reported on it. Read the logs of its agent and its site's leader.",
     "overcommit": "Move servers off the host, or raise the site's overcommit ratios.",
 }

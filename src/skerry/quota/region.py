@@ -9,12 +9,13 @@ from itertools import chain
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory import Tokens, log, project_region
+from skerry.directory import Tokens, log, project_region, ticks
 from skerry.directory.home import require_restored
 from skerry.directory.quota_class import logged_limit
 from skerry.mapper import Homes, Procedure, Reader, RecordChange, Transaction, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
+from skerry.models.kept_room import RoomReserve, RoomWanted
 from skerry.models.quota import NOTHING, UNLIMITED, Ledger
 from skerry.models.size import Size
 from skerry.net.rpc import any_node, nodes_and_operators
@@ -37,7 +38,7 @@ from skerry.quota.usage import (
     require,
 )
 from skerry.recovery import DEPOSITS, Deposits, tenure
-from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
+from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError, Unavailable
 
 MAX_LIMIT = 2**31 - 1
 ROWS_A_TURN = 500
@@ -74,6 +75,7 @@ class ReserveChange(msgspec.Struct, frozen=True, array_like=True):
     site: str
     reserve: Size | None
     """None changes nothing, and tells the site of its reserve again."""
+    room: RoomWanted = ()
 
 
 def check_reserve(reserve: Size) -> None:
@@ -195,7 +197,20 @@ class RegionQuota:
         else:
             check_reserve(size)
             edit = partial(Books.set_reserve, site=site, reserve=size)
+            self._set_room(tx, change)
             self._change(tx, change.project_id, edit)
+
+    def _set_room(self, tx: Transaction, change: ReserveChange) -> None:
+        """In the reserve's own transaction, whose refusal also drops this."""
+        if change.room and not ticks.has_begun(tx):
+            raise Unavailable(
+                "Some nodes are not upgraded yet, and would keep no room. Nothing was changed."
+            )
+        key = project_id, site = change.project_id, change.site
+        old = tx.get(RoomReserve, *key)
+        if change.room != (old.wanted if old else ()):
+            new = RoomReserve(project_id=project_id, site=site, wanted=change.room)
+            log.append(tx, self._origin, RoomReserve, key, new if change.room else None)
 
     def _change(self, tx: Transaction, project_id: str, edit: Callable[[Books], None]) -> Ledger:
         require_restored(tx, self._homes.group)

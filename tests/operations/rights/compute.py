@@ -20,6 +20,7 @@ RIGHTS = {
     "compute.move_pin": NODES | USER,
     "compute.leave_site": NODES | USER,
     # Reading the directory, and a site's health and size.
+    "compute.kept_room": NODES | OPERATOR | USER,
     "compute.room": NODES,
     "compute.region_room": NODES,
     "compute.recheck": NODES | OPERATOR,

@@ -6,6 +6,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import asdict, astuple
 
+from skerry.api.compute.fields import Count, Key
 from skerry.api.compute.quota_use import known_use, use_response
 from skerry.api.fleet.resources import ROOT
 from skerry.api.messages import Request, Response, json_response
@@ -26,6 +27,7 @@ class _Amounts(Struct, forbid_unknown_fields=True):
     instances: int
     cores: int
     ram: int
+    room: dict[Key, Count] = {}
 
 
 class _Put(Struct, forbid_unknown_fields=True):
@@ -78,11 +80,12 @@ class QuotaRoutes:
         return json_response({"reserve": _reserve(reserve)})
 
     async def _set(self, request: Request) -> Response:
-        size = Size(*astuple(request.json(_Put).reserve))
+        sent = request.json(_Put).reserve
+        size = Size(sent.instances, sent.cores, sent.ram)
         if not size:
             raise Invalid("A reserve cannot be empty. To remove one, use DELETE.")
         await self._take_turn(request)
-        reserve = await self._of(request).set(request.params["site"], size)
+        reserve = await self._of(request).set(request.params["site"], size, sent.room)
         return json_response({"reserve": _reserve(reserve)})
 
     async def _delete(self, request: Request) -> Response:
@@ -113,7 +116,12 @@ class QuotaRoutes:
 
 def _reserve(reserve: Reserve) -> dict[str, Any]:
     used = None if reserve.used is None else _amounts(reserve.used)
-    return _amounts(reserve.size) | {"site": reserve.site, "used": used, "is_held": reserve.is_held}
+    shown = _amounts(reserve.size) | {
+        "site": reserve.site,
+        "used": used,
+        "is_held": reserve.is_held,
+    }
+    return shown | {"room": reserve.room} if reserve.room else shown
 
 
 def _amounts(size: Size) -> dict[str, Any]:

@@ -14,6 +14,7 @@ from typing import Annotated
 
 import msgspec
 
+from skerry.compute.kept_room import places
 from skerry.compute.launching import placement
 from skerry.compute.launching.drivers import RunsOn
 from skerry.compute.launching.placement import Need, Scheduler
@@ -62,14 +63,16 @@ def serve_room(homes: Homes) -> None:
     scheduler = Scheduler(homes.site)
 
     def room_for(reader: Reader, question: Question) -> int:
+        own = places.empty_for(reader, question.project_id, question.flavor)
         if question.is_survey:
-            return placement.room_for(reader, reader.query(Host), question.flavor)
+            return own + placement.room_for(reader, reader.query(Host), question.flavor)
         need = Need(question.flavor, question.group, runs_on=question.runs_on)
         least = question.count
         try:
-            return len(scheduler.plan(reader, need, least, max(least, MOST_ROOM)))
+            shared = scheduler.plan(reader, need, max(1, least - own), max(least, MOST_ROOM))
         except NoCapacity:
-            return 0
+            return own if own >= least else 0
+        return own + len(shared)
 
     def answer(reader: Reader, questions: list[Question]) -> list[Room]:
         is_unsure = unheard_host(reader, homes.site) is not None

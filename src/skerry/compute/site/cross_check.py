@@ -13,6 +13,7 @@ from skerry.compute.steps.stage import is_awaited
 from skerry.mapper import Reader
 from skerry.models.directory import Image
 from skerry.models.hosts import Claim, Host
+from skerry.models.kept_room import KeptRoom
 from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
 
@@ -52,6 +53,9 @@ def findings(reader: Reader, quota_used: dict[str, Size], now_ms: int) -> Steps:
         if len(names) > 1:
             message = f"This affinity group has members on {' and '.join(sorted(names))}."
             yield Finding("split_group", group_id, message)
+    for kept in reader.query(KeptRoom):
+        message = f"No host has room for {kept.lacking} of the servers that its reserve is for."
+        yield Finding("short_room", kept.project_id, message) if kept.lacking else None
     yield from attachments.check(reader)
     yield from (flaw and Finding("pins", *flaw) for flaw in pins.flaws(reader))
     for project_id in sorted({*charged, *quota_used}):

@@ -1,6 +1,7 @@
 """Deleting: it interrupts any step, and ends when every copy of the guest is gone."""
 
 from skerry.compute import attachments, claims
+from skerry.compute.kept_room import places
 from skerry.compute.servers import history, left_copies
 from skerry.compute.sets import members
 from skerry.compute.steps.books import Books
@@ -46,6 +47,7 @@ def erase_records(tx: Transaction, books: Books, server: Server) -> Server:
     if server.has_setup:
         tx.delete(GuestSetup(server_id=server.id))
     tx.delete(server)
+    places.fill(tx, server.project_id)
     books.append_deletion(tx, deletions.unnumbered(server))
     return server
 
