@@ -239,7 +239,7 @@ class FleetScenario:
                     surviving[reserve_key(project_id, site)] = amounts(reserve)
         return surviving
 
-    def _storm(self, targets: list[Target], repairs: Repairs, traps: Traps) -> Storm:
+    def _storm(self, targets: list[Target], repairs: Repairs, traps: Traps | None = None) -> Storm:
         own = {
             "cut_site": self._cut_site,
             "cut_sites_apart": self._cut_sites_apart,
@@ -250,8 +250,9 @@ class FleetScenario:
         if self.style == "wan":
             kinds, favoured = own | {"lose_one_node": self._lose_one_node}, tuple(own)
         else:
-            kinds = own | KINDS | traps.kinds | {"repair": repairs.strike}
-            favoured = (*own, *traps.kinds, *["repair"] * 3)
+            laid = traps.kinds if traps else {}
+            kinds = own | KINDS | laid | {"repair": repairs.strike}
+            favoured = (*own, *laid, *["repair"] * 3)
         return Storm(self.world, targets, kinds, MEAN_FAULT_GAP_S, self.pace, favoured)
 
     def _flood(self, tenants: Tenants) -> None:
