@@ -35,6 +35,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Usage that is exact and bounded](design/usage.md)
 - [Usage after a restore is whole, or its gap is named](design/usage-gaps.md)
 - [Server sets](design/server-sets.md)
+- [Nearness and kept room](design/nearness-and-room.md)
 - [Pins belong to a claim](design/pins.md)
 - [Where a tenant's image is kept](design/image-data.md)
 - [One protocol for a group that has gone back](design/recovery-protocol.md)

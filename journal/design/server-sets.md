@@ -6,8 +6,7 @@ time in a transaction that both counts and acts. Sites tell nobody anything: a s
 ## The problem
 
 A tenant with a service at 100 sites had to send 100 launches, and to run its own program to replace servers. That program
-stood outside the sites, so a cut site could replace nothing, though Skerry would have accepted the launch there. A script that
-deletes a server at a cut site, and waits for another, could not be made to pass.
+stood outside the sites, so a cut site could replace nothing, though Skerry would have accepted the launch there.
 
 ## Who keeps the count
 
@@ -25,7 +24,7 @@ members back by the adoption that it already waits for. Sets needed no recovery 
 
 ## What may delete a server
 
-The first sketch treated a missing record as a deleted set, as server groups do, once the copy is past the set's creation. That
+The obvious rule is to treat a missing record as a deleted set, as server groups do, once the copy is past the set's creation. That
 is true enough to drop a placement rule, but not to erase disks. A region that is restored without its sites loses the record, and
 every copy then agrees that it is missing. So:
 
@@ -60,6 +59,25 @@ and only the sites that look short are asked for it.
 
 It stores the records, reads them once at each election, and has one more byte in each server's row. It has no task, timer or message.
 A leader watches its servers' changes only once it has had a set, and finds members by their rows' keys without decoding others.
+
+## Figures
+
+`benchmarks/server_sets.py` made three servers at each of 100 sites, with 1% loss and fake hosts. The machine's 32 cores were shared with
+other work, at a load average of 150 to 250. A time runs from the request until a listing at the same site shows every server `ACTIVE`.
+
+| The project's quota | Each round, in s |
+|---|---|
+| Exactly 300 servers | 5.66, 3.89, 4.13, 3.05, 3.46, 4.09, 2.69 |
+| 900 servers | 2.71, 1.95, 1.61 |
+
+The target is 5 s. The round that missed it was the first, seconds after the lab had started. The two rows suggest that about half of the time
+goes to gathering the last rights of an exact quota. That was not profiled, and no quiet machine was tried.
+
+## What went wrong in checking it
+
+One planted bug left members that a host brings back uncounted, and no seed caught it. It told such a member by its status, but a host keeps the
+record as it was at the launch, so the bug did nothing. Corrected, it is caught by the first seed. The scenario also expected a set that names a
+retired site to become whole. Its tenant now takes that site off the list.
 
 ## Not built
 
