@@ -9,7 +9,7 @@ from itertools import chain
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory import Tokens, log, project_region, ticks
+from skerry.directory import Tokens, log, project_region
 from skerry.directory.home import require_restored
 from skerry.directory.quota_class import logged_limit
 from skerry.mapper import Homes, Procedure, Reader, RecordChange, Transaction, replace
@@ -38,7 +38,7 @@ from skerry.quota.usage import (
     require,
 )
 from skerry.recovery import DEPOSITS, Deposits, tenure
-from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError, Unavailable
+from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 
 MAX_LIMIT = 2**31 - 1
 ROWS_A_TURN = 500
@@ -202,10 +202,6 @@ class RegionQuota:
 
     def _set_room(self, tx: Transaction, change: ReserveChange) -> None:
         """In the reserve's own transaction, whose refusal also drops this."""
-        if change.room and not ticks.has_begun(tx):
-            raise Unavailable(
-                "Some nodes are not upgraded yet, and would keep no room. Nothing was changed."
-            )
         key = project_id, site = change.project_id, change.site
         old = tx.get(RoomReserve, *key)
         if change.room != (old.wanted if old else ()):

@@ -12,14 +12,14 @@ from msgspec import Struct
 
 from skerry.compute.kept_room import places
 from skerry.compute.site.settings import reconciled_settings, require_all_known
-from skerry.directory import Tokens
+from skerry.directory import Tokens, ticks
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.mapper.large_tables import resumable
 from skerry.models.kept_room import KeptRoom, RoomReserve, RoomWanted
 from skerry.models.servers import Server
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota.usage import require
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import SkerryError, Unavailable
 
 ROUND_S = 5.0
 
@@ -49,6 +49,10 @@ class RoomKeeper:
         kept = reader.get(KeptRoom, ask.project_id) or KeptRoom(project_id=ask.project_id)
         if not ask.instead:
             return kept
+        if not ticks.has_begun(reader):  # A region of 0.6.0 would store the reserve without it.
+            raise Unavailable(
+                "Some nodes are not upgraded yet, and would keep no room. Nothing was changed."
+            )
         require_all_known(reader, self._homes.site)
         return places.arranged(reader, kept, ask.instead)
 
