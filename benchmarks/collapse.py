@@ -63,7 +63,7 @@ class CountingDriver(Driver):
                 step = int(now - calls.timed_from) // STEP_S
                 if answer.status == 429:
                     kind = "429"
-                    calls.figures.add("a 429", (now - began) * 1000)
+                    calls.figures.add(f"period {step}: 429", (now - began) * 1000)
                 elif 200 <= answer.status < 500:
                     kind = "good" if now - began < TIMELY_S else "late"
                 else:
@@ -177,7 +177,11 @@ def report(result, samples, given):
 
     shares = ", ".join(f"{kind} {share_served([kind])}" for kind in CALLS)
     print(f"Served within {TIMELY_S:g} s at the first try: {share_served(CALLS)} ({shares})")
-    for series in ("a 429", SEEN_ACTIVE):
+    spans = {"a 429": (0, len(rows)), "in the overload's second half": ((first + last) // 2, last)}
+    for series, span in spans.items():
+        for step in range(*span):
+            figures.durations[series] += figures.durations[f"period {step}: 429"]
+    for series in (*spans, SEEN_ACTIVE):
         tail = ", ".join(f"p{p} {figures.percentile_ms(series, p):.0f}" for p in (50, 90, 99))
         print(f"{series}, ms: {tail}")
     late = figures.counts["late steps"]
