@@ -63,7 +63,10 @@ class ElectionTimer:
 
     def has_expired(self, now: float, is_short_of_cpu: bool) -> bool:
         late_s, heartbeat_s = now - self.deadline, self._timing.heartbeat_s
-        if late_s > (heartbeat_s if self._excuses else LATE_TICK_S) and self._excuses < MAX_EXCUSES:
+        # Nothing waits in a closed connection, but votes may in the others.
+        expects_news = not self._has_lost_leader or self._patient_from == -math.inf
+        is_excusable = expects_news and self._excuses < MAX_EXCUSES
+        if is_excusable and late_s > (heartbeat_s if self._excuses else LATE_TICK_S):
             # This process was not running, so the leader's messages may be waiting in a socket.
             # If that goes on, the machine is short of time, and the leader's may be too.
             self.deadline = now + (min(2 * late_s, MAX_STRAIN_S) if self._excuses else heartbeat_s)
