@@ -4,6 +4,7 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.world.cores import Core, Meter
+from skerry.directory.standing import TRUST_S
 from skerry.runtime import strain
 from tests.overload.loads import refused, share, steadily, took_s
 
@@ -71,6 +72,24 @@ def test_it_makes_room_for_a_slow_one_by_refusing_dear_work_first(fleet):
     fleet.core.runnable -= OTHER_PROGRAMS
     fleet.world.run_for(5)
     assert not any(map(refused, load(fleet, 10)))
+
+
+def test_a_status_call_that_takes_the_long_way_is_not_refused_as_dear_work(fleet, monkeypatch):
+    node = fleet.followers(HERE)[0]
+    monkeypatch.setattr(strain.Strain, "_make_room", lambda *_: None)
+    node.runtime.strain.refused_share = 1.0
+    fleet.world.run_for(2 * TRUST_S)
+    for path in fleet.paths.values():
+        fleet.web.at(node).get(path).expect(200)
+    fleet.web.at(node).launch(1, HERE).expect(429)
+
+
+def test_a_node_rests_only_while_its_core_is_crowded(fleet):
+    load(fleet, 10)
+    assert fleet.leader(HERE).runtime.strain.rest_s == strain.LONGEST_REST_S
+    fleet.core.runnable -= OTHER_PROGRAMS
+    load(fleet, 10)
+    assert not any(node.runtime.strain.wants_rests.is_set() for node in fleet.everybody)
 
 
 def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one(fleet):

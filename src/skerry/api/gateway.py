@@ -123,7 +123,7 @@ class Gateway:
                 raise too_large(request.path)
             route, request.params = self.routes.match(request.method, request.path)
             visit.route, share = route, self._strain.refused_share
-            if share and not _is_spared(route) and self._chance() < share:
+            if share and _is_dear(request, route) and self._chance() < share:
                 return self._shed(visit, share)
             visit.turn = self._admit(request, route, began_at)
         except InDoubt:
@@ -286,6 +286,13 @@ class Gateway:
                 return
             del self._deadlines[task]
             task.cancel()
+
+
+def _is_dear(request: Request, route: Route) -> bool:
+    """A status call was let in by `handle`, whichever way it then takes."""
+    return not (
+        _is_spared(route) or (route.glance and request.method == "GET" and not request.body)
+    )
 
 
 def _is_spared(route: Route) -> bool:
