@@ -2,7 +2,7 @@
 
 A holder that answers gives its exact use. For any other, the listing's last known rows stand in,
 with their age, and the answer names the site. With no such rows the use is unknown.
-Without the ledger, the directory gives the limit.
+Without the ledger, the directory gives the limit, and the answer names the ledger's sites.
 """
 
 from typing import Any, NamedTuple
@@ -17,7 +17,7 @@ from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED
 from skerry.models.size import Size
 from skerry.monitoring.quota_survey import Usage, survey
-from skerry.quota.usage import Holding, Limits, shown
+from skerry.quota.usage import Holding, Inquirer, Limits, shown
 from skerry.runtime.errors import Unavailable
 
 
@@ -43,7 +43,21 @@ async def known_use(
     services: Services, request: Request, project_id: str, is_thorough: bool
 ) -> KnownUse:
     """If thorough, it looks at every site for idle rights that a silent one may have paid."""
-    inquirer, fault = services.quota.inquirer(request.caller, project_id), None
+    inquirer = services.quota.inquirer(request.caller, project_id)
+    housing = set(services.homes.topology.group(inquirer.region).housing)
+    found = await _count(services, request, project_id, inquirer, is_thorough)
+    if found.fault is None:
+        return found
+    # The limit may have changed there, however fresh the listing is.
+    named = {*found.freshness.unavailable_sites, *(housing - {services.homes.site} or housing)}
+    freshness = replace(found.freshness, unavailable_sites=tuple(sorted(named)))
+    return found._replace(freshness=freshness)
+
+
+async def _count(
+    services: Services, request: Request, project_id: str, inquirer: Inquirer, is_thorough: bool
+) -> KnownUse:
+    fault = None
     try:
         usage = await survey(inquirer, await inquirer.ledger(), is_thorough)
         if not usage.unavailable:
