@@ -52,6 +52,9 @@ SILENCE_SHARE = 0.25
 MAX_MARK_S = 600
 # After a restart or a mark a node asks several times, as the others may be catching up too.
 MAX_RECALLS = 5
+# An answer can name every site. If all nodes asked all at once, that work would make them miss
+# notices, so they would be marked and ask again (journal/design/fleets-of-0.7.0.md).
+ASKED_AT_ONCE = 12
 WAKE_S = 0.05
 
 
@@ -126,6 +129,7 @@ class Notices(NoticeBoard):
         self._recalled = -math.inf, math.inf
         # When the last recall began, and the last of those that have ended.
         self._recall_began_at = self._asked_at = -math.inf
+        self._asking_the_rest = asyncio.Lock()
 
     def doubt(self) -> None:
         if span := self._time.now():
@@ -225,8 +229,22 @@ class Notices(NoticeBoard):
                     own_since[name] = reply.own_since
                 learn(min(self._since_at(name, reply, asked_at), max(own_since.values())))
 
+        def needs_everybody(asked: list[str]) -> bool:
+            """Never once one has failed to answer, and the next recall begins with others."""
+            at_best = max(own_since.get(name, after) for name in (own_name, *asked))
+            return max(at_best, after) < known
+
         learn(max(own_since.values()))
-        await asyncio.gather(*(ask(n) for n in keepers.indexes + keepers.others if n != own_name))
+        names = [name for name in keepers.indexes + keepers.others if name != own_name]
+        if len(names) > ASKED_AT_ONCE:
+            self._rpc.runtime.random.shuffle(names)
+            names.sort(key=lambda n: (self._rpc.is_down(n), not _shares_part(self._rpc, n)))
+        await asyncio.gather(*map(ask, names[:ASKED_AT_ONCE]))
+        if not self._asking_the_rest.locked():
+            async with self._asking_the_rest:
+                for first in range(ASKED_AT_ONCE, len(names), ASKED_AT_ONCE):
+                    if needs_everybody(names[:first]):
+                        await asyncio.gather(*map(ask, names[first : first + ASKED_AT_ONCE]))
         self._asked_at = max(self._asked_at, asked_at)
 
     def _since_at(self, name: str, reply: Recalled, asked_at: float) -> float:
