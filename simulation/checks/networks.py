@@ -7,9 +7,10 @@ from simulation.checks import Violation
 from simulation.fleet import Fleet
 from skerry.mapper import Reader
 from skerry.models.far_ports import FarPage, FarSite, ports_in
-from skerry.models.plans import ChangedItem, Share
+from skerry.models.plans import Blocks, ChangedItem, Join, Share
 from skerry.models.ports import PortRow, Trail
 from skerry.networks import shares
+from skerry.recovery import DEPOSITS
 
 
 def check_blocks(fleet: Fleet) -> None:
@@ -20,6 +21,19 @@ def check_blocks(fleet: Fleet) -> None:
             for address in _usable(store, share):
                 if (other := holders.setdefault(address, site)) != site:
                     raise Violation("an address is at one site", f"{other}, {site}: {address}")
+    for leader in filter(None, map(fleet.current_leader, fleet.regions)):
+        if not DEPOSITS.is_pending(books := leader.program.homes.local):
+            _check_grants(books)
+
+
+def _check_grants(books: Reader) -> None:
+    """A frozen port's address counts at no site, so only its region can show that it has two."""
+    holders: dict[tuple[str, int], str] = {}
+    for join in books.query(Join):
+        for address in _addresses(join.blocks):
+            if (other := holders.setdefault(address, join.site)) != join.site:
+                said = f"granted to {other} and {join.site}: {address}"
+                raise Violation("an address is at one site", said)
 
 
 def check_port_quota(fleet: Fleet, limit: int) -> None:
@@ -78,9 +92,13 @@ def _usable(store: Reader, share: Share) -> Iterator[tuple[str, int]]:
     yield from sorted({*_held(store, share)} - {(row.network_id, row.number) for row in frozen})
 
 
-def _held(store: Reader, share: Share) -> Iterator[tuple[str, int]]:
-    for network_id, runs in share.blocks.items():
+def _addresses(blocks: Blocks) -> Iterator[tuple[str, int]]:
+    for network_id, runs in blocks.items():
         yield from ((network_id, number) for run in runs for number in range(*run))
+
+
+def _held(store: Reader, share: Share) -> Iterator[tuple[str, int]]:
+    yield from _addresses(share.blocks)
     if not store.query(ChangedItem).where(project_id=share.project_id).first():
         rows = store.query(PortRow).where(project_id=share.project_id)
         yield from ((row.network_id, row.number) for row in rows if row.number)
