@@ -42,6 +42,14 @@ its id led nowhere and nobody could delete it. A port away from its first site n
 It also gave up a port that was on its way when the region lost its deposits, on the guess that this was too rare to matter. The next dozen seeds met it. No site vouched for the address, so the new site
 refused the port. Such an address now goes to the site that the recovered plan names, or else back to the site that froze the port.
 
+Three wrong answers were found later by reading the code, and then shown in the simulator. Random load on real processes had met none of them.
+
+| Wrong answer | Cause | Rule |
+|---|---|---|
+| A list had a port whose deletion had been confirmed. | Its old site could not hear the region, and still listed the frozen row. | The endpoint asks that site again, and it answers once those ports are settled. To wait for every frozen port would starve lists while others keep moving. |
+| A region that lost its deposits brought a deleted port back. | It kept every move that its backup or any copy had. | It takes the moves of the latest copy alone, and only to sites that the directory still names. A mark for each port would have sent up to 4.5 kB to every site at every move. |
+| A quota's details counted one port as 0, 1 or 2. | They added up counts from different moments. | Ports are counted by id, as a list finds them, and at a list's cost. Doing so only if the plan has moves failed, as an endpoint's copy of the plan lags. |
+
 ## What a move costs
 
 This is one run in a lab of four sites with fake hosts, on two shared cores. Each port had a name and one group.

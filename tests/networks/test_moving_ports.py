@@ -6,12 +6,13 @@ import pytest
 
 from skerry.models.plans import StoredPlan
 from skerry.models.ports import PortRow, Trail
-from skerry.networks import moves
+from skerry.networks import copier, moves
+from skerry.networks.home import DIGESTS_KEPT
 from skerry.networks.shares import share_of
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
-from tests.networks.neutron import Neutron, on, path_of
+from tests.networks.neutron import ROOT, Neutron, on, path_of
 from tests.networks.test_blocks import ALL_OF_SMALL, SMALL, ask, fill, given, region_of, zone_of
 from tests.networks.test_restores import lose_every_deposit as lose_every_deposit
 from tests.quota.test_repair import retire
@@ -85,6 +86,44 @@ def test_many_move_at_once_and_every_list_meanwhile_has_each_once(make_fleet):
     assert [zone_of(fleet, each.result().expect(202).id) for each in sent] == fleet.sites * 3
     for each in lists:
         assert [port["id"] for port in each.result().expect(200).json["ports"]] == ids
+
+
+def test_its_projects_use_has_it_once_while_it_moves(fleet, neutron, network):
+    port, path = neutron.port(network), f"{ROOT}/quotas/{fleet.tenant.project_id}/details"
+    fleet.tenant.boot(**on(network))
+    for site in (NEXT, THIRD, FIRST):
+        sent, reads = fleet.tenant.begin_launch(site=site, **on(port)), []
+        while not sent.done:
+            reads += [fleet.tenant.at(each).begin("GET", path) for each in fleet.sites]
+            fleet.world.run_for(0.04)
+        assert {each.result().expect(200).json["quota"]["port"]["used"] for each in reads} == {1}
+        neutron.destroy(sent.result().expect(202).id)
+
+
+def test_that_use_is_counted_through_every_page(fleet, neutron, network, monkeypatch):
+    monkeypatch.setattr("skerry.compute.attachments.ports.reads.MAX_ROWS_READ", 2)
+    ports = [neutron.port(network) for _ in range(7)]
+    fleet.tenant.boot(site=NEXT, **on(*ports[1::2]))
+    details = fleet.tenant.get(f"{ROOT}/quotas/{fleet.tenant.project_id}/details").expect(200)
+    assert details.json["quota"]["port"]["used"] == 7
+
+
+def test_no_list_has_a_deleted_port_that_its_old_site_still_holds_frozen(fleet, neutron, network):
+    port, region = neutron.port(network), fleet.leader(fleet.regions[0])
+    sent = fleet.tenant.begin_launch(site=NEXT, **on(port))
+    fleet.world.run_until(lambda: region.program.homes.local.query(StoredPlan).first().plan.moved)
+    sides = ([node.name for node in fleet.nodes(group)] for group in (FIRST, fleet.regions[0]))
+    fleet.world.internet.partition(*sides)
+    sent.result()
+    neutron.delete("port", port).expect(204)
+    fleet.world.run_for(2)
+    fleet.tenant.get(path_of("port")).expect(503)
+    aged = fleet.tenant.get(f"{path_of('port')}?freshness=true").expect(200).json
+    assert FIRST in aged["freshness"]["unavailable_sites"]
+    fleet.tenant.get(f"{ROOT}/quotas/{fleet.tenant.project_id}/details").expect(503)
+    fleet.heal()
+    fleet.world.run_for(10)
+    assert neutron.ids("port") == []
 
 
 def test_sites_that_race_for_a_port_give_it_to_one_server(fleet, neutron, network):
@@ -176,6 +215,28 @@ def test_a_region_that_loses_its_deposits_during_a_move_loses_no_port(
     server_id = neutron.show("port", port)["device_id"]
     assert_has_it(fleet, neutron, server_id or fleet.tenant.boot(site=NEXT, **on(port)), port)
     assert_counts_once(neutron, network, 2)
+
+
+@pytest.mark.parametrize("site", [None, FIRST])
+def test_nor_does_such_a_region_revive_one(monkeypatch, request, site):
+    """Its sites have dropped their copies of the plan, or have only ones too old to be known."""
+    monkeypatch.setattr(copier, "SWEEP_EVERY_S", 10)
+    fleet, neutron, go_back = map(
+        request.getfixturevalue, ("fleet", "neutron", "lose_every_deposit")
+    )
+    network = neutron.network(site=site)
+    gone, *kept = ports = [neutron.port(network) for _ in range(2 if site else 1)]
+    neutron.destroy(fleet.tenant.boot(site=NEXT, **on(*ports)))
+    backup = back_up(region_of(fleet))
+    neutron.delete("port", gone).expect(204)
+    fleet.world.run_for(40)
+    if kept:
+        monkeypatch.setattr(copier.Copier, "_is_due", lambda *_: False)
+        for number in range(DIGESTS_KEPT + 1):
+            neutron.put("network", network, name=str(number)).expect(200)
+    go_back(backup)
+    plan = fleet.leader(fleet.regions[0]).program.homes.local.query(StoredPlan).first().plan
+    assert list(plan.moved) == neutron.ids("port") == [port["id"] for port in kept]
 
 
 def test_a_moved_port_outlasts_its_first_site(make_fleet):

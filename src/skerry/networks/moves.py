@@ -20,7 +20,7 @@ from skerry.networks.blocks.grants import apart_from, with_blocks
 from skerry.networks.blocks.holding import span_of
 from skerry.networks.protocol import Statement
 
-# The rest of a plan's room is left to its groups and networks.
+# This comes on top of the room for a plan's groups and networks.
 MAX_MOVED_BYTES = edits.MAX_PLAN_BYTES // 2
 
 

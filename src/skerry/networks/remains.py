@@ -40,7 +40,9 @@ def trimmed(old: Plan, names: NetworkNames) -> Plan:
     items = _lasting(old, names)
     for group_id, name in names.groups.items():
         items[group_id] = replace(items.get(group_id) or Group(id=group_id), name=name)
-    return Plan(items=items, limits=names.limits, moved=old.moved)
+    # A site that has a moved port keeps a copy, so any other site's have all been deleted.
+    moved = {key: each for key, each in old.moved.items() if each.site in names.port_sites}
+    return Plan(items=items, limits=names.limits, moved=moved)
 
 
 def with_items_of(copy: Plan, own: Plan, names: NetworkNames) -> Plan:
@@ -50,8 +52,8 @@ def with_items_of(copy: Plan, own: Plan, names: NetworkNames) -> Plan:
         if item.id not in plan.items and _mark(item) in marks:
             with suppress(SkerryError):
                 edits.put(plan, item)
-    moved = sorted((*own.moved.values(), *copy.moved.values()), key=lambda each: each.version)
-    return replace(plan, moved={each.port.id: each for each in moved})
+    later = max(own, copy, key=lambda each: each.version)
+    return replace(plan, version=later.version, moved=later.moved)
 
 
 def _lasting(old: Plan, names: NetworkNames) -> dict[str, AnyItem]:

@@ -43,16 +43,22 @@ async def following_trails(
     scan: Scan,
     network_ids: Collection[str] = (),
 ) -> dict[str, Found]:
-    """A site is asked again if it may have answered before a port came that another had dropped."""
-    answers, due = dict[str, Found](), sorted(leads)
+    """A site is asked again if it may have answered before a port came that another had dropped.
+
+    So is one whose first answer had frozen ports. Any that it freezes later were its own meanwhile.
+    """
+    answers, due, frozen = dict[str, Found](), sorted(leads), dict[str, tuple[str, ...]]()
     while due:
-        new = await ask({site: replace(scan, versions=leads[site]) for site in due})
+        new = await ask(
+            {s: replace(scan, versions=leads[s], awaited=frozen.get(s, ())) for s in due}
+        )
+        frozen = {s: found.frozen for s, found in new.items() if found.frozen and s not in answers}
         answers |= new
         for site, found in new.items():
             leads[site] = leads[site] | found.versions
         trails = (trail for found in new.values() for trail in found.trails)
         meant = (each for each in trails if not network_ids or each.network_id in network_ids)
-        due = sorted({trail.site for trail in meant if leads.follow(topology, trail)})
+        due = sorted({*frozen, *(trail.site for trail in meant if leads.follow(topology, trail))})
     return answers
 
 

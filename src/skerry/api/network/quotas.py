@@ -6,10 +6,10 @@ from typing import Any
 from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, convert
 from skerry.api.messages import Request, Response, json_response
-from skerry.api.network.canvass import Canvass, holding_ports
+from skerry.api.network.canvass import Canvass, Leads, holding_ports
 from skerry.api.network.selection import owned_by
 from skerry.api.services import Services
-from skerry.compute.attachments.ports.orders import COUNTS
+from skerry.compute.attachments.ports.orders import COUNTS, PORTS, Scan
 from skerry.mapper.ages import Freshness
 from skerry.mapper.large_tables import resumable
 from skerry.models.plans import DEFAULT_LIMITS, Limits, NetworkNames
@@ -52,9 +52,20 @@ async def show_details(services: Services, request: Request) -> Response:
     asked = await holding_ports(services, request, project_id)
     for counts in await canvass.ask(asked, COUNTS, (caller.token, project_id)):
         used.update(counts)
+    used["port"] = await _count_ports_by_id(canvass, asked, caller.token, project_id)
     rows = {k: {"limit": plan.limit(k), "used": used[k], "reserved": 0} for k in DEFAULT_LIMITS}
     freshness = Freshness(unavailable_sites=tuple(sorted(canvass.silent)))
     return aged_response(request, {"quota": rows}, freshness)
+
+
+async def _count_ports_by_id(canvass: Canvass, sites: list[str], token: str, owner: str) -> int:
+    """As a list finds them, for the sites' own counts may have a moving port twice, or never."""
+    ids, leads, after = set[str](), Leads({site: {} for site in sites}), ""
+    while True:
+        answers = await canvass.scan(leads, PORTS, Scan(token, owner, after=after))
+        ids |= {row.id for found in answers for row, _ in found.ports if row.port.is_lasting}
+        if not (after := min((found.reached for found in answers if found.reached), default="")):
+            return len(ids)
 
 
 async def update(services: Services, request: Request) -> Response:

@@ -138,6 +138,8 @@ class Scan(Struct, frozen=True, omit_defaults=True):
     port_ids: Annotated[tuple[str, ...], Meta(max_length=200)] = ()
     # By project: the version of its plan that has brought a port to the asked site.
     versions: dict[str, int] = {}
+    # It is answered only once none of these ports is frozen.
+    awaited: Annotated[tuple[str, ...], Meta(max_length=1001)] = ()
 
 
 class Found(Struct, frozen=True):
@@ -150,6 +152,8 @@ class Found(Struct, frozen=True):
     trails: list[Trail] = []
     # By project: that of the site's copy of the plan, if one project's ports were asked for.
     versions: dict[str, int] = {}
+    # Those of the ports that may have left, and have been changed or deleted elsewhere since.
+    frozen: tuple[str, ...] = ()
 
 
 # Each takes a token.

@@ -48,7 +48,8 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
         shown = [(row, is_active(reader, row)) for row in rows]
         copy = reader.get(PlanCopy, asked.project_id or "")
         versions = {copy.project_id: copy.plan.version} if copy else {}
-        return Found(shown, reached=next(iter(ends), None), trails=moved, versions=versions)
+        reached, frozen = next(iter(ends), None), _frozen(reader, rows)
+        return Found(shown, reached=reached, trails=moved, versions=versions, frozen=frozen)
 
     def floating(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, FloatingRow, asked)
@@ -79,8 +80,13 @@ def _awaits_move(reader: Reader, scan: Scan) -> bool:
     for project_id, version in scan.versions.items():
         if not ((copy := reader.get(PlanCopy, project_id)) and copy.plan.version >= version):
             return True
-    named = filter(None, (reader.get(PortRow, each) for each in scan.ids))
-    return any(row.id in share_of(reader, row.project_id).leaving for row in named)
+    named = (reader.get(PortRow, each) for each in scan.ids + scan.awaited)
+    return bool(_frozen(reader, list(filter(None, named))))
+
+
+def _frozen(reader: Reader, rows: list[PortRow]) -> tuple[str, ...]:
+    leaving = {key: share_of(reader, key).leaving for key in {row.project_id for row in rows}}
+    return tuple(row.id for row in rows if row.id in leaving[row.project_id])
 
 
 def _scan(
