@@ -79,7 +79,7 @@ loop, lending and pipes took 38% of its core at 1,200 a second before, and 25% a
 ## What is left
 
 - At 1,700 a second, a life costs the leader 570 µs. Its workers' writes and calls take 42 of them, and lending and pipes 22.
-- Offered 2,000 a second, five runs of six had 72 to 182 pages that named a site as unavailable. One run at 1,200 had ten. The cause was not found. In the
+- Offered 2,000 a second, five runs of six had 72 to 182 pages that named a site as unavailable. One run at 1,200 had ten. The cause has [since been mended](../bugs/full-endpoint-named-healthy-sites.md). In the
   simulator, the index's rows of a site at 2,000 a second stay under 0.6 s old, with or without the publisher's steps.
 - A start from idle to 1,500 a second was not run on a machine with enough cores. `hot_site.py --warmup 0` times it. On four crowded
   cores, such starts at 330 and 600 a second gave 429s and no election, and the nodes never got enough of a core to see a surge.

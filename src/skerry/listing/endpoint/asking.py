@@ -25,6 +25,7 @@ from skerry.listing.protocol import (
     LOOK_UP,
     MAX_SENT_PAGE_BYTES,
     PAGE,
+    POLL,
     Answer,
     Codec,
     PageRequest,
@@ -91,6 +92,7 @@ class _Inquiry:
     request: Any
     part: IndexPart
     patience: Patience
+    made_at: float
     last_at: float
     best: Asked | None = None
     answers: list[Asked] = field(default_factory=list)
@@ -98,6 +100,12 @@ class _Inquiry:
     was_kept_waiting: bool = False
     # Of a region that had no index node with room. It stands unless another region answers.
     refusal: Overloaded | None = None
+
+    def request_at(self, now: float) -> Any:
+        """A poll's time counts back from when it is sent, and it may have waited for a region."""
+        if self.method is not POLL or self.request.since_s is None:
+            return self.request
+        return replace(self.request, since_s=self.request.since_s + now - self.made_at)
 
     @property
     def is_settled(self) -> bool:
@@ -142,8 +150,9 @@ class Indexes:
         held: Answered | None = None,
     ) -> Answered | None:
         """`held` has the rows whose digest the request names."""
-        last_at, answered = self._clock.monotonic() + time_left(self._clock) - LAST_S, None
-        inquiry = _Inquiry(method, request, part, patience, last_at)
+        made_at, answered = self._clock.monotonic(), None
+        last_at = made_at + time_left(self._clock) - LAST_S
+        inquiry = _Inquiry(method, request, part, patience, made_at, last_at)
         while best := await self._best(inquiry):
             await self.turns.take(expanded_bytes(best.answer.servers))
             answered, asked = self.unpack(best, request, held), inquiry.request
@@ -156,7 +165,7 @@ class Indexes:
             if isinstance(asked, PageRequest) and len(best.answer.servers) > SMALL_PAGE_BYTES:
                 count = math.ceil(len(answered.copy.servers) * SMALLER_SHARE)
                 asked = replace(asked, count=max(count, 1))
-            inquiry = _Inquiry(method, asked, part, patience, last_at)
+            inquiry = _Inquiry(method, asked, part, patience, made_at, last_at)
         if patience.insists and inquiry.was_kept_waiting and await self._is_crowded(part):
             raise Unavailable(
                 "The links to the listing index are full of other pages. Try again shortly."
@@ -247,7 +256,7 @@ class Indexes:
             self._waiting_on[first := members[0]] += 1
             try:
                 answer = await self._rpc.call_group(
-                    region, method, inquiry.request, TIMEOUT_S, hedge_after_s, members
+                    region, method, inquiry.request_at(asked_at), TIMEOUT_S, hedge_after_s, members
                 )
             except NO_ANSWER as error:
                 if error.details.get("by_clock"):

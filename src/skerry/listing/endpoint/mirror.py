@@ -84,10 +84,10 @@ class Mirror:
         if began_at is None:
             return False
         if query and query.with_deleted and query.project_id and self._unburied:
-            return await self._catch_up_with_graves(query.project_id, self._unburied)
+            await self._catch_up_with_graves(query.project_id, self._unburied)
+            return True
         project_id = query.project_id if query and not query.with_deleted else None
-        if not await self.catch_up(project_id):
-            return False
+        await self.catch_up(project_id)
         if project_id is None:
             self.index.hold(self.copy, max(self.copy.as_of, began_at))
         return True
@@ -112,34 +112,38 @@ class Mirror:
         hosts = self._homes.local.query(Host)
         return {host.name: host.status for host in hosts if host.status != "UP"}
 
-    async def catch_up(self, project_id: str | None = None) -> bool:
-        """Make it hold what this replica has applied, which may be stale. False if it could not."""
+    async def catch_up(self, project_id: str | None = None) -> None:
+        """Make it hold what this replica has applied, which may be stale."""
+        if project_id is None:
+            async with self._loading:
+                self._shelve_all(await self._level(lambda: self._buried, deletions.grave_of))
+            return
         if not self._follow_feed():
             async with self._loading:
-                if not (self._follow_feed() or await self._load()):
-                    return False
-        if project_id is not None:
-            self._shelve(self._waiting.pop(project_id, {}).values(), ())
-            return True
-        async with self._loading:
-            graves = await self._read_deletions(self._buried, deletions.grave_of)
-            if is_following := self._follow_feed():
-                self._shelve_all(graves)
-            return is_following
+                await self._follow_or_load()
+        self._shelve(self._waiting.pop(project_id, {}).values(), ())
 
-    async def _catch_up_with_graves(self, project_id: str, unburied: Unburied) -> bool:
+    async def _catch_up_with_graves(self, project_id: str, unburied: Unburied) -> None:
         async with self._loading:
-            if not (self._follow_feed() or await self._load()):
-                return False
-            newer = await self._read_deletions(self._sorted, lambda deletion: deletion)
-            if not self._follow_feed():
-                return False
+            newer = await self._level(lambda: self._sorted, lambda deletion: deletion)
             self._note_losses(len(newer))
             unburied.add(newer)
             self._sorted = self._followed
             self._shelve(self._waiting.pop(project_id, {}).values(), ())
             self._shelve((), unburied.take(project_id))
-            return True
+
+    async def _level(self, after: Callable[[], int], make: Callable[[Deletion], T]) -> list[T]:
+        """Reads the feed to its end, and returns the deletions up to there."""
+        while True:
+            await self._follow_or_load()
+            made = await self._read_deletions(after(), make, self._follow_feed)
+            if self._follow_feed():
+                return made
+
+    async def _follow_or_load(self) -> None:
+        """A load is repeated only if the replica has installed a snapshot, or stood still."""
+        while not self._follow_feed():
+            await self._load()
 
     def _note_losses(self, deletions_read: int) -> None:
         if deletions_read >= deletions.MAX_KEPT:
@@ -193,7 +197,9 @@ class Mirror:
             digest = 0 if self._homes.is_worker else copy.digest_after(put, gone)
             self.index.change(copy, put, gone, copy.revision, digest, graves)
 
-    async def _read_deletions(self, revision: int, make: Callable[[Deletion], T]) -> list[T]:
+    async def _read_deletions(
+        self, revision: int, make: Callable[[Deletion], T], each_turn: Callable[[], object]
+    ) -> list[T]:
         """Oldest first, up to the moment at which it returns."""
         local, made = self._homes.local, list[T]()
         while revision != local.revision:
@@ -202,15 +208,27 @@ class Mirror:
                 newer.append(make(deletion))
                 if len(newer) % LOAD_ROWS_PER_TURN == 0:
                     await asyncio.sleep(0)
+                    each_turn()
             made += reversed(newer)
         return made
 
-    async def _load(self) -> bool:
-        """Read the tables in turns, and then the changes that were made meanwhile."""
+    async def _load(self) -> None:
+        """Read the tables in turns, and then apply the changes that were made meanwhile.
+
+        It collects those at every turn, as a full process takes longer than the feed reaches back.
+        """
         homes, local = self._homes, self._homes.local
         homes.runtime.counts["listing_mirror_loads"] += 1
-        revision, cursor = local.revision, None
+        revision, cursor, changes = local.revision, None, dict[bytes, StoredChange]()
         table: dict[bytes, rows.Row] = {}
+
+        def collect() -> bool:
+            nonlocal revision
+            if (newer := homes.stored_changes(Server, revision)) is not None:
+                changes.update((change.key, change) for change in newer)
+                revision = local.revision
+            return newer is not None
+
         while True:
             servers, cursor = local.query(Server).page(LOAD_ROWS_PER_TURN, cursor)
             for server in servers:
@@ -221,12 +239,13 @@ class Mirror:
             if cursor is None:
                 break
             await asyncio.sleep(0)
+            collect()
         graves: list[Grave] = []
         if not self._unburied:
-            graves = await self._read_deletions(FROM_THE_START, deletions.grave_of)
-        if (changes := homes.stored_changes(Server, revision)) is None:
-            return False
-        for change in changes:
+            graves = await self._read_deletions(FROM_THE_START, deletions.grave_of, collect)
+        if not collect():
+            return
+        for change in changes.values():
             table[change.key] = rows.framed(change.after) if change.after else b""
         packed = sorted(filter(None, table.values()), key=lambda row: row[rows.REVISION])
         whole = Update(self.copy.number, local.revision, rows.digest_of(packed), 0, tuple(packed))
@@ -238,4 +257,3 @@ class Mirror:
         self._waiting.clear()
         self._note_buried(FROM_THE_START if self._unburied else local.revision)
         self._is_loaded, self._followed = True, local.revision
-        return True

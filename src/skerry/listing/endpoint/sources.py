@@ -54,6 +54,7 @@ from skerry.listing.protocol import (
 )
 from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
 from skerry.mapper import Homes
+from skerry.mapper.ages import MAX_DRIFT
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import HEDGE_AFTER_S
 from skerry.net.topology import Group, IndexPart
@@ -70,7 +71,7 @@ MAX_LEAD_S = 0.5
 
 
 class FellSilent(Unavailable):
-    """The same poll is answered if it is made again."""
+    """The same listing is answered if it is made again."""
 
 
 class Wanted(NamedTuple):
@@ -241,9 +242,11 @@ class Sources:
                 return page
             self._homes.runtime.counts["listing_pages_asked_twice"] += 1
             indexed = await self._ask(wanted, self._number)
-        floors = await self._own_floors(wanted, indexed)
+        floors, ready_at = await self._own_floors(wanted, indexed), self._now()
         if not await self._mirror.refresh(began_at, query):
             return None
+        if self._has_aged(wanted, indexed, ready_at):
+            raise FellSilent("The index's answer grew old while this site's rows were loaded.")
         try:
             own = await self._from_mirror(wanted, indexed, floors)
         except Invalid:
@@ -371,10 +374,11 @@ class Sources:
                 return asked
             reached = min(since, self._now() - answer.span_s)
             self.refuse_if_retired(request.query, reached, but=answer.retired_sites)
-            if (took_s := self._now() - began_at - answer.held_s) <= allowed_s:
+            arrived_by = self._now() - answer.held_s
+            if answer.span_s >= arrived_by - since + abs(arrived_by - since) * MAX_DRIFT:
                 left_out = sum(1 << site for site in answer.left_out or ())
                 return asked._replace(copy=replace(asked.copy, left_out=left_out))
-            allowed_s = 2 * took_s
+            allowed_s = 2 * max(arrived_by - began_at, allowed_s)
 
     def _is_due(self, wanted: Wanted) -> bool:
         """Whether a change that is as new as now belongs in it, though this clock may be behind."""
@@ -435,8 +439,9 @@ class Sources:
 
     async def _applied_after(self, indexed: Copy, wanted: Wanted) -> list[Note]:
         revision, now = indexed.ages.revisions.get(self._number), self._now()
-        if revision is None or not (self._is_due(wanted) and await self._mirror.catch_up()):
+        if revision is None or not self._is_due(wanted):
             return []
+        await self._mirror.catch_up()
         query, copy = wanted.sought.query, self._mirror.copy
         update = copy.since(revision)
         buried = [copy.graves[grave.id][1].row for grave in update.graves]

@@ -58,6 +58,8 @@ from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 # A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
 MAX_BYTES_TO_RENDER = 768 << 10
+# As long as an endpoint waits. A node that falls silent during a notice delays it by about 5 s.
+AWAIT_NOTICE_S = 6.0
 
 
 class _Standing(NamedTuple):
@@ -153,7 +155,7 @@ class RegionListing:
             left_out = self._polls.older_than(DOUBTED_S, sites, query.project)
             if self.collection.notifier.permits(left_out, stamp):
                 return left_out
-            if self._clock.monotonic() > arrived_at + DOUBTED_S:
+            if self._clock.monotonic() > arrived_at + AWAIT_NOTICE_S:
                 raise Unavailable(f"{self._rpc.name} cannot say what its polls would leave out.")
             await asyncio.sleep(WAKE_S)
 

@@ -171,16 +171,23 @@ class Electorate:
         marking, lacking = Marking(self.keepers.digest, until), set(self._voters)
         ends_at = self._now() + MARKING_S
 
-        async def ask(name: str) -> list[int]:
-            with suppress(SkerryError):
-                return await self._rpc.call(name, MARK_SITES, marking, MARKING_S)
-            return []
+        def is_stored() -> bool:
+            return 2 * len(lacking) < len(self._voters)
 
-        for reply in asyncio.as_completed(
+        async def ask(name: str) -> None:
+            """Once a round, as it may be taking over the sites of a collector that is silent."""
+            with suppress(SkerryError):
+                while not is_stored() and (left_s := ends_at - self._now()) > 0:
+                    stored = await self._rpc.call(name, MARK_SITES, marking, left_s)
+                    lacking.difference_update(stored)
+                    if not is_stored():
+                        await asyncio.sleep(ROUND_S)
+
+        for asking in asyncio.as_completed(
             [self._rpc.runtime.spawn(ask(name), "mark a node") for name in self.keepers.indexes]
         ):
-            lacking.difference_update(await reply)
-            if 2 * len(lacking) < len(self._voters):
+            await asking
+            if is_stored():
                 return self._now() <= ends_at
         return False
 
