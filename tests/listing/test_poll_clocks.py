@@ -192,6 +192,7 @@ def test_an_admins_listing_states_no_age_past_the_bound(fleet, monkeypatch):
         ages += ages_around_the_bound(fleet, admin)
         if max(ages) > BOUND_MS - 10:
             break
+        fleet.world.run_for(0.013)  # Or the next try would begin at the same point of a round.
     assert BOUND_MS - 10 < max(ages) <= BOUND_MS
 
 
