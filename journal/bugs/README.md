@@ -29,6 +29,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A follower failed the reads that met its disk filling up](reads-at-a-filling-disk.md)
 - [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
+- [A full endpoint named healthy sites as unavailable](full-endpoint-named-healthy-sites.md)
 - [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
 - [A guest that died before its move was confirmed read as running](dead-guest-awaits-confirmation.md)
 - [A guest that panics without saying so stays ACTIVE](unreported-panic.md)
@@ -73,6 +74,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A pending limit blamed healthy sites](pending-limit-blames-healthy-sites.md)
 - [A plan of networks was lost together with its deposits](plan-lost-with-its-deposits.md)
 - [A planted bug did not always strike](planted-deadline-bug-missed.md)
+- [A poll began again after it had waited for a silent region](poll-began-again-after-a-silent-region.md)
 - [A poll lost a change for good](polls-lose-changes.md)
 - [A rebooted region waited for a site that its projects never used](rebooted-region-waits-for-a-cut-site.md)
 - [A region that went back in time can still wait for one absent group](region-that-went-back-still-waits.md)
@@ -118,6 +120,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A revert that had failed still cost the server its newer disk](newer-disk-erased-after-a-failed-revert.md)
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](only-copy-erased.md)
 - [A revoked token could be exchanged for one that was good everywhere](exchange-outlives-revocation.md)
+- [A revoked token worked at other sites if its region failed just afterwards](revocation-stayed-at-its-homes-sites.md)
 - [A rotation of the authority gave up on an agent that it had itself cut off](rotation-gave-up-on-an-agent.md)
 - [A rotation of token keys gave a revoked node its key back](rotation-unrevokes-tokens.md)
 - [A row of the table of waits passed by luck](recount-row-counted-handshakes.md)

@@ -6,7 +6,7 @@ Four cases refused changes for as long as one site or region stayed away. None g
 ## Open: most of its nodes reboot while one is at a cut site
 
 Two rebooted replicas cannot tell that their disks are current, so they wait for the third or for a vouch.
-[One recorded run](../design/check-of-0.7.0.md#findings-that-are-not-yet-traced) had 168 such refusals. By their messages, 161 were this case, and five more were launches that lacked quota at the same times.
+[One recorded run](../design/check-of-0.7.0.md#two-more-findings) had 168 such refusals. By their messages, 161 were this case, and five more were launches that lacked quota at the same times.
 The last two came 2 s after the cut had healed, while the region was asking the sites for their keys.
 
 A region takes a joint reboot for a loss anyway, so our first plan was to let a majority vouch for itself. We did not build it, as it loses

@@ -177,11 +177,11 @@ copy of the record before it compares. It now compares the names that were sent,
 | One launch got 504. | Its site's leader ran 157 ms late, and handed over during the call. |
 | Two launches got 503, as a site that held rights "did not answer". | That site had lost a node, and the asking site's leader handed over meanwhile. We did not find why its answer was missed. |
 
-## Findings that are not yet traced
+## Two more findings
 
-Eight more runs used `64e4e0f`, each on four cores. Those with cuts and with batches held. None of the rest has been traced, so some may be faults of the checker.
+Eight more runs used `64e4e0f`, each on four cores. Those with cuts and with batches held.
 
 | Faults (seed) | Finding |
 |---|---|
 | A region and its trustees (139699) | 168 calls were refused by a region that was still recovering, with at most one site away. They have since been [traced](../bugs/region-that-went-back-still-waits.md). |
-| All kinds (581686) | A poll got 503 while one index node was paused and another's site was cut. |
+| All kinds (581686) | A poll got 503 while one index node was paused and another's site was cut. That is [mended](../bugs/poll-began-again-after-a-silent-region.md). |

@@ -11,8 +11,8 @@ from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
-from skerry.directory import passed_over
-from skerry.directory.copied import await_copy
+from skerry.directory import endings, passed_over
+from skerry.directory.copied import await_copy, offer_abroad
 from skerry.directory.log import Key, key_of, position
 from skerry.directory.nearby import abandon
 from skerry.directory.placement import home_of
@@ -29,7 +29,7 @@ from skerry.directory.procedures import (
     Holder,
 )
 from skerry.mapper import Homes, decode_record, encode_record, replace
-from skerry.models.directory import DirectoryRecord
+from skerry.models.directory import DirectoryRecord, Revocation
 from skerry.net.slots import Slots
 from skerry.net.topology import Group
 from skerry.runtime.errands import deadline_within
@@ -52,6 +52,7 @@ T = TypeVar("T")
 
 LAST_ATTEMPT_S = 2.0
 """With less time left, an edit that has had to wait is refused, as it could only end in doubt."""
+_MAY_END_ACCESS = (*endings.KINDS, Revocation)
 
 
 class Editor:
@@ -65,7 +66,7 @@ class Editor:
         """Add a record, or raise Conflict."""
         kind, key = type(record), key_of(record)
         if record.unique_name is None or self._home(record.unique_name) is self._home(key[0]):
-            confirm = self.before_change(kind, key)
+            confirm = self.before_change(kind, key, only_adds=kind is not Revocation)
             attempt = partial(self._commit, token, kind, key, None, record, None)
             created = await self.refusing_once_copied(kind, key, attempt)
             await confirm(partial(_is_same, created))
@@ -79,7 +80,7 @@ class Editor:
     ) -> None:
         """For a record with no unique name that is usually new, which saves reading it."""
         kind, key = type(first), key_of(first)
-        confirm = self.before_change(kind, key)
+        confirm = self.before_change(kind, key, only_adds=True)
         try:
             created = await self._commit(token, kind, key, None, first, None)
         except (Conflict, Unauthenticated):
@@ -176,7 +177,7 @@ class Editor:
         return record if record is not None and record.unique_name == name else None
 
     def before_change(
-        self, kind: type[R], key: Key
+        self, kind: type[R], key: Key, only_adds: bool = False
     ) -> Callable[[Callable[[R | None], bool]], Awaitable[None]]:
         """Returns what to call once the home has stored it, with a test for the changed record.
 
@@ -185,10 +186,11 @@ class Editor:
         """
         home = self._home(key[0])
         known, slots = self._positions([home]), self._homes.topology.slots
+        must_spread = kind in _MAY_END_ACCESS and not only_adds
 
         async def confirm(shows_it: Callable[[R | None], bool]) -> None:
             try:
-                is_safe = await self._is_copied(key[0], kind, known, slots)
+                is_safe = await self._is_copied(key[0], kind, known, slots, must_spread)
                 is_lost = not is_safe and not shows_it((await self.fetch(kind, key))[0])
             except SkerryError as error:
                 raise OutcomeUnknown(
@@ -214,7 +216,9 @@ class Editor:
         async def stands(refusal: SkerryError) -> bool:
             home = self._home(homed_with := refusal.details.get("homed_with", key[0]))
             try:
-                return await self._is_copied(homed_with, kind, known, slots)
+                return await self._is_copied(
+                    homed_with, kind, known, slots, must_spread=kind in _MAY_END_ACCESS
+                )
             except SkerryError:
                 raise Unavailable(
                     f"{refusal} But this site cannot tell that a restore of {home.name} would find "
@@ -240,27 +244,34 @@ class Editor:
         return {home.name: position(self._homes.local, home.number).sequence for home in homes}
 
     async def _is_copied(
-        self, homed_with: str, kind: type[R], known: dict[str, int], slots: Slots
+        self, homed_with: str, kind: type[R], known: dict[str, int], slots: Slots, must_spread: bool
     ) -> bool:
         """Waits for the copies. False if the home was restored or has changed since those."""
         topology, slot = self._homes.topology, slots.slot_of(homed_with)
         while True:
             term = topology.slots.term(slot)
-            is_copied = await self._is_copied_from(self._home(homed_with), kind, known)
+            is_copied = await self._is_copied_from(self._home(homed_with), kind, known, must_spread)
             if topology.slots.term(slot) == term:
                 return is_copied and term == slots.term(slot)
 
-    async def _is_copied_from(self, home: Group, kind: type[R], known: dict[str, int]) -> bool:
+    async def _is_copied_from(
+        self, home: Group, kind: type[R], known: dict[str, int], must_spread: bool
+    ) -> bool:
         if self._copy is None:
             return True
         copying = asyncio.ensure_future(
             await_copy(self._homes, home.name, kind in passed_over.KINDS)
         )
+        offers = (
+            [asyncio.ensure_future(offer_abroad(self._homes, home.name))] if must_spread else []
+        )
         try:
             await self._copy.catch_up(home)
             copied = await copying
+            await asyncio.gather(*offers)
         finally:
             abandon([copying])
+            abandon(offers)
         # A restored home logs everything again, so a copy of its log proves nothing.
         if await self._was_restored(home, known.get(home.name, 0)):
             return False

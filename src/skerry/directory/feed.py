@@ -27,7 +27,7 @@ from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition
 from skerry.models.moves import Fence
-from skerry.net.rpc import Method, any_node, regions
+from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node, regions
 from skerry.net.topology import Group, Identity
 from skerry.recovery.chores import restarting
 from skerry.runtime.errors import Elsewhere, SkerryError
@@ -44,6 +44,7 @@ HAND_OVER_AFTER_S = 4.0
 UNHEARD_AFTER_S = 3.0
 """Longer than a quiet source takes over the worst link, and leaves a site 2 s of the bound."""
 TELL_EVERY_S = 1.0
+SURVIVORS_REGIONS = 3
 
 POLL = Method[list[Cursor], list[LogBatch]]("directory.poll", list[Cursor], list[LogBatch])
 _READ_FOR_LEADER = Method[list[Cursor], list[LogBatch]](
@@ -138,6 +139,8 @@ class FeedReader:
                     tasks.create_task(self._follow(subscription))
                     tasks.create_task(self._stand_in(subscription))
                     tasks.create_task(self._lean_on_followers(subscription))
+                    if is_site:
+                        tasks.create_task(self._ask_survivors(subscription))
                 for subscription in at_home:
                     tasks.create_task((self._go_around if is_site else self._warn)(subscription))
         finally:
@@ -189,6 +192,25 @@ class FeedReader:
                     read = partial(homes.read, region, READ_LOG, timeout_s=POLL_TIMEOUT_S)
                     await self._pull(subscription, read)
                     continue
+            await self._pause()
+
+    async def _ask_survivors(self, subscription: _Subscription) -> None:
+        """With no stand-in, a region that has lost its majority may hold what this site lacks."""
+        homes = self._homes
+
+        async def read(cursors: list[Cursor]) -> list[LogBatch]:
+            near = other_regions(homes, self._source(subscription))[:SURVIVORS_REGIONS]
+            poll = POLL, cursors, OVERDUE_S, HEDGE_AFTER_S
+            return await first_answer(
+                [partial(homes.rpc.call_group, region, *poll) for region in near], OVERDUE_S
+            )
+
+        while True:
+            while (wait_s := subscription.answered_at + UNHEARD_AFTER_S - self._now()) > 0:
+                await asyncio.sleep(max(wait_s, PACE_S / 4))
+            with suppress(SkerryError):
+                await self._pull(subscription, read)
+                continue
             await self._pause()
 
     async def _lean_on_followers(self, subscription: _Subscription) -> None:
