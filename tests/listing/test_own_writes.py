@@ -7,10 +7,12 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from skerry.compute import launch, service
+from skerry.compute.launching.resolving import launch_of
 from skerry.compute.orders import Launched
 from skerry.listing import deletions
 from skerry.listing.endpoint import forwarded
 from skerry.listing.streams.publisher import Publisher
+from skerry.mapper import replace
 from tests.compute.test_restore import back_up, restore
 from tests.listing.test_changes import Poller, come_and_go, restart
 
@@ -195,7 +197,9 @@ def test_it_lists_all_of_a_batch_whose_first_answer_it_repeats_in_part(fleet, mo
 def test_an_endpoint_that_asks_and_reads_as_the_last_release_did_lists_its_batch(
     make_fleet, monkeypatch
 ):
-    monkeypatch.setattr(service, "Launch", lambda *fields, **_newer: launch.Launch(*fields))
+    monkeypatch.setattr(
+        service, "launch_of", lambda *parts: replace(launch_of(*parts), reads_compact=False)
+    )
     monkeypatch.setattr(Launched, "rows", lambda launched: iter(launched.servers))
     monkeypatch.setattr(forwarded.Forwarded, "add_lost", lambda *_: None)
     fleet = make_fleet(sites=2, replicas=1, hosts=16, host_vcpus=128)
