@@ -234,15 +234,20 @@ class Lateness:
         return max(*lagged, self._started_at, self._back_at[BOUND_S]) if lagged else -math.inf
 
     def state(self, project: bytes | None, asking_site: str) -> State:
-        """Of the rows of one project, or with None of those of any."""
-        now, owed = self._now(), self.owed(project)
+        """Of the rows of one project, or with None of those of any.
+
+        Every request asks, and a busy node has offers from every peer for most sites. So it looks
+        only at the offers for copies that are old enough to matter.
+        """
+        now, ages = self._now(), {key: self._age_s(key) for key in self._offered(project)}
         if any(
-            min(self._owed_s(key), now - self._offers[key].first_at) > PATIENCE_S for key in owed
+            min(age_s, now - self._offers[key].first_at) > PATIENCE_S < self._owed_s(key)
+            for key, age_s in ages.items()
         ):
             return State.OUTDATED
         if self._is_away(asking_site):
             return State.AWAY
-        if any(self._age_s(key) > DOUBTED_S for key in owed):
+        if any(age_s > DOUBTED_S and self._owed_s(key) for key, age_s in ages.items()):
             return State.BEHIND
         is_sure = self._is_compared(DOUBTED_S) and not self._doubts_others(asking_site)
         return State.LEVEL if is_sure else State.UNCOMPARED
@@ -257,19 +262,21 @@ class Lateness:
         cut_off_at = self.cut_off_at()
         is_uncompared = any(at < cut_off_at for at in self.compared_at.values())
         awaits_peers = is_uncompared and self._now() < cut_off_at + AFTER_A_CUT_S
-        owed = {
-            site
-            for site, project in self.owed(EVERY_PROJECT)
-            if self._offers[site, project].first_at < cut_off_at + PATIENCE_S
-        }
-        return bool(awaits_peers or owed) and any(
-            self.live_sites[site] != asking_site and (awaits_peers or site in owed)
+
+        def was_missed(site: int) -> bool:
+            offers = self._offers.get((site, EVERY_PROJECT))
+            return bool(offers and offers.first_at < cut_off_at + PATIENCE_S and self.is_owed(site))
+
+        return bool(awaits_peers or self._offers) and any(
+            self.live_sites[site] != asking_site and (awaits_peers or was_missed(site))
             for site in self.lacking(PATIENCE_S)
         )
 
     def owed(self, project: bytes | None) -> list[Key]:
-        wanted = (k for k in self._offers if project is None or k[1] in (EVERY_PROJECT, project))
-        return list(filter(self._owed_s, wanted))
+        return list(filter(self._owed_s, self._offered(project)))
+
+    def _offered(self, project: bytes | None) -> list[Key]:
+        return [k for k in self._offers if project is None or k[1] in (EVERY_PROJECT, project)]
 
     def is_owed(self, site: int) -> bool:
         return bool(self._owed_s((site, EVERY_PROJECT)))

@@ -183,11 +183,12 @@ class Tenancies:
     async def _prune(self) -> None:
         """Of the projects that have left a site which is in touch."""
         pairs, copies = self.file.pairs, self._index.copies
+        on_file = await self.file.projects_by_site()
         for site in list(copies):
             if site in copies and site not in self._lateness.lacking():
                 copy = copies[site]
                 here = {EVERY_PROJECT, *copy.late, *map(project_of, copy.rows.values())}
-                for project in [p for p in self.file.projects_at(site) if p not in here]:
+                for project in [p for p in on_file[site] if p not in here]:
                     pairs[project] ^= 1 << site
                     for name, unsent in self._unsent.items():
                         unsent[project], pruned = None, self._pruned[name]

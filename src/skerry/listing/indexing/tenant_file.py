@@ -54,6 +54,17 @@ class TenantFile:
     def projects_at(self, site: int) -> list[bytes]:
         return list(compress(self.pairs, map((1 << site).__and__, self.pairs.values())))
 
+    async def projects_by_site(self) -> defaultdict[int, list[bytes]]:
+        """As they were when it was called."""
+        found = defaultdict[int, list[bytes]](list)
+        for count, (project, sites) in enumerate(self.pairs.copy().items(), 1):
+            while sites:
+                found[site := sites.bit_length() - 1].append(project)
+                sites ^= 1 << site
+            if not count % PROJECTS_PER_PIECE:
+                await asyncio.sleep(0)
+        return found
+
     def add(self, project: bytes, sites: int) -> bool:
         """Whether any of them is new."""
         if is_new := bool(sites & ~self.pairs[project]):
