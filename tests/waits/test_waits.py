@@ -45,6 +45,9 @@ def breaches(stage, is_cut):
         trials = [(others.get(row) or at[row](stage.entry), rule["waits_for"], most)]
         if row in at and rule["waits_for"] == ["home"]:
             trials.append((at[row](SITE), [], 0))
+        if patience := rule.get("without_the_regions"):
+            rest = [who for who in rule["waits_for"] if who != "the regions"]
+            trials.append((trials[0][0], rest, patience))
         for trial in trials:
             labels[partial(stage.round_trips, *trial)] = f"{row}, with {trial[1] or 'nobody'}"
     for work, outcome in outcomes_in_forks(labels, min(MOST_FORKS, len(os.sched_getaffinity(0)))):
