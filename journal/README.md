@@ -175,6 +175,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 
 - [What the simulator found](design/bugs-found-in-simulation.md)
 - [Repairs among the simulator's faults](design/repairs-in-the-storm.md)
+- [Pairing faults with the requests that they endanger](design/paired-faults.md)
 - [Model-checking recovery](design/recovery-model.md)
 - [Checking the promises from outside](design/chaos.md)
 - [A table of who may wait for whom](design/table-of-waits.md)
