@@ -36,7 +36,7 @@ def load(fleet, seconds):
 
 def test_a_crowded_node_refuses_nothing_while_it_knows_of_no_slow_one(fleet):
     launches, reads = load(fleet, 20)
-    assert fleet.leader(HERE).runtime.strain.crowding > strain.VERY_CROWDED
+    assert fleet.leader(HERE).runtime.strain.crowding > 3 * strain.CROWDED
     assert not refused(launches + reads)
 
 

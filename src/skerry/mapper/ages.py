@@ -19,6 +19,10 @@ Item = TypeVar("Item", covariant=True)
 _ID = attrgetter("id")
 
 
+class PastBound(Unavailable):
+    """The page was in time when it was made. Another would name the sites that are now too old."""
+
+
 class Freshness(msgspec.Struct, frozen=True):
     """Every change acknowledged more than `age_ms` ago is reflected, except at the sites named."""
 
@@ -44,6 +48,8 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
     end: str | None = None
     # From a row's id. Rows that it maps to one value are all available, or all unavailable.
     source_of: Callable[[str], str] = str
+    # The moment of this node's clock that the ages count back from, unless that is its return.
+    dated_at: float | None = None
 
     def has_unavailable_row(self) -> bool:
         if not self.freshness.unavailable_sites:
@@ -57,14 +63,15 @@ def held_up(page: AgedPage[Item], waited_ms: int) -> AgedPage[Item]:
     """With a wait since it was made added to its ages. An exact row stays exact."""
     freshness = page.freshness
     if freshness.age_ms and freshness.age_ms + waited_ms > freshness.bound_ms:
-        raise Unavailable("This node was held up until the page was past its bound. Try again.")
+        raise PastBound("This node was held up until the page was past its bound. Try again.")
 
     def age_of(row_id: str) -> tuple[int, bool]:
         age_ms, is_unavailable = page.age_of(row_id)
         return age_ms and age_ms + waited_ms, is_unavailable
 
     later = replace(freshness, age_ms=freshness.age_ms and freshness.age_ms + waited_ms)
-    return replace(page, freshness=later, age_of=age_of)
+    dated_at = None if page.dated_at is None else page.dated_at + waited_ms / 1000
+    return replace(page, freshness=later, age_of=age_of, dated_at=dated_at)
 
 
 def at_most_ms(seconds: float) -> int:

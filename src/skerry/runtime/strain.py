@@ -33,8 +33,8 @@ STANDING_S = 2.0
 
 # Waiting this many times as long as it runs is ordinary sharing of a machine.
 FAIR_WAIT = 10
-# Shares of its time that it waits beyond that.
-CROWDED, VERY_CROWDED = 0.1, 0.3
+# A share of its time that it waits beyond that.
+CROWDED = 0.1
 # Resting and refusing end the crowding, so from then on it goes by its rivals, which is how many
 # times as long as it runs it waits. Its rests grow from the first to the second, and its refusals
 # of dear work from the second to the third.

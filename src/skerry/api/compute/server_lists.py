@@ -26,7 +26,7 @@ from skerry.api.network import model
 from skerry.api.network.selection import next_link, values_of
 from skerry.api.routing import Access
 from skerry.listing.query import Showing
-from skerry.mapper.ages import AgedPage
+from skerry.mapper.ages import AgedPage, PastBound, at_most_ms, held_up
 from skerry.mapper.conditions import MAX_PATTERN_CHARS, Pattern
 from skerry.mapper.fleet import FleetQuery
 from skerry.mapper.selection import MAX_PAGE_ROWS
@@ -36,6 +36,8 @@ from skerry.runtime.errors import Forbidden, Invalid, Unavailable
 MAX_UNDERSTOOD = 128
 # Too short to hold a marker, which is seldom sent twice.
 MAX_UNDERSTOOD_CHARS = 40
+# A first guess at how long it takes to give a rendered row its age, and join it to the others.
+FINISH_A_ROW_S = 5e-6
 
 _SORT_KEYS = {
     "created_at": "created_at",
@@ -118,6 +120,13 @@ async def list_detail(call: Call) -> Response:
 
 
 async def _list(call: Call, is_detailed: bool) -> Response:
+    try:
+        return await _list_once(call, is_detailed)
+    except PastBound:
+        return await _list_once(call, is_detailed)
+
+
+async def _list_once(call: Call, is_detailed: bool) -> Response:
     request, caller, asked = call.request, call.request.caller, _understand(call)
     style = server_rows.style_name(is_detailed, call.version, caller.is_admin)
     with_hosts = is_detailed and host_statuses.is_shown(call)
@@ -138,16 +147,27 @@ async def _list(call: Call, is_detailed: bool) -> Response:
     if asked.flaw and not (page.rows or page.cursor or asked.marker):
         raise Invalid(asked.flaw)
     members: dict[str, object] = {}
-    rows, cursor = server_rows.rows_of(page, style, asked.wants_ages, statuses)
+    now = call.services.homes.runtime.clock.monotonic
+    dated_at = now() if page.dated_at is None else min(page.dated_at, now())
+    rows, cursor = server_rows.rows_of(page, style, statuses)
     if rows and asked.has_limit:
         # With no link, openstacksdk goes on from the last id, which is refused if that has moved.
         cursor = cursor or page.end
     if cursor:
         members["servers_links"] = next_link(request, cursor)
-    if asked.wants_ages:
-        members["freshness"] = page.freshness
-    body = server_rows.body_of(rows, members, request.base_url)
-    headers = age_headers(page.freshness)
+    # The ages must hold when the reply is whole. If it took longer than they allow, it is redone.
+    allowed_s = FINISH_A_ROW_S * len(rows)
+    while True:
+        added_ms = at_most_ms((began_at := now()) - dated_at + allowed_s)
+        aged = held_up(page, added_ms)
+        if asked.wants_ages:
+            members["freshness"] = aged.freshness
+        shown = server_rows.with_ages(rows, aged, asked.wants_ages)
+        body = server_rows.body_of(shown, members, request.base_url)
+        if at_most_ms(now() - dated_at) <= added_ms:
+            break
+        allowed_s = 2 * (now() - began_at)
+    headers = age_headers(aged.freshness)
     if page.wall is not None:
         headers["Date"] = formatdate(page.wall // 1, usegmt=True)
     return Response(200, body, headers)

@@ -47,10 +47,7 @@ STYLES, INDEX_STYLES = _styles(is_for_wan=False), _styles(is_for_wan=True)
 
 
 def rows_of(
-    page: AgedPage[Server | Rendered],
-    style: str,
-    wants_ages: bool,
-    host_statuses: list[str] | None = None,
+    page: AgedPage[Server | Rendered], style: str, host_statuses: list[str] | None = None
 ) -> tuple[list[bytes], str | None]:
     """And the next page's cursor. JSON can make a row six times its stored size, and end a page."""
     # Most come rendered, and cost no Python here.
@@ -67,14 +64,19 @@ def rows_of(
             cursor = page.cursor_after(page.rows[len(rows) - 1])
     for at, status in enumerate((host_statuses or ())[: len(rows)]):
         rows[at] = b'%b,"host_status":"%b"}' % (rows[at][:-1], status.encode())
+    return rows, cursor
+
+
+def with_ages(rows: list[bytes], page: AgedPage[Server], wants_ages: bool) -> list[bytes]:
     if wants_ages or page.has_unavailable_row():
+        rows = rows.copy()
         for at, server in enumerate(page.rows[: len(rows)]):
             age_ms, is_unavailable = page.age_of(server.id)
             if is_unavailable:
                 rows[at] = _as_unknown(rows[at])
             if wants_ages:
                 rows[at] = b'%b,"skerry:age_ms":%d}' % (rows[at][:-1], age_ms)
-    return rows, cursor
+    return rows
 
 
 def body_of(rows: list[bytes], members: dict[str, object], base_url: str) -> bytes:

@@ -150,7 +150,14 @@ def merge(
     freshness = Freshness(age_ms, BOUND_MS, tuple([site.name for site in named]))
     age_of = partial(_age_of, winners, notes, now)
     return AgedPage(
-        servers, freshness, cursor, age_of, is_blind, query.cursor_after, source_of=_site_digits
+        servers,
+        freshness,
+        cursor,
+        age_of,
+        is_blind,
+        query.cursor_after,
+        source_of=_site_digits,
+        dated_at=now,
     )
 
 
