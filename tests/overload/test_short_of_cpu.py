@@ -92,6 +92,13 @@ def test_a_node_rests_only_while_its_core_is_crowded(fleet):
     assert not any(node.runtime.strain.wants_rests.is_set() for node in fleet.everybody)
 
 
+def test_a_node_with_little_to_do_stops_resting_on_a_core_that_is_still_shared(fleet):
+    load(fleet, 10)
+    fleet.core.runnable -= OTHER_PROGRAMS - 5
+    fleet.world.run_for(10)
+    assert not any(node.runtime.strain.rest_s for node in fleet.nodes(HERE))
+
+
 def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one(fleet):
     fleet.core.runnable += 4 * OTHER_PROGRAMS
     fleet.world.run_for(10)

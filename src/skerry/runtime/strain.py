@@ -42,6 +42,8 @@ FEW_RIVALS, MANY_RIVALS, MOST_RIVALS = 1.5, 3.0, 7.0
 LONGEST_REST_S = 0.075
 # Its refusals of status calls rise between these shares of its time in which it has work waiting.
 BEHIND, MOST_BEHIND = 0.45, 0.85
+# Below this share it has too little work to gather, and a rest would only delay that.
+NEARLY_IDLE = 0.05
 # Making room ends the refusals that showed the need for it, so it must outlast them.
 ROOM_FOR_A_SLOW_SECOND_S, MOST_ROOM_S = 10.0, 60.0
 MOST_REFUSED = 0.97
@@ -69,7 +71,8 @@ class Strain:
         self.refused_share = self.refused_reads_share = 0.0
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
         self._strained_for_s = 0.0
-        self._crowded_until = self._slow_at = self._makes_room_until = -math.inf
+        self._is_crowded = False
+        self._slow_at = self._makes_room_until = -math.inf
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
         self._core_time, self._sleeps = core_time, count()
@@ -138,12 +141,11 @@ class Strain:
             self.crowding += (latest - self.crowding) * weight
             self._rivals += (rivals - self._rivals) * weight
             self._behind += (_how_far(ran_s + waited_s, 0.0, span_s) - self._behind) * weight
-        is_still = self._rivals > MANY_RIVALS and now < self._crowded_until
-        if self.crowding > CROWDED or is_still:
-            self._crowded_until = now + MOST_ROOM_S
+        is_still = self._is_crowded and self._rivals > FEW_RIVALS and self._behind > NEARLY_IDLE
+        self._is_crowded = self.crowding > CROWDED or is_still
 
     def _make_room(self, now: float) -> None:
-        rivals, behind = (self._rivals, self._behind) if now < self._crowded_until else (0.0, 0.0)
+        rivals, behind = (self._rivals, self._behind) if self._is_crowded else (0.0, 0.0)
         self.rest_s = LONGEST_REST_S * _how_far(rivals, FEW_RIVALS, MANY_RIVALS)
         (self.wants_rests.set if self.rest_s else self.wants_rests.clear)()
         if self.shed_share:
