@@ -186,6 +186,8 @@ def report(result, samples, given):
         print(f"{series}, ms: {tail}")
     late = figures.counts["late steps"]
     print(f"{late} acknowledged boots and deletes were seen unfinished after {STEP_WITHIN_S:g} s")
+    for example in figures.wrong_examples:
+        print(f"seed {result.seed}: wrong: {example}")
 
 
 def main(given):

@@ -36,7 +36,7 @@ def load(fleet, seconds):
 
 def test_a_crowded_node_refuses_nothing_while_it_knows_of_no_slow_one(fleet):
     launches, reads = load(fleet, 20)
-    assert fleet.leader(HERE).runtime.strain.crowding > 3 * strain.CROWDED
+    assert fleet.leader(HERE).runtime.strain.crowding > strain.VERY_CROWDED
     assert not refused(launches + reads)
 
 
@@ -76,27 +76,12 @@ def test_it_makes_room_for_a_slow_one_by_refusing_dear_work_first(fleet):
 
 def test_a_status_call_that_takes_the_long_way_is_not_refused_as_dear_work(fleet, monkeypatch):
     node = fleet.followers(HERE)[0]
-    monkeypatch.setattr(strain.Strain, "_make_room", lambda *_: None)
+    monkeypatch.setattr(strain.Strain, "_note_crowding", lambda *_: None)
     node.runtime.strain.refused_share = 1.0
     fleet.world.run_for(2 * TRUST_S)
     for path in fleet.paths.values():
         fleet.web.at(node).get(path).expect(200)
     fleet.web.at(node).launch(1, HERE).expect(429)
-
-
-def test_a_node_rests_only_while_its_core_is_crowded(fleet):
-    load(fleet, 10)
-    assert fleet.leader(HERE).runtime.strain.rest_s == strain.LONGEST_REST_S
-    fleet.core.runnable -= OTHER_PROGRAMS
-    load(fleet, 10)
-    assert not any(node.runtime.strain.wants_rests.is_set() for node in fleet.everybody)
-
-
-def test_a_node_with_little_to_do_stops_resting_on_a_core_that_is_still_shared(fleet):
-    load(fleet, 10)
-    fleet.core.runnable -= OTHER_PROGRAMS - 5
-    fleet.world.run_for(10)
-    assert not any(node.runtime.strain.rest_s for node in fleet.nodes(HERE))
 
 
 def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one(fleet):

@@ -7,9 +7,9 @@ timers, which it sets often only while they are late. It also turns other nodes'
 
 A *crowded* one spends much of its time waiting for a core, and little of it running. Its timers may
 still be on time, but the kernel shares cores equally, so busier processes may be starving beside
-it. So it rests between its turns (`rests.py`). Once it knows of a slow one, it also takes on less
-new work, which leaves that one room. It gives up the dear work first, and status calls last. The
-longer the slowness has lasted, the longer it goes on doing so (journal/design/short-of-cpu.md).
+it. Once it knows of a slow one, it takes on less new work, which leaves that one room. It gives up
+the dear work first, and status calls last. The longer the slowness has lasted, the longer it goes
+on doing so (journal/design/short-of-cpu.md).
 """
 
 import asyncio
@@ -33,17 +33,9 @@ STANDING_S = 2.0
 
 # Waiting this many times as long as it runs is ordinary sharing of a machine.
 FAIR_WAIT = 10
-# A share of its time that it waits beyond that.
-CROWDED = 0.1
-# Resting and refusing end the crowding, so from then on it goes by its rivals, which is how many
-# times as long as it runs it waits. Its rests grow from the first to the second, and its refusals
-# of dear work from the second to the third.
-FEW_RIVALS, MANY_RIVALS, MOST_RIVALS = 1.5, 3.0, 7.0
-LONGEST_REST_S = 0.075
-# Its refusals of status calls rise between these shares of its time in which it has work waiting.
-BEHIND, MOST_BEHIND = 0.45, 0.85
-# Below this share it has too little work to gather, and a rest would only delay that.
-NEARLY_IDLE = 0.05
+# Shares of its time that it waits beyond that. Refusals of dear work rise from the first to the
+# second, and those of cheap reads from the second to the third.
+CROWDED, VERY_CROWDED, MOST_CROWDED = 0.1, 0.3, 0.8
 # Making room ends the refusals that showed the need for it, so it must outlast them.
 ROOM_FOR_A_SLOW_SECOND_S, MOST_ROOM_S = 10.0, 60.0
 MOST_REFUSED = 0.97
@@ -63,15 +55,13 @@ class CoreTime(NamedTuple):
 
 class Strain:
     def __init__(self, core_time: Callable[[], CoreTime] = CoreTime) -> None:
-        self.late_s = self.crowding = self.rest_s = self._rivals = self._behind = 0.0
-        self.wants_rests = asyncio.Event()
+        self.late_s = self.crowding = 0.0
         # Of other nodes' calls for their clients, which only a slow process refuses.
         self.shed_share = 0.0
         # Of its own clients' new work.
         self.refused_share = self.refused_reads_share = 0.0
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
         self._strained_for_s = 0.0
-        self._is_crowded = False
         self._slow_at = self._makes_room_until = -math.inf
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
@@ -81,7 +71,7 @@ class Strain:
     @property
     def was_late_lately(self) -> bool:
         """If so, it does nothing that only saves time, and does not blame others for a delay."""
-        return self.crowding > CROWDED or self.rest_s > 0 or any(self._samples)
+        return self.crowding > CROWDED or any(self._samples)
 
     def trouble(self, now: float) -> str | None:
         """In an operator's words, if it is short of CPU."""
@@ -110,10 +100,9 @@ class Strain:
             nap_s = LOOK_EVERY_S if any(self._samples) else nap_s
             due = now() + nap_s
             await asyncio.sleep(nap_s)
-            late_s = now() - due - self.rest_s
+            late_s = now() - due
             self._note_lateness(late_s if late_s > LATE_S else 0.0)
             self._note_crowding(now())
-            self._make_room(now())
             if late_s > SHED_MOST_AT_S:
                 self._stalls.append((due, late_s))
             lost_s += self._samples[-1]
@@ -136,23 +125,12 @@ class Strain:
         if before and (span_s := now - before[0]) > 0:
             ran_s, waited_s = total.ran_s - before[1].ran_s, total.waited_s - before[1].waited_s
             latest = _how_far(waited_s - FAIR_WAIT * ran_s, 0.0, span_s)
-            rivals = min(waited_s / ran_s, 2 * MOST_RIVALS) if ran_s else 0.0
-            weight = -math.expm1(-span_s / CROWDING_MEMORY_S)
-            self.crowding += (latest - self.crowding) * weight
-            self._rivals += (rivals - self._rivals) * weight
-            self._behind += (_how_far(ran_s + waited_s, 0.0, span_s) - self._behind) * weight
-        is_still = self._is_crowded and self._rivals > FEW_RIVALS and self._behind > NEARLY_IDLE
-        self._is_crowded = self.crowding > CROWDED or is_still
-
-    def _make_room(self, now: float) -> None:
-        rivals, behind = (self._rivals, self._behind) if self._is_crowded else (0.0, 0.0)
-        self.rest_s = LONGEST_REST_S * _how_far(rivals, FEW_RIVALS, MANY_RIVALS)
-        (self.wants_rests.set if self.rest_s else self.wants_rests.clear)()
+            self.crowding += (latest - self.crowding) * -math.expm1(-span_s / CROWDING_MEMORY_S)
         if self.shed_share:
             self.note_slow_process(now, for_s=self._samples[-1])
         most = MOST_REFUSED if now < self._makes_room_until else 0.0
-        dear = most * _how_far(rivals, MANY_RIVALS, MOST_RIVALS)
-        reads = most * _how_far(behind, BEHIND, MOST_BEHIND)
+        dear = most * _how_far(self.crowding, CROWDED, VERY_CROWDED)
+        reads = most * _how_far(self.crowding, VERY_CROWDED, MOST_CROWDED)
         self.refused_share = max(self.shed_share, dear)
         self.refused_reads_share = max(self.shed_share, reads)
 
