@@ -79,3 +79,8 @@ Counted under the simulator, with an address:
 Three things keep this short. Addresses are drawn at random, so there is no cursor to write. The `create` action
 is read off the server, so a server that is only created and deleted has no history row; the price is that history
 cannot be read after a delete. Ids sort by age, so servers need no index.
+
+## Overcommit
+
+A site's three ratios are 1 by default, so a guest has all that its flavor states. A higher ratio fits more guests on a
+host, and lets them starve each other. We have not measured what real guests gain or lose by one.

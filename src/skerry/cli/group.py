@@ -199,6 +199,9 @@ def replace(fleet_dir: Path, as_json: bool, yes: bool, name: str, **place: str |
 @publishes_map
 @node_argument
 @place_options
+# It adds a node that answers listings. It is off because each copy of the index costs memory and
+# WAN traffic. Give it where a region is far from every index, or before you remove an index node
+# (journal/design/listing-copies.md).
 @click.option("--index", "keeps_index", is_flag=True, help="A region's node: keep the index too.")
 def add(fleet_dir: Path, as_json: bool, name: str, keeps_index: bool, **place: str | None) -> None:
     """Register one more replica. It votes once it is promoted.

@@ -155,6 +155,9 @@ def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
     finish(as_json, f"Removed {name}.", removed=name)
 
 
+# With a BMC, a dead host's servers run again in about 75 s, with no operator. No host has one by
+# default, because a wrong address switches off another machine and lets guests run twice. Give it
+# for hosts where nobody is on call (journal/design/fencing.md).
 @host.command("set-bmc")
 @fleet_option
 @json_option

@@ -80,6 +80,9 @@ def if_cut(fleet_dir: Path, as_json: bool, site: str) -> None:
 @click.option("--instances", type=AMOUNT, required=True)
 @click.option("--cores", type=AMOUNT, required=True)
 @click.option("--ram-mb", type=AMOUNT, required=True)
+# It lets the project launch at a site that others have filled. It is off because that room stands
+# empty meanwhile. Give it where a launch must never lack a host
+# (journal/design/nearness-and-room.md).
 @click.option(
     "--room",
     type=(str, AMOUNT),

@@ -54,9 +54,11 @@ publishes_map = click.option(
 
 
 def word_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Each lets a region that went back in time go on where it would wait, or lose more than it
-    must, so none is on by default (journal/bugs/restore-undoes-what-others-hold.md)."""
+    """Each lets a region that went back in time go on where it would wait
+    (journal/bugs/restore-undoes-what-others-hold.md)."""
     for option in (
+        # It keeps changes that only that site holds. It is off because a stolen site could make
+        # anybody an admin. Give it when the region waits for a site that you know to be safe.
         click.option(
             "--trust",
             "trusted",
@@ -64,11 +66,15 @@ def word_options(command: Callable[..., None]) -> Callable[..., None]:
             multiple=True,
             help="A region: believe this site's later changes, though no region's node is there.",
         ),
+        # It takes a lone region's directory back to its backup. It is off because deleted users
+        # and revoked tokens return. Give it to undo a harmful change.
         click.option(
             "--give-up-sites",
             is_flag=True,
             help="A region: undo the later changes that only sites hold.",
         ),
+        # It ends the wait for a silent group. It is off because confirmed changes may be lost.
+        # Give it when that group will not return in time.
         click.option(
             "--give-up",
             "given_up",

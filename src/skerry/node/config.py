@@ -82,8 +82,9 @@ class AgentConfig(ProcessConfig, frozen=True, kw_only=True):
     hosts: Annotated[tuple[HostSpec, ...], Meta(min_length=1)]
     faults: Faults = Faults()
     libvirt: LibvirtSettings | None = None
-    # Keeps it from being a witness. It is off as most hosts run no node, and a shared address is
-    # noticed anyway. Set it if a node runs here at another address (journal/design/witnesses.md).
+    # Keeps it from being a witness, so that one disk going back cannot hide lost writes. It is off
+    # as most hosts run no node, and a shared address is noticed anyway. Set it if a node runs here
+    # at another address (journal/design/witnesses.md).
     runs_a_node: bool = False
 
     def __post_init__(self) -> None:

@@ -14,6 +14,9 @@ AGE_PARAMETERS = ("freshness", "complete")
 
 
 def wants_ages(request: Request) -> bool:
+    # `freshness=true` puts ages in the body, and gets a page that would be refused for a silent
+    # site. It is off because stock clients take any page for whole. Send it from a client that
+    # reads which sites are unavailable (journal/design/kept-rows-in-the-store.md).
     return switch(request.args.get("freshness"), "freshness")
 
 

@@ -9,7 +9,9 @@ from skerry.mapper import Reader, Transaction
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
 
-# As with Masakari. It must be asked for, since an evacuation loses the server's disk.
+# As with Masakari, this metadata has a server evacuated with no operator. It is off because an
+# evacuation loses the server's disk. Set it on a server that keeps no data there
+# (journal/design/fencing.md).
 OPT_IN = "HA_Enabled"
 
 
