@@ -63,6 +63,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A member that a restore brought back could start against its group's policy](revived-member-breaks-its-group.md)
 - [A mistaken vouch started no recount](mistaken-vouch.md)
 - [A mistaken vouch was noticed, and then undid the lost changes everywhere](vouch-buried-lost-changes.md)
+- [A moment of late timers refused launches for a minute](late-timers-refused-for-a-minute.md)
 - [A move at a cut site waited for a deleted image](move-waited-for-a-deleted-image.md)
 - [A move erased the only disk, as the other copy still had its record](record-taken-for-a-disk.md)
 - [A moved guest was not announced to its site's switches](moved-guest-not-announced.md)
@@ -71,6 +72,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A node that could hear but not send swallowed quota notes](mute-node-swallowed-notes.md)
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
+- [A page's ages left out the time that it took to render](ages-left-out-the-rendering.md)
 - [A pending limit blamed healthy sites](pending-limit-blames-healthy-sites.md)
 - [A plan of networks was lost together with its deposits](plan-lost-with-its-deposits.md)
 - [A planted bug did not always strike](planted-deadline-bug-missed.md)
@@ -173,6 +175,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [An inventory lost rows, or gave a host other sizes, with exit code 0](inventory-misreads.md)
 - [An inventory's 931.513 GB became 931513 GB](decimal-size-read-as-thousands.md)
 - [An old operator's directory could found a group twice](group-founded-twice.md)
+- [An outdated limit passed for a current one](old-limit-passed-for-current.md)
 - [An upgrade broke the moves of guests whose flavor has no disk](upgrade-breaks-zero-disk-revert.md)
 - [Ansible skipped a start after a stop that it had waited for](start-skipped-after-waited-stop.md)
 - [CI took an hour on 32 cores](ci-length.md)

@@ -5,6 +5,7 @@ work first, refuses only where a call enters, and tells clients to stay away for
 
 **Result.** Thirty sites at the peak serve 49% of their calls on three cores, up from 42%, and 40% on two, up from 13%. On three there
 was no election and every acknowledged step ended. The aim of 65% on three was missed. On two, a few elections and slow refusals remain.
+[Later runs on new seeds](faults-of-0.7.0.md#too-few-cores) had elections on three cores too.
 
 ## The problem
 
@@ -35,7 +36,7 @@ cores could serve under half of the calls even if they launched nothing.
 | rule | where |
 |---|---|
 | *Crowding* is the share of its time that a process waits for a core, beyond ten times what it runs. | `runtime/strain.py` |
-| For a minute after it has met a slow process, a crowded one refuses a share of dear work, and then of its own site's reads. | `runtime/strain.py` |
+| For [up to a minute](../bugs/late-timers-refused-for-a-minute.md) after it has met a slow process, a crowded one refuses a share of dear work, and then of status calls. | `runtime/strain.py` |
 | Only the entry refuses for crowding. It does so before it reads the token, with a `Retry-After` of up to 5 s. | `api/gateway.py` |
 | A leader refuses no write that its follower has let in. No node sheds a delete or a call that it only relays. | `net/server.py` |
 | A follower that is short of CPU waits 3 s longer for a silent leader, and is handed no leadership. | `store/election.py` |
@@ -75,6 +76,35 @@ The last of those runs had 27 late steps. The first three rows count too few del
   Other work began on the machine during that run, so this is weak evidence.
 - **Longer rounds of voting for a starved group.** At a 250th of a core, ten simulated elections took 1.1 to 5.8 s, against 1.2 to 6.9. It was taken out.
 - **Tuning in the simulator.** With a flat cost for each callback, a refusal costs nearly as much as a read, so the simulator shows the rules and not their gain.
+
+## Status calls were refused twice
+
+With the refusals of reads switched off, half of the reads still got 429. A status call takes the usual way if its server is elsewhere, or if its node has
+not confirmed its copy of the directory for a second. There it was refused as dear work. Only calls on that way renew the confirmation, so refusing them kept it stale.
+A status call is now drawn for once, as it enters.
+
+## Rests, which were taken out
+
+A crowded process slept whenever it had caught up. Its work then came in batches, and fewer processes were ready to run, so a busy one could have more than an equal share.
+The code and its tests are in `experiments/rests.patch`.
+
+Three labs of six sites ran side by side, once, on busy cores. Their site nodes took 1.13 cores with no rest, 1.09 with rests of 20 ms, and 0.94 with 45 ms.
+Then one lab of 30 sites on three cores refused 97% of dear work, and took each variant in turn for 16 s. Status calls were still refused twice.
+
+| variant | served | a 429's p99 | site nodes' cores | the hottest node's wait for a core |
+|---|---|---|---|---|
+| No rest | 39% | 5.8 s | 2.35 | 86% of its time |
+| `SCHED_BATCH` | 41% | 0.80 s | 2.38 | 89% |
+| Rests of 40 ms | 39% | 0.13 s | 2.18 | 49% |
+| Rests of 70 ms | 39% | 0.08 s | 2.06 | 25% |
+| No rest, and every call refused | 0 | 0.006 s | 1.23 | 4% |
+
+Rests hide the crowding, so the design that was built went by how many times as long as it runs a process waits. Together with refusing status calls once, it
+[served 76 to 78% on three cores](faults-of-0.7.0.md#too-few-cores) against 53 to 57%. Once it had settled, a 429's p90 was under 90 ms.
+
+But in five runs of six the fleet was not normal 16 s after it got its cores back, and on two cores it had over twice the elections, nearly all of them hand-overs.
+The slowest refusals took twice as long. Nodes also went on resting in lightly loaded labs on shared cores. The patch has a fix for that last fault, which only the simulator has tried.
+The others were not traced. Its thresholds were chosen while another lab had taken the whole machine, so they deserve a second try.
 
 ## What remains
 
