@@ -32,12 +32,18 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A vouch must not reuse a term](design/vouching.md)
 - [Hosts as witnesses](design/witnesses.md)
 - [A spare changes places with a dead replica](design/spares.md)
-- [Usage that is exact and bounded](design/usage.md)
-- [Usage after a restore is whole, or its gap is named](design/usage-gaps.md)
-- [Server sets](design/server-sets.md)
-- [Nearness and kept room](design/nearness-and-room.md)
-- [Pins belong to a claim](design/pins.md)
-- [Where a tenant's image is kept](design/image-data.md)
+- [A failed sync, and the process that comes after it](design/failed-syncs.md)
+- [Forgetting request ids without trusting a clock](design/store-request-ids.md). *Its 15 s rule for late calls is superseded by the next.*
+- [One deadline for each request](design/deadlines.md)
+- [Batches are bounded by bytes](design/batches-by-bytes.md)
+- [The store's own files, against SQLite and LMDB](design/store-files.md)
+- [A native module for the store's inner loops](design/native-module.md)
+- [A mapper that refuses, against ROME's that pretends](design/mapper.md)
+- [One query engine](design/one-query-engine.md)
+- [Lean transactions](design/lean-transactions.md)
+
+## Restores and lost groups
+
 - [One protocol for a group that has gone back](design/recovery-protocol.md)
 - [A host keeps each server's record, and a restore adopts it](design/keepsakes.md)
 - [A site takes writes only while a host or a region accepts it](design/accepted-sites.md)
@@ -48,15 +54,6 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A copy sweeps out missed deletions a range of keys at a time](design/swept-in-pages.md)
 - [A site acts on a directory change at once, and shows it once it is confirmed](design/shown-once-confirmed.md)
 - [The operator's machine carries the directory to a site that it restores in a cut](design/carried-directory.md)
-- [A failed sync, and the process that comes after it](design/failed-syncs.md)
-- [Forgetting request ids without trusting a clock](design/store-request-ids.md). *Its 15 s rule for late calls is superseded by the next.*
-- [One deadline for each request](design/deadlines.md)
-- [Batches are bounded by bytes](design/batches-by-bytes.md)
-- [The store's own files, against SQLite and LMDB](design/store-files.md)
-- [A native module for the store's inner loops](design/native-module.md)
-- [A mapper that refuses, against ROME's that pretends](design/mapper.md)
-- [One query engine](design/one-query-engine.md)
-- [Lean transactions](design/lean-transactions.md)
 
 ## Quota
 
@@ -98,6 +95,12 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Fencing with nobody on site](design/fencing.md)
 - [Emptying a rack, and moving an affinity group](design/emptying-hosts.md)
 - [Moving images and disks](design/moving-disks.md)
+- [Usage that is exact and bounded](design/usage.md)
+- [Usage after a restore is whole, or its gap is named](design/usage-gaps.md)
+- [Server sets](design/server-sets.md)
+- [Nearness and kept room](design/nearness-and-room.md)
+- [Pins belong to a claim](design/pins.md)
+- [Where a tenant's image is kept](design/image-data.md)
 
 ## Listings
 

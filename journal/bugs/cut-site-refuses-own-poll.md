@@ -6,7 +6,7 @@
 
 **Cause.** A process dated its site's changes only from its own start, so any older loss might have been in the poll's span.
 
-**Fix.** It asks every node of its site, and believes the one that knows most (`listing/dates.py`). The same exchange checks its clock against theirs, and a change is also dated
+**Fix.** It asks every node of its site, and believes the one that knows most (`listing/polling/dates.py`). The same exchange checks its clock against theirs, and a change is also dated
 by the latest time that a clock has shown, in case all are set back.
 
 That left a site whose nodes had *all* restarted since the poll's time. A loss could be dated by the stored times, but they come from a leader's wall clock, and a slow one would hide a deletion.

@@ -12,7 +12,7 @@ again. This needs nothing new of the agent.
 
 The other steps that erase a move's copy were read too. A confirmation and a drain erase only after a report with no error.
 
-**Failed try.** The agent cut the power before it reported (`bug-record-taken-for-a-disk.md`), but that can fail too.
+**Failed try.** The agent [cut the power before it reported](record-taken-for-a-disk.md), but that can fail too.
 
 **Cost.** After both failures the server is off. A confirmation leaves it SHUTOFF, and a revert that works runs it.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The replica pushed at once, and the push was handled before the answer to the subscription. With no reading of that replica's clock, the index dropped it.
 
-**Fix.** Such a push is kept until the answer has come (`listing/upstream.py`).
+**Fix.** Such a push is kept until the answer has come (`listing/streams/upstream.py`).
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 | A client that moved to a cut site lost changes, if that was 10 s behind. | Witnesses allow 12 s, and make up for it. The site alone did not. | It reaches 12 s further back. |
 | Polls got 503 after one node was lost, while its group was being enlarged. | Nodes that had yet to start counted towards the majority. | A witness must have enrolled, and a site counts its voters. |
 | An admin's listing stated an age of 5,001 ms. | The wait for hosts' statuses was added even when there was no time for one. | No wait is made then, and one that passes the bound gives 503. |
-| A client that moved to a cut site whose clocks were all a minute behind lost changes, as did one that left a site whose clocks were ahead. | A cut site had only its own clocks. | Every node learns the time on which most witnesses agree, and counts on by its monotonic clock (`listing/fleet_time.py`). That bounds its `Date`, and how far back a poll reaches. |
+| A client that moved to a cut site whose clocks were all a minute behind lost changes, as did one that left a site whose clocks were ahead. | A cut site had only its own clocks. | Every node learns the time on which most witnesses agree, and counts on by its monotonic clock (`listing/polling/fleet_time.py`). That bounds its `Date`, and how far back a poll reaches. |
 | With one index node an hour behind, a poller that was told to start over got 400 again until that hour had passed. Found by reading the code. | A listing's `Date` was the earlier of two clocks, however wrong. | It goes by the witnesses' time. The second clock serves only a node that does not know that. |
 | A cut site booted with its clocks ten minutes slow, and a poller that kept to one node lost changes. | A restart forgot every time that had been given out. | A node saves the earliest that the time can be, and the latest that it will give before its next save. A `Date` counts on from the first, and a poll from before the second lists the whole zone. |
 

@@ -14,4 +14,4 @@ returned, launches got 202 for about a second, and made up to 48 servers.
 **Cost.** New rights come a few seconds later after such a site returns. If it needs `--trust` or `--give-up`, none are made until that is given.
 The recount already waited for the same sites, so no cut stops more than it did.
 
-**Test.** `tests/operations/test_late_limits.py`.
+**Test.** `tests/quota/test_late_limits.py`.

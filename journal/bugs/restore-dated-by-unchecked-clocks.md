@@ -7,7 +7,7 @@
 | A site was restored while its clocks were ten minutes slow. In a cut, a poll from before the restore got 200, and its client kept a server that was gone. | Each node saved when it had seen the restore, by a wall clock that nobody had checked. |
 | A cut site was off for a minute and then restored. A client that started over got 400 again for nearly two minutes, and by reading for as long as the site had been off. | Its `Date` counted on from the saved time, and the restore was dated by the wall clock, which was later. |
 
-**Fix.** A loss is dated by the fleet's time, from which polls take theirs (`listing/dates.py`).
+**Fix.** A loss is dated by the fleet's time, from which polls take theirs (`listing/polling/dates.py`).
 
 - While a node knows that time, it saves the latest that it can be.
 - After all have restarted in a cut, it saves the site's own `Date`. That may have fallen back, so a poll must also be past every time that an earlier process can have given.

@@ -90,7 +90,7 @@ A guest also ran twice after its host was fenced and evacuated while its agent w
 
 ## Promises held, broken and not checked
 
-We listed 204 promises from the brief and the manual. The runs checked 72 of them, in whole or in part. Three were broken and are mended: that a result says how old it is, that a named site's rows read
+We listed 204 promises from the project's requirements and its manual. The runs checked 72 of them, in whole or in part. Three were broken and are mended: that a result says how old it is, that a named site's rows read
 `UNKNOWN`, and that no partial list passes for whole. One, that all mends within 10 s of a fault's end, was missed by those 12 refusals. The other 68 held. The remaining 132 were not checked here. They cover real guests and their filters, stolen keys,
 wrong clocks, upgrades, stored formats, vouches, replaced machines, a host's identity, stock clients, monitoring, most limits of the API, and the scale of 300 sites.
 Server histories that a restore or a fence touched are judged only for presence, key and description. A quota that is passed after a site's restore is only noted, and none was.

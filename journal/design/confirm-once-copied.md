@@ -21,7 +21,7 @@ journal. It could never close the hole, which lasts for as long as the site is a
 | Confirm at *most* housing sites, and restore with half | No | With two sites, one cut stops every change |
 | **Confirm at *half* of them or another region, and restore with most** | No | With two sites, a restore waits for both |
 
-The study's prototype polled each holder's position ten times a second, and waited for the ordinary feed, which pauses 0.4 s after a batch. It
+A prototype polled each holder's position ten times a second, and waited for the ordinary feed, which pauses 0.4 s after a batch. It
 also asked all other regions at once. The entry site now tells each housing site to catch up, which shares one round among all waiting
 changes. It turns to the regions only after a second, since two regions can be lost together and their sites are then the only holders.
 

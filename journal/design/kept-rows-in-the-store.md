@@ -32,7 +32,7 @@ The leader's request stands at an index, which reports any change at once. Four 
    That also refused a list in the first moment of a heal, so a list now waits up to 2 s for the doubt to end.
 4. A node with no majority could mark nothing, so it shows no such server.
 
-A stored time is a reading of the leader's monotonic clock, which each node learns to place on its own (`listing/moments.py`). The witnesses' time would have been
+A stored time is a reading of the leader's monotonic clock, which each node learns to place on its own (`listing/endpoint/moments.py`). The witnesses' time would have been
 simpler, but a wall clock could then make an age too small.
 
 ## What it costs

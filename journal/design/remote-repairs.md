@@ -47,7 +47,7 @@ the order was not restored at all, and the command reported success. `tests/oper
 
 The price is that an interrupted restore leaves the group stopped until the command is run again.
 
-We took the first option for a substitute, and left it out. An independent review then froze or killed a node at its last order, and vouched for the other two, as their status
+We took the first option for a substitute, and left it out. A review then froze or killed a node at its last order, and vouched for the other two, as their status
 advises. When the third restored, its own clock again put it ahead, and the group diverged or lost an acknowledged launch in four runs of four. So both are needed, and the command now
 chooses the revision. Moving that rule showed a further fault: it took the greater of the clock and the backup's revision plus 2^32. For 68 minutes after a restore the second is greater, so
 two restores of a new backup began at the same revision. The clock now decides whenever it is ahead.
