@@ -3,7 +3,7 @@
 **Fixed.** A region that reaches exactly three of its candidates makes them its trustees, beside one vacant seat. Two must then store a change, and all three must
 show their copies. Any two that stored are therefore both heard, so one may still be [stolen](stolen-trustee-forges-its-copy.md).
 
-**How it showed.** `skerry chaos` adds a fourth site to a lab of three, and keeps it cut. Once three trustees had to store each change, five real runs broke
+**How it showed.** `skerry lab chaos` adds a fourth site to a lab of three, and keeps it cut. Once three trustees had to store each change, five real runs broke
 "a site with a majority keeps serving": while another site was cut, the two healthy ones could claim no key and get no new rights.
 
 **Cause.** The cut site kept its seat, as there was nobody to replace it. So the region needed every one of the other three, for as long as that cut lasted.

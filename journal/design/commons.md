@@ -5,7 +5,7 @@ confirmations, rendered rows, indexes' answers, and mailboxes between workers. E
 state, as LMDB would have saved little.
 
 **Result.** At 1,200 launches a second, the launch p99 fell from over 600 ms to 49-103. That includes the first prepared
-transactions. The targets are missed. The leader is full at about 1,700 a second, against 3,000, and a life costs the site
+transactions. The targets are missed. The leader is full at about 1,700 a second, against 3,000, and a server's *life*, from its launch to its delete, costs the site
 7.4 to 7.8 ms, against 3.0.
 
 ## The problem
@@ -35,6 +35,7 @@ writer process would hold up every worker. So it was not built. It would still s
 ## What was built, and what each step gains
 
 The machine was crowded for all of these but those marked quiet, so compare only the figures within a row.
+The *board* is where a node posts its entries and confirmations. A *referred* list is passed to the one worker that serves its project.
 
 | Step | Measure | Without | With |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 Agents stay with the leader. A design in which followers carry their exchanges was built and tested. It took 2-15% off the
 leader under a load of only writes, but gained nothing with the whole mix of calls, so it is not in the product. Its code
-and tests are in `experiments/couriers.patch`.
+and tests are in `experiments/couriers.patch`, which applies to commit `1a23b0d6`.
 
 ## The problem
 

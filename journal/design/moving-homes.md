@@ -19,7 +19,7 @@ Only the last option was built. The others were given up on the arguments here.
 | Move a whole Raft group onto other machines | It needs new processes, and a fleet with one founder could never split. |
 | Let a region host several of today's logs | Copies and tokens would need no change. But the number of logs is fixed at the founding, and each costs every site a cursor in every poll and a tick. |
 | Slots, with the heir beginning an epoch as if it had been restored | It reuses the most code. But every move would stop the heir's own projects until all other regions had answered. It stayed as the fallback for lost deposits. |
-| **Slots, with only those slots closed** | |
+| **Slots, with only those slots closed** | Chosen. |
 
 The count of slots is a multiple of the founders' number, so every record of 0.6.0 keeps its home with no migration. New ids are drawn in their owner's slot. Older ones share only its
 region, so a move can part a credential from its user. Such a credential no longer dates its tokens, and its home follows the user's deletion or disabling as it does a lost role.

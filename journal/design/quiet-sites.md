@@ -33,7 +33,7 @@ This is one run of four sites at the usual fullness, before any change. The last
 
 **The third disk is most of it.** These runs came after the changes.
 
-| | | | | |
+| CPU, ms | Run 1 | Run 2 | Run 3 | Run 4 |
 |---|---|---|---|---|
 | 0.6.0 | 178 | 158 | 135 | 134 |
 | With `await_every_replica = false` | 181 | 169 | 140 | 135 |
