@@ -11,6 +11,7 @@
 - A load ended by applying the changes that were made meanwhile, and the store keeps those for only 2 to 4 s. A longer load failed, which was taken for the loss of the site's majority. The log had one such failure.
 
 **Fix.** A page whose answer has passed the bound during a load is made again. A load collects the store's changes at every turn, and is repeated if a snapshot interrupts it, so it cannot fail.
+One more run of the same load had no partial page. The first runs, at 2,000 a second on more cores, were not repeated.
 
 **Wrong guess.** I expected the index's copy of the busy site to be late, as some polls read that. In the samples that I read, it was at most 1.5 s old.
 

@@ -207,3 +207,24 @@ What one index node spends on finding and packing a page of 100, without renderi
 An unfiltered page costs the same in any project. A filter that matches little reads the whole
 project, in turns of a few milliseconds (3.5 ms at most here), so that the node's other work goes
 on. The longest single stall is loading a whole site: 29 ms for 18,500 servers.
+
+## The chaos runs of 0.5.0 and 0.6.0
+
+Five runs of the campaign on 0.6.0, before its last fixes, had 1,598,399 calls and 160 faults, with no loss, passed limit or wrong answer. **None was clean.** Four had under 8% of their CPU idle,
+and 3, 6, 42 and 440 calls that failed or named a site with no excuse. The fifth was 45% idle and had five, of which four had [a cause that is mended](../bugs/new-leader-blamed-a-healthy-site.md).
+Of [six smaller runs](../bugs/late-launch-named-no-cause.md), also before the last fixes, one was clean and none had a wrong answer.
+
+The rest is of 0.5.0, whose check excused more. Each is one run on new seeds, on 8-core virtual machines with 1% loss, with keys and polls. The campaign ran eight labs of six sites, one to a machine,
+with five minutes of faults each. Four had a load of the family too, and six a cut site and an unbuilt one. The other lab had those two and 12 more sites over seven machines, and the stated load beside `tight`.
+Six of its machines lost power, froze or were partitioned, alone and together.
+
+| | The campaign | Power cuts |
+|---|---|---|
+| Calls; faults | 3,038,313; 296 | 512,374; 10 |
+| Writes lost, limits exceeded, histories not linearizable, ages untrue, changes that a poller missed | 0 | 0 |
+| Calls that failed or named a healthy site, with no fault to excuse them | 0 | Not judged |
+| Writes resumed after a leader was killed, at worst | 0.33 s, of 80 | |
+| After a leader was frozen | 1.17 s, of 47 | |
+
+`verification/one_machine`, with 40 sites on 32 cores and 21% of the CPU idle, found no violation in 1,697,259 calls and 74 faults. It
+[failed on this machine when that was busier](check-of-0.5.0.md#the-large-lab), with calls that were refused and none that was wrong.
