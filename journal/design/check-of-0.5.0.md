@@ -4,7 +4,7 @@
 the simulator runs new seeds. After each round of fixes all of that runs again.
 
 **Result.** No run lost a write or exceeded a quota. Reading found two faults, the labs one and the simulator seven, and those are fixed. **The last round still fails:** its labs were
-clean, but two of 1,800 simulated fleets broke a promise. [Guarantees](../../docs/guarantees.md#figures) describes them. Every round of new seeds found something, so more such faults probably remain.
+clean, but two of 1,800 simulated fleets broke a promise. Every round of new seeds found something, so more such faults probably remain.
 
 ## The problem
 

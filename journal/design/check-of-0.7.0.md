@@ -223,7 +223,7 @@ No site was busy enough to rehearse its agents' reports. Only `skerry lab chaos`
 ### The runs of the third check
 
 The first eight runs shared their cores with other work, and had at most 7% idle. They made 295,439 calls with no wrong answer, and all had refusals, of which nearly all were 429s. The rest follow in order.
-Most had four cores. The fix for revocations was written during the four runs from seed 154272 on, and the runs from 414764 on had all the fixes. From 180186 on, clients paused 1.5 times as long, to leave some CPU idle.
+Most had four cores. All had the fixes for listings, and those from seed 205891 on had the fix for revocations. From 180186 on, most runs' clients paused 1.5 times as long, to leave some CPU idle.
 
 | Faults | Seed | Calls | Idle | Found |
 |---|---|---|---|---|
