@@ -275,6 +275,9 @@ class Lateness:
     def owed(self, project: bytes | None) -> list[Key]:
         return list(filter(self._owed_s, self._offered(project)))
 
+    def is_any_owed(self, project: bytes | None) -> bool:
+        return any(map(self._owed_s, self._offered(project)))
+
     def _offered(self, project: bytes | None) -> list[Key]:
         return [k for k in self._offers if project is None or k[1] in (EVERY_PROJECT, project)]
 

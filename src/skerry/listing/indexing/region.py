@@ -193,8 +193,9 @@ class RegionListing:
         It waits for rows that a peer has offered, as at a heal every node may be pulling some.
         """
         lateness, project = self._lateness, query.project or None
+        last_at = arrived_at + DOUBTED_S
         while lateness.state(project, peer.site) >= State.BEHIND or lateness.is_cut_off():
-            if not lateness.owed(project) or self._clock.monotonic() > arrived_at + DOUBTED_S:
+            if self._clock.monotonic() > last_at or not lateness.is_any_owed(project):
                 raise self._behind()
             await asyncio.sleep(WAKE_S)
 
