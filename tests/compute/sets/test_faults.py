@@ -9,6 +9,7 @@ from skerry.node.repair import backups
 from skerry.store.operations import download_backup
 from tests.compute.sets.owner import FIRST, OwnedSet
 from tests.compute.sites import Site
+from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up, restore
 
 
@@ -36,6 +37,16 @@ def test_a_restored_site_counts_what_its_hosts_bring_back(site):
     site.world.run_for(60)
     assert web.whole().ids() == before
     site.assert_books_balance()
+
+
+def test_a_restored_site_starts_no_server_that_was_stopped_after_its_backup(site):
+    web = OwnedSet(site.tenant).whole()
+    backup, (stopped, running) = back_up(site), web.ids()
+    site.tenant.act(stopped, "os-stop").expect(202)
+    site.tenant.wait_for(stopped, "SHUTOFF")
+    go_back(site, backup)
+    site.world.run_for(60)
+    assert (web.ids(), web.active()) == ({stopped, running}, {running})
 
 
 @pytest.mark.parametrize(("then", "now"), [(1, 3), (3, 1)])

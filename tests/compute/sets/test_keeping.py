@@ -1,7 +1,10 @@
 """A site keeps its count."""
 
+import pytest
+
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from simulation.fleet.sets import template
+from skerry.compute.servers.history import MAX_ACTIONS
 from skerry.mapper import replace
 from skerry.models.server_sets import SetMember
 from tests.compute.sets.owner import FIRST, OwnedSet
@@ -136,6 +139,42 @@ def test_a_silent_hosts_server_gets_a_stand_in_and_is_kept_when_it_returns(site)
     assert web.ids() > before and (len(web.ids()), web.status()["active"]) == (3, 2)
     site.switch_on(host)
     assert web.whole(30).ids() == before
+
+
+@pytest.mark.parametrize("action", ["os-stop", "pause", "suspend"])
+def test_a_stand_in_takes_the_place_of_no_server_that_its_tenant_stopped(site, action):
+    web = OwnedSet(site.tenant).whole()
+    stopped, silent = web.members()
+    site.tenant.act(stopped.id, action).expect(202)
+    site.world.run_for(1)
+    site.switch_off(silent.host)
+    site.world.run_for(70)
+    assert len(web.ids()) == 3
+    site.switch_on(silent.host)
+    site.world.run_for(30)
+    assert web.ids() == {stopped.id, silent.id}
+
+
+def test_a_locked_server_that_has_died_does_not_oust_its_stand_in(site):
+    web = OwnedSet(site.tenant, per_site=1).whole()
+    (locked,) = web.members()
+    site.tenant.act(locked.id, "lock").expect(202)
+    site.switch_off(locked.host)
+    site.world.run_for(70)
+    (stand_in,) = web.ids() - {locked.id}
+    site.change(locked.host, fenced=True)
+    site.world.run_for(30)
+    assert web.ids() == {locked.id, stand_in} and "Locked server" in web.status()["reason"]
+
+
+def test_a_guest_that_crashes_is_started_however_long_its_history(site):
+    web = OwnedSet(site.tenant, per_site=1).whole()
+    (server_id,) = web.ids()
+    for action in ("lock", "unlock") * MAX_ACTIONS:
+        site.tenant.act(server_id, action).expect(202)
+    crash(site, server_id)
+    site.world.run_for(30)
+    assert web.active() == {server_id}
 
 
 def test_a_fenced_hosts_server_is_replaced(site):

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from skerry.compute.claims import is_declared_off
+from skerry.compute.claims import claim_on, is_declared_off
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members, templates
@@ -25,10 +25,12 @@ from skerry.directory.placement import home_of
 from skerry.directory.standing import awaits
 from skerry.mapper import Homes, Reader
 from skerry.models.hosts import Host
+from skerry.models.operations import CREATE, HARD_REBOOT, REBOOT, START, STOP
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import Server
 
 _SET_THE_POWER = ("create", "start", "stop", "reboot")
+_AT_REST = ("SHUTOFF", "PAUSED", "SUSPENDED")
 _UNKNOWN = "The site has no record of the set."
 _RESTORED = "The site was restored, and waits to hear from the regions whether the set has changed."
 _WENT_BACK = (
@@ -91,8 +93,8 @@ class SetAtSite:
         staying = [s for s in self.members if s.task != DELETING]
         heard = [s for s in staying if not (self.wanted and self._is_silent(s))]
         free = sorted(reversed([s for s in heard if not s.locked]), key=self._worth)
-        if self.is_confirmed and (surplus := free[: max(0, len(heard) - self.wanted)]):
-            return Plan("It is deleting servers that it no longer needs.", deletes=tuple(surplus))
+        if self.is_confirmed and (surplus := self._surplus(wish, heard, free)):
+            return Plan("It is deleting servers that it no longer needs.", deletes=surplus)
         if self.wanted and (obstacle := templates.obstacle(self._reader, wish)):
             return Plan(obstacle, is_trouble=True)
 
@@ -105,6 +107,18 @@ class SetAtSite:
         if self.is_confirmed and (outdated := self._next_to_roll(wish, timing, counted, free)):
             return Plan("It is replacing servers of an older template.", deletes=outdated)
         return self._waiting(counted)
+
+    def _surplus(
+        self, wish: ServerSet, heard: list[Server], free: list[Server]
+    ) -> tuple[Server, ...]:
+        """A locked member that has failed is never mended, so no other makes way for it."""
+        useful = [s for s in heard if not (s.locked and self._is_broken(s))]
+        if (count := len(useful) - self.wanted) <= 0:
+            return ()
+        # If it has launched under this very count, then the cause is a stand-in and not the tenant.
+        if any(s.in_set and s.in_set.changed == wish.changed for s in self.members):
+            free = sorted(free, key=lambda s: s.status in _AT_REST and not self._is_broken(s))
+        return tuple(free[:count])
 
     def _next_to_roll(
         self, wish: ServerSet, timing: Timing, counted: list[Server], free: list[Server]
@@ -123,7 +137,7 @@ class SetAtSite:
 
     def _waiting(self, counted: list[Server]) -> Plan:
         odd = [s for s in self.members if not self._is_serving(s)]
-        if broken := [s for s in odd if self._is_dead(s) or self._has_fallen(s)]:
+        if broken := list(filter(self._is_broken, odd)):
             return Plan(self._why(broken[0]), is_trouble=True)
         if odd:
             return Plan(self._why(odd[0]), is_trouble=len(counted) < self.wanted)
@@ -166,6 +180,9 @@ class SetAtSite:
     def _is_serving(self, server: Server) -> bool:
         return is_active(server) and not self._is_fenced(server)
 
+    def _is_broken(self, server: Server) -> bool:
+        return self._is_dead(server) or self._has_fallen(server)
+
     def _is_dead(self, server: Server) -> bool:
         return server.task is None and (server.status == "ERROR" or self._is_fenced(server))
 
@@ -173,5 +190,9 @@ class SetAtSite:
         """Its guest is off, and nobody asked for that."""
         if server.status != "SHUTOFF" or server.task or self._is_fenced(server):
             return False
+        # Its guest's last order outlasts a restore. The history is for a move, which says nothing.
+        guest = claim_on(self._reader, server.host, server.id).guest if server.host else None
+        if guest and guest.operation in (CREATE, START, STOP, REBOOT, HARD_REBOOT):
+            return guest.operation is not STOP
         past = [each.action for each in history.actions_of(self._reader, server)]
         return next((a for a in reversed(past) if a in _SET_THE_POWER), "stop") != "stop"
