@@ -79,6 +79,11 @@ One planted bug left members that a host brings back uncounted, and no seed caug
 record as it was at the launch, so the bug did nothing. Corrected, it is caught by the first seed. The scenario also expected a set that names a
 retired site to become whole. Its tenant now takes that site off the list.
 
+A later check found that the order for deleting a surplus suited only a tenant's own shrinking. When a silent host returned, the site kept
+the stand-in and deleted a member that its tenant had stopped on another host. It also deleted a working stand-in once the locked server
+that it stood for was fenced. And the action history was a poor witness of a stop, since a restore takes it back and it keeps only 32
+entries. The guest's last order is now asked first.
+
 ## Not built
 
 A set cannot use a project's own network. A site gets blocks of addresses only on a member's token, and a set has none.

@@ -8,7 +8,7 @@ from simulation.fleet import PASSWORD
 from skerry.directory import copied, log, passed_over, rules, ticks
 from skerry.directory.placement import home_of
 from skerry.mapper import replace
-from skerry.models.directory import QuotaClass, Tick
+from skerry.models.directory import LogEntry, QuotaClass, Tick
 from skerry.net.rpc import Method
 from tests.directory.test_login_keys import restart, upgrading  # noqa: F401
 from tests.directory.test_trust import FLAVORS
@@ -18,12 +18,13 @@ LATE = "site-004"
 
 
 @contextmanager
-def passing_over(fleet, monkeypatch, *groups):
+def passing_over(fleet, monkeypatch, *groups, kinds=passed_over.KINDS):
     """As under the last release, their copies move past those kinds and store none."""
     store = log._store
 
     def store_known(tx, kind, key, body):
-        if tx.peer.name.split("/")[0] not in groups or kind not in passed_over.KINDS:
+        is_at_its_home = tx.peer.role == "site" and tx.query(LogEntry).first()
+        if is_at_its_home or tx.peer.name.split("/")[0] not in groups or kind not in kinds:
             store(tx, kind, key, body)
 
     with monkeypatch.context() as patch:

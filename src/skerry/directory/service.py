@@ -16,6 +16,7 @@ from skerry.directory.moves.heir import serve_standing
 from skerry.directory.opening import Opener, serve_openings
 from skerry.directory.passed_over import fetch_passed_over
 from skerry.directory.passwords import DEFAULT_COST, Passwords
+from skerry.directory.rereading import reread_when_elected
 from skerry.directory.restore import Restorer
 from skerry.directory.restored_site import RestoredSite
 from skerry.directory.sign_in import SignIn
@@ -47,6 +48,7 @@ class Directory:
         FeedReader(homes, copy)
         answer_about_upgrade(homes)
         fetch_passed_over(homes)
+        reread_when_elected(homes)
         serve_fences(homes)
         serve_standing(homes)
         tidy_copy(homes)

@@ -15,7 +15,7 @@ from functools import partial
 
 import msgspec
 
-from skerry.directory import log, passed_over, sweeping
+from skerry.directory import log, passed_over, rereading, sweeping
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.giving_back import CopyAsLog
@@ -230,6 +230,7 @@ class Search:
         """Returns those that claim more, and are not believed."""
         believed = _believed_sites(self._topology, search)
         heard = [site.name for site in sites if site.name in self._shares]
+        heard.sort(key=lambda name: rereading.may_lack_some(self._shares[name].position))
         # The furthest first, as a site keeps no deletion that would undo another's older record.
         heard.sort(key=lambda name: self._shares[name].position.sequence, reverse=True)
         for name in heard:

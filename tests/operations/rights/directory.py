@@ -29,6 +29,7 @@ RIGHTS = {
     # Reading the directory, and a site's health and size.
     "directory.poll": NODES,
     "directory.passed_over": NODES,
+    "directory.reread": NODES,
     "directory.find": NODES,
     "directory.signs_logins": REGIONS,
     "directory.find_named": NODES,
