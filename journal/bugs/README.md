@@ -50,6 +50,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A launch that had run was refused after its site lost the commit](refusal-after-a-lost-commit.md)
 - [A launch that ran out of time named no cause](late-launch-named-no-cause.md)
 - [A launch that was shed on its way to a site got 503](shed-launch-got-503.md)
+- [A leader of 0.6.0 passed over sets, room and networks for good](old-leader-passed-sets-over.md)
 - [A leader that alone lost one group stalled quota with it](leader-loses-some-groups.md)
 - [A ledger gave away a reserve whose site had not said what it holds](unheard-reserve-given-away.md)
 - [A limit that came into force late got 504, which blamed a healthy region](late-limit-blames-its-region.md)
