@@ -36,7 +36,7 @@ class CopyAsLog:
     def read(self, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
         topology, batches = self._homes.topology, [self._batch(reader, c) for c in cursors[:1]]
         is_late = any(rereading.may_lack_some(log.position(reader, b.origin)) for b in batches)
-        unsure_of = [*passed_over.KINDS, *rereading.KINDS * is_late]
+        unsure_of = rereading.KINDS * is_late + passed_over.KINDS
         return sweeping.with_survivors(topology, reader, cursors, batches, unsure_of)
 
     def _batch(self, reader: Reader, cursor: Cursor) -> LogBatch:
