@@ -201,7 +201,7 @@ The counts are of 25 of the runs.
 
 | Promise | What must hold | Checked |
 |---|---|---|
-| The brief's five | As in the first check: each server's history has an order, no quota or host is passed, each age is true, a poller misses nothing, and each refusal has a fault that explains it. | Every call |
+| The five guarantees | As in the first check: each server's history has an order, no quota or host is passed, each age is true, a poller misses nothing, and each refusal has a fault that explains it. | Every call |
 | A busy site's writes are as safe as a quiet one's. | The same, while workers rehearse them. A worker is killed, one is frozen, and then the leader fails. | 832 scripts replayed and 268 dropped |
 | A site resumes by itself with a replica dead. | It serves within 10 s of a clean reboot, a power cut, or one with an old disk, and has lost nothing. | 1,080 changes at such sites |
 | A fence ends the wait for a host. | A dead host's servers show no power. After its fence, deletes finish, and an evacuation leaves it empty. | 4 dead hosts; 175 reads |
