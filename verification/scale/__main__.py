@@ -34,8 +34,8 @@ KNOWN_MISSES: dict[tuple[str, str], tuple[float, float]] = {
     (RELAY, "WAN messages a second"): (1.25, 4),
     (RELAY, "lines run a second"): (1.25, 7.8),
 }
-# A miss that is near its target meets it on some seeds. Below this share of it, the miss has gone.
-CLEARLY_MET = 0.75
+# This miss meets its target on some seeds, so one run cannot show that it has gone.
+SOMETIMES_MET = INDEX, "lines for a changed group"
 
 
 def measure(size: Size) -> Costs:
@@ -49,11 +49,9 @@ def verdict(cost: tuple[str, str], values: list[float]) -> str:
 
     if cost[1] == UNCHECKED:
         return "not checked"
-    targets = tuple(size.allowed for size in SIZES[1:])
-    if cost in KNOWN_MISSES and is_within(tuple(CLEARLY_MET * each for each in targets)):
-        return "FAILS: it is no longer a miss"
-    if is_within(targets):
-        return "met"
+    if is_within(tuple(size.allowed for size in SIZES[1:])):
+        has_gone = cost in KNOWN_MISSES and cost != SOMETIMES_MET
+        return "FAILS: it is no longer a miss" if has_gone else "met"
     return "a known miss" if cost in KNOWN_MISSES and is_within(KNOWN_MISSES[cost]) else "FAILS"
 
 
