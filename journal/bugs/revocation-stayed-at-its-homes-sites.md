@@ -15,6 +15,10 @@ because the home has died, the change is not confirmed, and another region takes
 
 **Cost.** A revocation, or an edit of a user, project, role or credential, makes no more round trips in turn. But two of them now go to another region, which may be far. Each takes up to a second longer while every other region is frozen or cut.
 
+**A fault of the fix.** After 3 s, an ending is sent to another region. If that one was frozen, the call used up the request's time and got 504, though the home had confirmed the change meanwhile.
+That needed a home that was 3 s late, and the offer's second brought it down to 2 s: in the simulator, 204 after 2.4 s became 504 after 8 s. A late home is now given up only
+for a region that has just answered a read. Letting the home's answer win a race would be simpler, but the ending could then land after the 204, and undo a later change.
+
 **Rejected.** A region could fetch the change from the home's sites, as a restore does, with no cost to the client. But a stolen site could then make anybody an admin whenever a region was silent.
 
 **Open.** A fleet may have no other region in reach. If every node of the home then fails before the feed has reached a site, that site honours the access until the home returns. With one region,

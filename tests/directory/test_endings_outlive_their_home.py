@@ -3,9 +3,11 @@
 import pytest
 
 from skerry.directory import feed
+from skerry.directory.ending_editor import HOME_PATIENCE_S
 from tests.directory.test_late_changes import BOUND_S, V3, statuses, tenants_of
 
 HOME, OTHER = "region-02", "region-01"
+USUAL_S = 0.3
 
 
 def revoke(client):
@@ -49,3 +51,17 @@ def test_a_revocation_reaches_every_site_though_the_only_region_dies(make_fleet)
         node.kill()
     fleet.world.run_for(BOUND_S)
     assert 200 not in statuses(fleet, leaver)
+
+
+@pytest.mark.parametrize("late_s", [0, HOME_PATIENCE_S - 0.6, HOME_PATIENCE_S + 0.5])
+def test_a_frozen_region_costs_at_most_a_second_however_late_the_home_is(make_fleet, late_s):
+    fleet = make_fleet(sites=6, regions=2)
+    leaver = tenants_of(fleet, HOME, 1)[0].at(fleet.groups[HOME].members[0].site)
+    fleet.world.run_for(5)
+    for node in fleet.nodes(OTHER) + fleet.nodes(HOME):
+        node.pause()
+    for node in fleet.nodes(HOME):
+        fleet.world.after(late_s, node.resume)
+    began_at = fleet.world.now
+    revoke(leaver)
+    assert fleet.world.now - began_at < late_s + USUAL_S + 1

@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from skerry.directory import endings, ticks
 from skerry.directory.editor import Editor, not_found
 from skerry.directory.log import Key, key_of
-from skerry.directory.nearby import abandon
+from skerry.directory.nearby import NEXT_AFTER_S, abandon, first_region
 from skerry.directory.placement import hex_id_in, home_of
 from skerry.directory.procedures import COPY_NOW
 from skerry.mapper import Homes, replace
@@ -32,6 +32,8 @@ R = TypeVar("R", bound=DirectoryRecord)
 
 # Long enough for an election, and short enough to leave another region its time.
 HOME_PATIENCE_S = 3.0
+# So long before that ends, the other regions are asked whether they are there.
+LOOK_AHEAD_S = 1.0
 REGIONS_TO_TRY = 3
 RETRY_S = 1.0
 # The feed's two hops, from one region through another to its sites, over the worst links.
@@ -97,7 +99,9 @@ class EndingEditor(Editor):
             return await at_home
         attempt = asyncio.ensure_future(at_home)
         try:
-            await asyncio.wait([attempt], timeout=HOME_PATIENCE_S)
+            await asyncio.wait([attempt], timeout=HOME_PATIENCE_S - LOOK_AHEAD_S)
+            if not attempt.done():
+                others = await self._once_one_answers(others, unless=attempt)
             if not attempt.done() or isinstance(attempt.exception(), Unavailable | OutcomeUnknown):
                 for region in others:
                     with suppress(Refused):  # Even a 401, which this very change may have caused.
@@ -109,6 +113,31 @@ class EndingEditor(Editor):
             return await attempt
         finally:
             abandon([attempt])
+
+    async def _once_one_answers(
+        self, regions: list[Group], unless: asyncio.Future[R | None]
+    ) -> list[Group]:
+        """That one comes first. An ending that a silent region was sent might yet land, and so
+        would leave the change in doubt even if its home went on to confirm it.
+        """
+        now, names = self._homes.runtime.clock.monotonic, [region.name for region in regions]
+        due_at = now() + LOOK_AHEAD_S
+
+        async def look() -> list[Group]:
+            while True:
+                with suppress(SkerryError):
+                    heard, _ = await first_region(self._homes, names, [])
+                    await asyncio.sleep(due_at - now())
+                    return sorted(regions, key=lambda region: region.name != heard)
+                await asyncio.sleep(NEXT_AFTER_S)
+
+        looking = asyncio.ensure_future(look())
+        either: list[asyncio.Future[Any]] = [unless, looking]
+        try:
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+            return looking.result() if looking.done() else regions
+        finally:
+            abandon([looking])
 
     async def _let_it_spread(self, ending: Ending, region: Group) -> None:
         """Or it could undo a later change, made where neither the site nor the home had heard."""
