@@ -286,13 +286,10 @@ class SiteListing:
         """Each part of the index keeps every promise for its own projects."""
         if len(wanted) == 1:
             return await self._from_part(wanted[0], with_own_rows)
-
-        async def timed(each: Wanted) -> tuple[MixedPage, float]:
-            return await self._from_part(each, with_own_rows), self._clock.monotonic()
-
-        pages, times = zip(*await asyncio.gather(*map(timed, wanted)), strict=True)
+        pages = await asyncio.gather(*(self._from_part(each, with_own_rows) for each in wanted))
         now = self._clock.monotonic()
-        return of_parts(wanted[0].sought.query, pages, [now - at for at in times])
+        ages_s = [now - (page.dated_at or now) for page in pages]
+        return replace(of_parts(wanted[0].sought.query, pages, ages_s), dated_at=now)
 
     async def _from_part(self, wanted: Wanted, with_own_rows: bool) -> MixedPage:
         sources, query = self._sources, wanted.sought.query
