@@ -248,6 +248,7 @@ Most had four cores. All had the fixes for listings, and those from seed 205891 
 | Rotations, again | 190994 | 17,421 | 0% | Nothing |
 | A region re-homed, a balance, and a region retired | 453428 | 23,923 | 0% | Nothing |
 | `skerry lab chaos` | 924507 | 46,740 | 1% | **Ten listings refused or partial** |
+| `skerry lab chaos`, with stranded calls in place of that run's cut | 625177 | 49,403 | 1% | Nothing |
 
 ### Each finding and its cause
 
@@ -263,3 +264,10 @@ Most had four cores. All had the fixes for listings, and those from seed 205891 
 | A write waited 2 s after its leader died. | It was in a frozen worker, and got no answer. | The checker was wrong. |
 | An affinity group was at two sites. | Its only member at the first had failed to boot, as in the first check. | The checker was wrong. |
 | In a crowded run, 12 rows of one poll seemed older than it said. | The checker took the reply to have left within 0.3 s of its arrival. The rows were within their age of when the call was sent. | On crowded cores, the checker now assumes only that. |
+
+Two of 267 new seeds of the simulator failed after these fixes. Neither had a wrong answer, and we changed neither check, so both still fail.
+
+| Seed | Cause |
+|---|---|
+| `homes` 88212 | That world copies two entries a batch. One site was still catching up when the copies were compared, and had answered changes with 503 meanwhile. The seed passes if they are compared 20 s later. |
+| `fleet` 88100 | A rename was refused after 13.4 s, at a node that shared one core with the whole fleet and had a slowed worker. By its deadline, it lay unread for 5.4 s, and the check excuses such waits only in the first 2 s. |
