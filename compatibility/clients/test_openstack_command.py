@@ -2,11 +2,14 @@ import json
 import re
 import shlex
 import subprocess
+import time
 from functools import partial
 
 import pytest
 
 CREATE = "server create --wait --flavor c1 --image cirros"
+# docs/reference/listings.md: a site keeps a project's rows about a second after its first server.
+KEPT_WITHIN_S = 3
 
 
 @pytest.fixture
@@ -110,6 +113,7 @@ def test_a_cut_site_manages_its_own_servers_and_others_see_them_as_unknown(
     there = "demo@site-003"
     openstack(f"{CREATE} --network site-003 till")
     wait_until_listed("site-001", "till", "ACTIVE")
+    time.sleep(KEPT_WITHIN_S)
     with lab.cut("site-003"):
         wait_until_listed("site-001", "till", "UNKNOWN")
         assert openstack("server show till -f json")["status"] == "UNKNOWN"
