@@ -4,7 +4,7 @@ Sick hosts, a power cut, a slow node and a long cut meet their targets. A dead m
 **Too few cores misses,** and a lost region and an unused site were not measured under the peak load.
 
 Every run used real processes, 1% loss and the stated load's rates for each site, unless its row says otherwise. No seed had been used for tuning.
-No answer was wrong, but for one that is [described below](#too-few-cores). Both machines were 32-core AMD EPYC virtual machines with Python 3.11.
+No answer was wrong, but for two that the load counted as such, which are [described below](#too-few-cores). Both machines were 32-core AMD EPYC virtual machines with Python 3.11.
 
 - *Alone:* the machine ran only these labs, up to four at once on eight cores each. Its host kept it waiting for 29 s in the first run of `332af02a`, and under 3 s in each other.
 - *Shared:* two or three labs ran at once on five cores of a busy machine.
@@ -59,7 +59,19 @@ The two commits ran in turn, but on different seeds, and `764db1ef` beside one o
 **Neither column is the released code.** That is the first, with [no refusals for a moment's lateness](../bugs/late-timers-refused-for-a-minute.md) and with
 [status calls refused only once](short-of-cpu.md#status-calls-were-refused-twice).
 
-The load counted **one wrong answer** on two cores with rests, on seed 508348. Its text was not kept, and the benchmark now prints it with its results.
+That code, `b24955fa`, ran only on the busy machine, beside a whole run of the project's checks. It began from four cores, which were already too few, so these runs
+show no recovery and do not compare with those above. They have more unfinished steps, and refusing fewer status calls may be part of the cause.
+
+| Cores | Seeds | Served, % | Of launches, % | Elections | Steps unfinished after 15 s | A 429's p50, ms | Its p99, s |
+|---|---|---|---|---|---|---|---|
+| 3 | 715003, 715211, 715417 | 67, 70, **64** | **8**, 12, 9 | **5**, 1, 3 | **21**, 0, 0 | 24, 21, **30** | 2.3, 2.0, **2.9** |
+| 2 | 508348, 715107, 715313 | 39, 42, **22** | 2, 2, **1** | 12, 8, **57** | 195, 257, **387** | 63, 46, **140** | 3.7, 12.0, **22.9** |
+
+So its worst run misses every target of this row. Most of the elections were starved leaders handing over.
+
+The load counted **a wrong answer in two runs on two cores.** On seed 715313 it was a resize that got 202, and that the load did not see finish within 30 s.
+In that run 369 waits for ACTIVE also ran out, as most status calls were refused. Whether the resize finished later was not checked.
+The other was with rests, on seed 508348, and its text was not kept. It may be of the same kind, but that is not known: two more runs of that seed, one with rests, had none.
 
 ## Not measured under the peak load
 
