@@ -95,6 +95,8 @@ An outside recorder judged clients' calls on six sites against the promises. *Gr
 | Grey, with no idle CPU | `b4e34811`, 830212 | 34,639 | 900 got 429. **Two answers were wrong,** [a limit](../bugs/old-limit-passed-for-current.md) and [an age](../bugs/ages-left-out-the-rendering.md). Both are fixed. |
 | All kinds | `332af02a`, 830377 | 45,174 | None. |
 | Grey | `332af02a`, 830378 | 46,124 | No answer was wrong. An ended token got 503 in place of 401, at a site that was cut during the call. [The manual](../../docs/reference/identity.md) allows that, but the recorder counts it as a violation. |
+| All kinds, with almost no idle CPU | `1c2b289f`, 830491 | 39,460 | None. |
+| Grey, with almost no idle CPU | `1c2b289f`, 830492 | 42,496 | None. |
 
 ## A spare's takeover
 
