@@ -63,6 +63,12 @@ This is one run in a lab of four sites with fake hosts, on two shared cores. Eac
 
 The plan was full at 570 moved ports. Of the 33 launches past that, 32 got 409, and one that raced for the last room got 503.
 
+## A move that the directory forgot
+
+The simulator found a port that was deleted under its server. Sites hear of a move once the trustees have it, which may be before any copy of the directory does.
+A region that then lost its deposits believed only plans that the directory knew, and the new site took the missing entry for a deletion. The region now takes each
+site's word for the ports that have moved to it, unless that site has gone back too. Merely keeping the port there would not do, as nobody could find it by its id.
+
 ## Floating addresses
 
 kubespray makes its floating addresses with no site too, and the tool has seen each address before any zone is named. An address belongs to one site's own network, so it cannot move. Carrying its packets

@@ -239,6 +239,19 @@ def test_nor_does_such_a_region_revive_one(monkeypatch, request, site):
     assert list(plan.moved) == neutron.ids("port") == [port["id"] for port in kept]
 
 
+def test_it_stays_though_no_copy_of_the_directory_had_its_move(
+    fleet, neutron, network, lose_every_deposit
+):
+    port = neutron.port(network)
+    fleet.tenant.boot(site=NEXT, **on(network))
+    fleet.world.run_for(5)
+    backup = back_up(region_of(fleet))
+    with patch("skerry.directory.sweeping.read_log", return_value=[]):
+        server_id = fleet.tenant.boot(site=NEXT, **on(port))
+    lose_every_deposit(backup)
+    assert_has_it(fleet, neutron, server_id, port)
+
+
 def test_a_moved_port_outlasts_its_first_site(make_fleet):
     fleet = make_fleet(sites=4)
     neutron = Neutron(fleet.tenant)

@@ -252,6 +252,8 @@ class Join(Record, kw_only=True, frozen=True):
     blocks_version: int = 0
     # Once deposits are lost: the addresses of its frozen ports, which it keeps unless they moved.
     frozen: Blocks = {}  # noqa: RUF012 (msgspec copies it)
+    # And the ports that have moved to it, until they are in the plan again.
+    arrived: tuple[MovedPort, ...] = ()
 
 
 @model("plan_copy", home="site", key=("project_id",), is_cached=True)

@@ -131,7 +131,9 @@ class PlanHome:
             self._tokens.check(token).require("member", project_id)
         stored = {each.site: each for each in self._joins(tx, project_id)}
         stored.setdefault(site, Join(project_id=project_id, site=site))
-        moves.mend(self._homes.topology, project_id, plan, joins := dict(stored))
+        topology, unmoved = self._homes.topology, plan.moved
+        plan = moves.with_arrived(plan, joins := dict(stored))
+        moves.mend(topology, project_id, plan, joins)
         join, was_mended = joins[site], joins != stored
         is_level = said.turn >= join.turn and said.blocks_version == join.blocks_version
         if said.turn >= join.turn:
@@ -164,7 +166,6 @@ class PlanHome:
         unmet = [(each, grants.meet(each)) for each in statement.block_wants]
         holders = tuple((w.lack, held) for w, held in unmet if w.site == site and held is not None)
         spent = grants.top_up(said, statement.low)
-        topology, unmoved = self._homes.topology, plan.moved
         plan = moves.without_deleted(topology, plan, site, statement.deleted if is_level else {})
         if is_level and statement.leaving:
             version = log.next_sequence(tx, self._origin)

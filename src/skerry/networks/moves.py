@@ -56,6 +56,16 @@ def with_moves(
     return plan
 
 
+def with_arrived(plan: Plan, joins: dict[str, Join]) -> Plan:
+    """A region that lost its deposits may have forgotten a finished move. It changes `joins`."""
+    for site in [site for site in joins if joins[site].arrived]:
+        for move in joins[site].arrived:
+            if (known := plan.moved.get(move.port.id)) is None or known.version < move.version:
+                plan = replace(plan, moved=plan.moved | {move.port.id: move})
+        joins[site] = replace(joins[site], arrived=())
+    return plan
+
+
 def mend(topology: Topology, project_id: str, plan: Plan, joins: dict[str, Join]) -> None:
     """A region that lost its deposits hears of no holder for the address of a port on its way.
 

@@ -125,11 +125,13 @@ def _merge(tx: Transaction, site: str, held: _Held) -> None:
     said = replace(as_join(share, site), granted=share.granted)
     known = tx.get(Join, project_id, site) or said
     later, earlier = (said, known) if said.turn >= known.turn else (known, said)
+    moved = plan.moved.values() if plan and share.confirmed else ()
     tx.put(
         with_blocks(later, _make_way(tx, said, is_sure=bool(share.confirmed)), after=earlier),
         granted=highest(known.granted, said.granted),
         returned=highest(known.returned, said.returned),
         frozen=frozen,
+        arrived=tuple(m for m in moved if m.site == site and m.port.id not in share.leaving),
     )
     own, names = _stored(tx, project_id), tx.get(NetworkNames, project_id)
     if plan and names and _is_later(plan, own, names):
