@@ -57,3 +57,9 @@ Only the manual kept an import from splitting a half-upgraded fleet. In a real l
 running servers. `skerry fleet import` now asks every node's version first. It passes over a site's silent node, as some site is always away in a fleet that large, but not a region's.
 
 I expected `listing/` to shrink. The split replaces no rule, and added about 300 lines.
+
+## A site's messages miss their target
+
+A site's node may have 1.25 times as many WAN messages at 1,000 sites as at 300. The scale check measures about 1.26, and its earlier passes were luck.
+A site pushes to each of the three parts, which is 2.5 messages a second for each node instead of 0.8. The check measures soon after a cut, when probes hide most of that.
+Thirty to sixty seconds later, a node had about 6.0 messages a second at 300 sites, and 8.3 to 10.4 at 1,000. It is now a known miss. Nothing has been tried to lower it.

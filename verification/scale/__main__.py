@@ -5,7 +5,7 @@ from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
 from simulation.world import World
-from verification.scale.trial import INDEX, RELAY, Costs, Trial
+from verification.scale.trial import INDEX, RELAY, SITE, Costs, Trial
 
 
 class Size(NamedTuple):
@@ -29,13 +29,15 @@ KNOWN_MISSES: dict[tuple[str, str], tuple[float, float]] = {
     (INDEX, "lines for a changed group"): (1.35, 2),
     (INDEX, "links"): (2.4, 5.6),
     (RELAY, "links"): (4.8, 3.3),
+    # It pushes to each part of a split index.
+    (SITE, "WAN messages a second"): (1.35, 2),
     # Its leader polls every other region's log.
     (RELAY, "WAN bytes a second"): (1.25, 3.2),
     (RELAY, "WAN messages a second"): (1.25, 4),
     (RELAY, "lines run a second"): (1.25, 7.8),
 }
-# This miss meets its target on some seeds, so one run cannot show that it has gone.
-SOMETIMES_MET = INDEX, "lines for a changed group"
+# These misses meet their targets on some seeds, so one run cannot show that they have gone.
+SOMETIMES_MET = {(INDEX, "lines for a changed group"), (SITE, "WAN messages a second")}
 
 
 def measure(size: Size) -> Costs:
@@ -50,7 +52,7 @@ def verdict(cost: tuple[str, str], values: list[float]) -> str:
     if cost[1] == UNCHECKED:
         return "not checked"
     if is_within(tuple(size.allowed for size in SIZES[1:])):
-        has_gone = cost in KNOWN_MISSES and cost != SOMETIMES_MET
+        has_gone = cost in KNOWN_MISSES and cost not in SOMETIMES_MET
         return "FAILS: it is no longer a miss" if has_gone else "met"
     return "a known miss" if cost in KNOWN_MISSES and is_within(KNOWN_MISSES[cost]) else "FAILS"
 
