@@ -1,7 +1,7 @@
 # 0.7.0 on 100, 300 and 1,000 real sites
 
-**Result.** No run lost a write, passed a limit or gave a wrong answer, though machines lost power. **But the whole peak was not carried, at 300 sites or at 1,000.**
-An index node has one core. On these machines that was not enough, and most listings then got 429. A hundred sites carried their share of the peak.
+**Result.** No run lost a write, passed a limit or gave a wrong answer, though machines lost power. With no faults, 300 sites carried the whole peak for a minute, apart from an eighth of the polls.
+**They did not carry it under faults, and 1,000 sites did not carry it at all.** An index node has one core, and on these machines the peak leaves almost none of it spare. Once it falls behind, most listings get 429.
 
 ## The questions
 
@@ -19,6 +19,41 @@ The network between them took about one core of each, and a round trip on it too
 
 Every lab had 1% loss, one further site that was cut, and one that was not built. The load came from further machines over HTTPS. Times are in ms unless a unit is given.
 Except in the runs with faults, each site was whole on one machine.
+
+## 300 sites at the whole peak, beside 0.6.0
+
+This is `skerry bench` with seed 7422, on the same 29 machines in turn, with 20 s untimed and 40 s timed. Each column is one run. No answer was wrong.
+In each run, the part of the load with the largest tenant was still waiting for polls or auditing when its time ran out, so only seven of the eight parts finished the closing audit.
+
+| | `97e19b9` | 0.6.0 |
+|---|---|---|
+| Launch p50; p99; p99.9 | 8.9; 112; 224 | 8.2; 154; 473 |
+| p99 with rights in hand | 62 | 113 |
+| Status at its own site, p99 | 24 | 52 |
+| A page of 100: p50; p99 | 48; 287 | 47; 399 |
+| A poll's first page: p50; p99 | 100; 2,208 | 268; 2,779 |
+| All of a poll's pages, p99 | 24 s | 28 s |
+| Listing age: p99; greatest | 1,959; 4,964 | 1,978; 3,165 |
+| Listings that got 429; polls, of about 4,000 | 0; **491** | 27; **336** |
+| Cores of nodes and agents | 91.9 | 86.8 |
+| An index node's share of a core, % | 78 on average, and at most 88 | 57 to 92, in one look at 19 of them |
+| Most stolen from one machine, % | 10 | 31 |
+
+Both versions run their index nodes close to the limit. We did not run 0.6.0 under faults, so we do not know whether it would fall over as 0.7.0 does.
+An earlier run at `0cfa3f9` lost the largest tenant's part altogether. Its other seven parts had a launch p99 of 156 and a p99.9 of 1,978, and 195 of their polls were refused.
+
+### Beside the event model
+
+`mixed` and `bursty` ran side by side on those machines at `0cfa3f9`, with seed 7421, a key on every launch and 447 launches a second. No call failed, and no answer was wrong.
+The model ran each kind by itself, on the same trace and the lab's own geography. It counted its hops and the leader's time, so the gap to a model with no CPU cost is larger.
+
+| p99 of a launch | Model | Real processes | Gap |
+|---|---|---|---|
+| `mixed` | 98 | 125 | 27 |
+| `bursty` | 67 | 146 | 79 |
+
+At 1,000 sites, with seed 7431, the model gave 81 and 126. There is no real figure. On 44 machines that lab was not ready in the 140 s that we allowed, and its first machine's `lab up` had ended with an error while it published the fleet map.
+We ran neither kind at the whole peak.
 
 ## 300 sites under faults for ten minutes
 
@@ -121,7 +156,7 @@ We gave up a run at half the peak for that reason.
 
 ### What a node costs
 
-These are means from `benchmarks/node_costs.py`. **The index nodes were saturated in both loaded columns**, so those show what a node spent, and not what the load needs. Bytes are those of TCP links, in both directions.
+These are means from `benchmarks/node_costs.py`. The first column is from the run at `0cfa3f9` with no faults. **At 1,000 sites most listings were being refused**, so that column shows what a node spent, and not what the load needs. Bytes are those of TCP links, in both directions.
 
 | | 300 sites at the peak | 1,000 sites at the peak | 1,000 sites, empty and just started |
 |---|---|---|---|
@@ -172,6 +207,18 @@ We had no outside load. In its place, `mixed` and `bursty` of the family ran sid
 | Most stolen from one machine, % | 36, 23, 31 | 39, 64, 10 |
 
 In five of the six runs, launches with rights in hand were about as slow as the rest, so quota did not set those tails. We did not trace what did.
+
+**The tools' load gave no figure, in five tries.** Its fill is far slower than the stated load's, apparently because a site asks the region about each project's networks at its first use.
+
+| Try | What happened |
+|---|---|
+| 1 | The fill ended 25 s after the time that we had set for the load. |
+| 2 | We reused a lab whose boot marks were still there, so its replicas rightly refused to serve from empty disks. |
+| 3 | The fill stalled for over 30 s and gave up, with 503s that said a region had not answered about a project's networks. |
+| 4 | The fill made about 500 VMs a second, and we stopped it. |
+| 5 | With at most 25 launches in flight for each process, the fill took about two minutes. The load ran, but did not end before its time limit, so its figures were lost. |
+
+One further try was stopped while it made its tenants, as it had as little time as the first.
 
 ## What else went wrong
 
