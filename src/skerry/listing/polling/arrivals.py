@@ -56,15 +56,20 @@ class Arrivals:
     def latest(self) -> float:
         return self._times[-1] if self._times else -math.inf
 
-    def marks(self) -> list[tuple[float, int]]:
-        return list(zip(self._times, self._revisions, strict=True))
+    def marks(self, since: float = -math.inf) -> list[tuple[float, int]]:
+        first = bisect_left(self._times, since)
+        return list(zip(self._times[first:], self._revisions[first:], strict=True))
 
     def to_ages(self, now: float) -> SentArrivals:
         return SentArrivals([(now - at, revision) for at, revision in self.marks()])
 
     def add(self, marks: list[tuple[float, int]]) -> None:
-        marks = sorted([*self.marks(), *marks])
-        del self._times[:], self._revisions[:]
+        """A peer's are mostly known here, so it begins at the first that lowers a floor."""
+        unheld = set(marks).difference(zip(self._times, self._revisions, strict=True))
+        new = [(at, revision) for at, revision in unheld if revision < self.floor(at, revision + 1)]
+        since = min(new)[0] if new else math.inf
+        marks, first = sorted([*self.marks(since), *new]), bisect_left(self._times, since)
+        del self._times[first:], self._revisions[first:]
         for at, revision in marks:
             self.note(at, revision)
 

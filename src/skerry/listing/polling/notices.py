@@ -107,9 +107,7 @@ class NoticeBoard:
 
     async def _serve_recall(self, _peer: Identity, after: float) -> Recalled:
         notices = {
-            site: [mark for mark in each.marks() if mark[0] >= after]
-            for site, each in self._notices.items()
-            if each.latest >= after
+            site: each.marks(after) for site, each in self._notices.items() if each.latest >= after
         }
         is_keeper = self._rpc.name in self._keepers.others
         return Recalled(notices, self._now() - self._began_at if is_keeper else -math.inf)
