@@ -4,7 +4,7 @@ Sick hosts, a power cut, a slow node and a long cut meet their targets. A dead m
 **Too few cores misses,** and a lost region and an unused site were not measured under the peak load.
 
 Every run used real processes, 1% loss and the stated load's rates for each site, unless its row says otherwise. No seed had been used for tuning.
-No answer was wrong, but for two that the load counted as such, which are [described below](#too-few-cores). Both machines were 32-core AMD EPYC virtual machines with Python 3.11.
+No answer was wrong, but for four that the load counted as such, which are [described below](#too-few-cores). Both machines were 32-core AMD EPYC virtual machines with Python 3.11.
 
 - *Alone:* the machine ran only these labs, up to four at once on eight cores each. Its host kept it waiting for 29 s in the first run of `332af02a`, and under 3 s in each other.
 - *Shared:* two or three labs ran at once on five cores of a busy machine.
@@ -36,7 +36,7 @@ The long cut's directory held only a few hundred projects, so it says nothing of
 
 ## Too few cores
 
-`collapse.py --warmup-s 6 --overload-s 40 --after-s 16`, from seven cores, alone. Thirty sites [need 5.1 to 5.5 cores](figures-of-0.7.0.md) on this machine, where the target assumes 4 to 5.
+`collapse.py --warmup-s 6 --overload-s 40 --after-s 16`, from seven cores, alone. Thirty sites [need 5.6 to 6.6 cores](figures-of-0.7.0.md) on this machine, where the target assumes 4 to 5.
 The two commits ran in turn, but on different seeds, and `764db1ef` beside one other lab in place of three. Its seeds were 514540, 525117 and 513690.
 
 | Cores | | Target | `764db1ef` | `332af02a`, with rests |
@@ -59,7 +59,7 @@ The two commits ran in turn, but on different seeds, and `764db1ef` beside one o
 **Neither column is the released code.** That is the first, with [no refusals for a moment's lateness](../bugs/late-timers-refused-for-a-minute.md) and with
 [status calls refused only once](short-of-cpu.md#status-calls-were-refused-twice).
 
-That code, `b24955fa`, ran only on the busy machine, beside a whole run of the project's checks. It began from four cores, which were already too few, so these runs
+That code, `b24955fa`, first ran on the busy machine, beside a whole run of the project's checks. It began from four cores, which were already too few, so these runs
 show no recovery and do not compare with those above. They have more unfinished steps, and refusing fewer status calls may be part of the cause.
 
 | Cores | Seeds | Served, % | Of launches, % | Elections | Steps unfinished after 15 s | A 429's p50, ms | Its p99, s |
@@ -72,6 +72,20 @@ So its worst run misses every target of this row. Most of the elections were sta
 The load counted **a wrong answer in two runs on two cores.** On seed 715313 it was a resize that got 202, and that the load did not see finish within 30 s.
 In that run 369 waits for ACTIVE also ran out, as most status calls were refused. Whether the resize finished later was not checked.
 The other was with rests, on seed 508348, and its text was not kept. It may be of the same kind, but that is not known: two more runs of that seed, one with rests, had none.
+
+### The released code, alone
+
+`97e19b9` then ran as `764db1ef` had, beside one other lab, on seeds 617872, 611680 and 602605. The two did not run in turn.
+
+| Cores | Served, % | Of launches, % | Elections | Steps unfinished after 15 s | A 429's p50, ms | Its p99, s | Normal again after, s |
+|---|---|---|---|---|---|---|---|
+| 3 | **45**, 72, 57 | **5**, 21, 10 | **20**, 6, 7 | 15, 0, **500** | **91**, 24, 70 | **10.7**, 3.5, 5.9 | over 16 in all |
+| 2 | 23, 30, **21** | **2**, 3, 2 | 38, 21, **41** | **289**, 48, 155 | 116, 110, **130** | **24.8**, 10.4, 15.5 | over 16, over 16, 14 |
+
+The last run on two cores counted two more resizes that it did not see finish.
+
+**This has more elections and a slower recovery than `764db1ef`.** So we were wrong to blame those on the rests, whose runs were better than these. The suspects are the two changes that stayed,
+as each refuses less or later. Neither was measured alone. That is the next thing to do, before trying the rests again.
 
 ## Not measured under the peak load
 

@@ -1,17 +1,98 @@
-# What the fixes of 0.7.0 cost
+# What 0.7.0 gained and cost
 
-With the fixes for lost data and wrong answers, the medians of a launch's p50, its p99 and the fleet's cores are 3 to 4% higher at 30 sites. Each lies inside
-0.6.0's own range, so these runs cannot tell that from noise. The fixes were measured together, so no cost is known for one of them alone.
+**Result.** One site holds 800 launches a second for ten minutes, and a poll takes a quarter of the time. The launch p99 at 30 sites is unchanged.
+A quiet site is dearer than in 0.6.0: its median launch takes 1 ms more, and the fleet needs a quarter more cores. On six cores a busy site gained nothing.
 
-Each table sets a commit beside 0.6.0 (`d69bfba`). The two ran in turn on a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host.
-Every run is given, in its order. No answer was wrong. Times are in ms.
+Each table sets a commit beside 0.6.0 (`d69bfba`), unless it names another. The two ran in turn on a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host.
+Every run is given, in its order. No answer was wrong. Times are in ms. *Waiting* is the time that the machine's cores waited for the host's, summed over a run.
+[Larger fleets](fleets-of-0.7.0.md) and [faults](faults-of-0.7.0.md) have entries of their own. The last three sections are of earlier commits.
+
+## Thirty sites
+
+Both ran on Python 3.11. No run waited more than 17 s.
 
 ```sh
-skerry lab up --sites 30 --loss 1 --seed 702
-skerry bench --seed 702 --warmup 5 --seconds 25
+skerry lab up --sites 30 --loss 1 --seed 70919
+skerry bench --seed 70919 --warmup 5 --seconds 25
 ```
 
-## With most of the testers' fixes
+| | `e80a67e` | 0.6.0 |
+|---|---|---|
+| Launch at its own site, p50 | 5.8, 5.9, 5.6 | 4.8, 4.9, 4.4 |
+| Its p99 | 47.9, 44.7, 46.5 | 46.1, 45.2, 45.6 |
+| Its p99.9 | 90, 56, 53 | 107, 66, 64 |
+| Alone with rights in hand, p50 | 5.5, 5.5, 5.3 | 4.5, 4.6, 4.3 |
+| In a burst of about 24 with rights in hand, p50 | 18.9, 17.1, 15.6 | 13.3, 15.2, 12.4 |
+| A poll's first page, p50 | 35.2, 36.2, 34.8 | 144, 129, 141 |
+| Cores | 6.57, 6.55, 6.29 | 5.25, 5.35, 5.12 |
+| Of which the sites' nodes | 5.52, 5.54, 5.33 | 4.27, 4.34, 4.12 |
+
+That commit has [the work on quiet sites](quiet-sites.md), whose gain does not show here. Before it, on seed 51377, `dc3d306` used 6.25, 6.30 and 6.19 cores against 4.96, 4.95 and 4.73,
+with a p99 of 60.9, 54.6 and 54.6 against 52.5, 51.9 and 51.4.
+
+I guessed that the fill starts workers, which then linger. That was wrong: both versions ran 139 processes throughout. Those runs, of `aebae29` with a warm-up of 45 s,
+waited 165 to 1,017 s, which spoiled their timings. They used 7.63, 6.16 and 7.86 cores against 5.19, 6.31 and 5.38, with a p99 of 245, 64 and 213 against 55, 925 and 47.
+The new version's user time was highest in the first 10 s after the fill in each run, so a short warm-up may overstate its cost. What it does then is not known.
+
+## Against the baseline
+
+The commands are the same, with seed 81233, a warm-up of 10 s and 15 s timed. Each version ran its own load, and the baseline's has no keys, polls or cut site. No run waited more than 19 s.
+
+| | `022a08b` | The baseline, `5d0fad5` |
+|---|---|---|
+| Launch at its own site, p50 | 5.3, 5.0, 5.0 | 4.7, 4.3, 4.8 |
+| Its p99 | 48.9, 50.4, 51.4 | 282, 209, 299 |
+| Cores | 5.93, 5.64, 5.58 | 5.42, 4.85, 5.59 |
+
+## One busy site
+
+Both ran on Python 3.13, under the same load. A dash means that over 1% of launches were refused. Only the last pair had a quiet host.
+
+```sh
+python benchmarks/hot_site.py --skerry PROGRAM --rates 600 900 1200 1800 --seconds 8 --go-on --cores 8 --senders 4 --agents 2 --seed 60413
+```
+
+| | `764db1e` | 0.6.0 |
+|---|---|---|
+| Waiting, s | 400, 119, 1 | 546, 169, 4 |
+| Launch p99 at 600 a second | 138, 41, 25 | -, 1,002, 56 |
+| At 900 | 76, 235, 42 | -, 156, 219 |
+| At 1,200 | -, -, 61 | -, -, - |
+| Launches served a second, of 1,800 | 922, 1,525, 1,745 | 961, 1,073, 1,507 |
+| The leader's µs for each of those | 933, 662, 573 | 947, 932, 670 |
+| The site's CPU for a life, at 900 | 8.5, 9.9, 7.2 | 8.4, 8.8, 9.4 |
+
+These are single runs of `022a08b` on a quiet host, with seeds 81234 and 81235.
+
+| Step | Launch p50; p99 | Notes |
+|---|---|---|
+| From idle to 400 a second at once, for 8 s | 10.7; 48.4 | No call was refused, and there was no election. |
+| 800 a second for ten minutes | 13.6; 34.8 | No call was refused. The leader used 0.70 cores, and a life cost the site 7.19 ms. |
+| The leader is then killed | 29.1; - | Launches paused for 0.29 s. In those 12 s, 1,417 of about 9,600 got 429, and 95 open calls broke. |
+| A worker is killed | 16.3; 60.9 | Launches paused for 0.03 s, and 31 open calls broke. The closing audit lacked no server. |
+
+The first step's script did not count its rate as held, as it completed under 99% of the calls that it expected. No higher rate was tried for ten minutes.
+
+## Beside the peers
+
+Each system ran one site of 40 hosts on six cores, driven by the same outside program. A cycle is a launch, ten status reads, a list of 100 and a delete, for one tenant.
+Skerry ran on Python 3.13. The first round waited 262 to 395 s. In the second, 0.6.0 and Kubernetes with no quota waited 171 s, and the others 6 s. The third had a quiet host.
+A dash means that the search found no rate, down to its lowest.
+
+| | Launches a second with a p99 under 50 | Most launches a second | CPU for a cycle, ms |
+|---|---|---|---|
+| Skerry `bc4fc4b` | -, 549, 607 | 310, 667, 739 | 10.4, 7.5, 6.7 |
+| Skerry 0.6.0 | -, -, 607 | 463, 335, 821 | 8.3, 10.5, 5.6 |
+| Kubernetes 1.34.3 | -, 62, 96 | 205, 265, 302 | 27.5, 21.4, 19.8 |
+| The same with no quota | -, 132, 194 | 164, 248, 293 | 28.5, 21.4, 20.2 |
+| Nomad 1.11.3 | -, 70, 83 | 33, 64, 106 | 95, 86, 56 |
+
+Preparing writes at workers moves work off the leader, and adds to the total. With only six cores for three nodes, that gains nothing. The site's memory also rose, from 630 MB to 1,150.
+
+## With most of the fixes
+
+With only the fixes for lost data and wrong answers, the medians of a launch's p50, its p99 and the fleet's cores were 3 to 4% higher. Each lies inside
+0.6.0's own range, so these runs cannot tell that from noise. The fixes were measured together, on 30 sites with seed 702, so no cost is known for one of them alone.
 
 The host kept the machine waiting for CPU for 47 s in the first run of 0.6.0, and for about 4 s or less in each of the others.
 
