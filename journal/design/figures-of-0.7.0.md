@@ -30,6 +30,16 @@ skerry bench --seed 70919 --warmup 5 --seconds 25
 That commit has [the work on quiet sites](quiet-sites.md), whose gain does not show here. Before it, on seed 51377, `dc3d306` used 6.25, 6.30 and 6.19 cores against 4.96, 4.95 and 4.73,
 with a p99 of 60.9, 54.6 and 54.6 against 52.5, 51.9 and 51.4.
 
+The released source, `7f262bf`, then ran on seed 92707. Its first run waited 66 s, and the others at most 27 s.
+
+| | `7f262bf` | 0.6.0 |
+|---|---|---|
+| Launch at its own site, p50 | 5.9, 5.2, 5.8 | 4.8, 4.6, 4.4 |
+| Its p99 | 51.4, 47.0, 49.9 | 45.6, 47.5, 51.9 |
+| Its p99.9 | 70, 60, 61 | 167, 162, 164 |
+| A poll's first page, p50 | 38, 36, 41 | 193, 194, 196 |
+| Cores | 6.70, 6.01, 6.69 | 5.42, 5.11, 5.02 |
+
 I guessed that the fill starts workers, which then linger. That was wrong: both versions ran 139 processes throughout. Those runs, of `aebae29` with a warm-up of 45 s,
 waited 165 to 1,017 s, which spoiled their timings. They used 7.63, 6.16 and 7.86 cores against 5.19, 6.31 and 5.38, with a p99 of 245, 64 and 213 against 55, 925 and 47.
 The new version's user time was highest in the first 10 s after the fill in each run, so a short warm-up may overstate its cost. What it does then is not known.

@@ -252,6 +252,48 @@ def test_it_stays_though_no_copy_of_the_directory_had_its_move(
     assert_has_it(fleet, neutron, server_id, port)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/forgotten-moves.md")
+def test_it_stays_too_while_it_is_frozen_for_another_move(
+    fleet, neutron, network, lose_every_deposit
+):
+    port = neutron.port(network)
+    for site in (NEXT, THIRD):
+        fleet.tenant.boot(site=site, **on(network))
+    fleet.world.run_for(5)
+    backup = back_up(region_of(fleet))
+    unread = patch("skerry.directory.sweeping.read_log", return_value=[])
+    with unread:
+        neutron.destroy(fleet.tenant.boot(site=NEXT, **on(port)))
+    with patch("skerry.networks.copier.leaving", return_value=()):
+        with unread:
+            fleet.tenant.at(NEXT).begin_launch(site=THIRD, **on(port)).result()
+        lose_every_deposit(backup)
+    for site in (NEXT, THIRD, FIRST):
+        fill(neutron, network, site)
+    fleet.world.run_for(20)
+    assert neutron.get("port", port).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/forgotten-moves.md")
+def test_it_stays_deleted_though_no_copy_of_the_directory_had_that(
+    fleet, neutron, network, lose_every_deposit
+):
+    port = neutron.port(network)
+    for site in (NEXT, THIRD):
+        fleet.tenant.boot(site=site, **on(network))
+    neutron.destroy(fleet.tenant.boot(site=NEXT, **on(port)))
+    fleet.world.run_for(5)
+    backup = back_up(region_of(fleet))
+    with patch("skerry.directory.sweeping.read_log", return_value=[]):
+        neutron.at(NEXT).delete("port", port).expect(204)
+        fleet.world.run_for(3)
+    lose_every_deposit(backup)
+    for site in (NEXT, THIRD, FIRST):
+        fill(neutron, network, site)
+    fleet.world.run_for(20)
+    assert neutron.get("port", port).status == 404
+
+
 def test_a_moved_port_outlasts_its_first_site(make_fleet):
     fleet = make_fleet(sites=4)
     neutron = Neutron(fleet.tenant)
