@@ -1,13 +1,26 @@
 """A busy site loses its leader, and the other two have room for all of its clients."""
 
+from collections import Counter
+from itertools import count
+
 import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.world.cores import CallMeter
+from skerry.runtime.charges import Charges, Ticket
 from tests.overload.loads import steadily
 
 SITE, LAUNCHES_PER_S, SECONDS = "site-001", 60, 14
 FREEZE_AT_S, KILL_AT_S = 2.0, 3.2
+
+
+@pytest.mark.parametrize("is_short_handed", [False, True])
+def test_a_full_core_paces_a_project_only_while_its_group_is_whole(is_short_handed):
+    charges = Charges(count(0, 0.03).__next__, Counter())
+    charges.is_short_handed = lambda: is_short_handed
+    for _ in range(50):
+        charges.charge(Ticket("large", False, 0.0), 0.031)
+    assert charges.is_dear("large", share=2) != is_short_handed
 
 
 @pytest.mark.slow
