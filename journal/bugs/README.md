@@ -145,6 +145,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A site with no server kept half of the spare quota](empty-site-keeps-half.md)
 - [A site's founders were told different voters](founders-told-different-voters.md)
 - [A site's restore changed its usage reports](restore-changed-usage.md)
+- [A snapshot took a round trip for each piece](snapshot-took-a-round-trip-a-piece.md)
 - [A snapshot made a power cut pass for a loss of writes](snapshot-shows-a-false-loss.md)
 - [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
 - [A survivor's backup lacked its last write](salvage-drops-last-write.md)

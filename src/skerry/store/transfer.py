@@ -1,7 +1,8 @@
-"""Snapshots over the network. The receiver pulls one piece at a time, so it sets the pace."""
+"""Snapshots over the network. The receiver pulls a few pieces at a time, so it sets the pace."""
 
+import asyncio
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -15,6 +16,8 @@ from skerry.store.tables import Frozen
 
 MAX_EXPORTS = 8
 PIECE_TIMEOUT_S = 10.0
+# A download asks for more at once as it goes on, so a short one asks for little past its end.
+MOST_AT_ONCE, ONE_MORE_AFTER = 4, 16
 # The log after an export is kept this long past its last piece, while the receiver stores it.
 EXPORT_LINGER_S = 60.0
 
@@ -38,6 +41,8 @@ class _Export:
     pieces: Iterator[bytes]
     next_number: int = 0
     used_at: float = 0.0
+    # Pieces whose requests were overtaken by later ones.
+    made: dict[int, bytes] = field(default_factory=dict)
 
 
 class Exports:
@@ -69,13 +74,14 @@ class Exports:
             pieces = pieces_of(head, state.chunks(), self._runtime.secret_bytes(SALT_BYTES))
             self._exports[peer.name] = _Export(request.transfer, head.base.index, pieces)
         export = self._exports.get(peer.name)
-        if not export or (export.transfer, export.next_number) != (
-            request.transfer,
-            request.number,
-        ):
-            raise Unavailable("That snapshot is no longer on offer. Start the download again.")
-        export.next_number, export.used_at = request.number + 1, now
-        return next(export.pieces, b"")
+        if export and export.transfer == request.transfer:
+            while export.next_number <= request.number and len(export.made) < MOST_AT_ONCE:
+                export.made[export.next_number] = next(export.pieces, b"")
+                export.next_number += 1
+            if request.number in export.made:
+                export.used_at = now
+                return export.made.pop(request.number)
+        raise Unavailable("That snapshot is no longer on offer. Start the download again.")
 
 
 async def download(
@@ -85,14 +91,21 @@ async def download(
     transfer = runtime.random.getrandbits(62)
     pieces: list[bytes] = []
     reader: SnapshotReader | None = None
-    while piece := await rpc.call(
-        member, PIECE, PieceRequest(transfer, len(pieces), whole_log), PIECE_TIMEOUT_S
-    ):
-        pieces.append(piece)
-        if reader:
-            reader.feed(piece)
-        else:
-            reader = SnapshotReader(piece)
+
+    async def fetch(first: int, count: int) -> list[bytes]:
+        requests = (PieceRequest(transfer, first + n, whole_log) for n in range(count))
+        calls = [rpc.call(member, PIECE, each, count * PIECE_TIMEOUT_S) for each in requests]
+        return await asyncio.gather(*calls) if count > 1 else [await calls[0]]
+
+    fetched: list[bytes] = []
+    while all(fetched):
+        fetched = await fetch(len(pieces), min(1 + len(pieces) // ONE_MORE_AFTER, MOST_AT_ONCE))
+        for piece in filter(None, fetched):
+            pieces.append(piece)
+            if reader:
+                reader.feed(piece)
+            else:
+                reader = SnapshotReader(piece)
     if reader is None or not reader.is_complete:
         raise Unavailable(f"{member} sent only part of a snapshot. Try again.")
     return reader.snapshot, pieces
