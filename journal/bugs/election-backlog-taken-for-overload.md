@@ -27,8 +27,8 @@ after the election. All were of a project that was paced to keep the core under 
 same six runs had no 429. That probably explains the 11 above, but those runs were not repeated. `tests/overload/test_leaders_death.py` holds it.
 
 **A fourth cause** made that test fail now and then. Such a node still began to pace a project when its core was full for a moment, and it then stayed 95 to 98% busy,
-probably because pacing breaks batches up. That gave 429s on 6 of 72 seeds. It now begins to pace nobody, and none of those seeds had a 429.
-What a flood then costs other projects was not measured.
+probably because pacing breaks batches up. That gave 429s on 6 of 72 seeds. Pacing nobody gave no 429 on those seeds, but it let a flood go unpaced, which another test forbids.
+Such a node now begins to pace only a project that takes 70% of the core by itself. What a flood then costs other projects was not measured.
 
 **What remains.** The other nodes take over the dead one's clients. If that leaves one without room it refuses a share, as it would with no failure. Waiting
 cannot serve more work than a core does, so only spare cores or less work for a call would help.

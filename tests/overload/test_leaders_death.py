@@ -15,11 +15,12 @@ FREEZE_AT_S, KILL_AT_S = 2.0, 3.2
 
 
 @pytest.mark.parametrize("is_short_handed", [False, True])
-def test_a_full_core_paces_a_project_only_while_its_group_is_whole(is_short_handed):
+def test_a_full_core_paces_a_large_project_only_while_its_group_is_whole(is_short_handed):
     charges = Charges(count(0, 0.03).__next__, Counter())
     charges.is_short_handed = lambda: is_short_handed
     for _ in range(50):
-        charges.charge(Ticket("large", False, 0.0), 0.031)
+        charges.charge(Ticket("large", False, 0.0), 0.034)
+        charges.charge(None, 0.028)
     assert charges.is_dear("large", share=2) != is_short_handed
 
 

@@ -24,7 +24,7 @@ REVIEW_EVERY_S = 0.025
 SHARE_MEMORY_S, COST_MEMORY_S = 0.2, 1.0
 # Shares of the core. A process has room below the first, and for a lone project below the second.
 ROOM_SHARED, ROOM_ALONE = 0.7, 0.95
-# Nobody then begins to be paced, and projects share a full core by taking turns.
+# Only a flood then begins to be paced, and other projects share a full core by taking turns.
 ROOM_SHORT_HANDED = 1.0
 # A project is never held below this share of the core, nor below this share of all projects' use.
 LEAST_SHARE, FAIR_SHARE = 0.1, 0.4
@@ -146,11 +146,11 @@ class Charges:
             # Its requests may have become cheaper, which the few that begin would be slow to show.
             used = min(1.0, shares.get(name, 0.0) / allowed)
             pace.gap_s = used * pace.spent_s / max(pace.begun, 0.5) / allowed
-        # Pacing breaks batches up, so a core with little to spare would stay full because of it.
-        is_full = self._busy > ROOM_SHARED and not self.is_short_handed()
-        if is_full and now >= self._catches_up_until:
+        if self._busy > ROOM_SHARED and now >= self._catches_up_until:
+            # Pacing has its own cost, which would keep a core with little to spare full.
+            least = ROOM_SHARED if self.is_short_handed() else LEAST_SHARE
             for name, share in shares.items():
-                is_new = share > LEAST_SHARE and name not in self.paced
+                is_new = share > least and name not in self.paced
                 if is_new and share > self._allowed(name, everybodys):
                     self.paced[name] = Pace(now)
                     self._counts["projects_paced"] += 1
