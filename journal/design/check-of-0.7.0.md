@@ -271,3 +271,13 @@ Two of 267 new seeds of the simulator failed after these fixes. Neither had a wr
 |---|---|
 | `homes` 88212 | That world copies two entries a batch. One site was still catching up when the copies were compared, and had answered changes with 503 meanwhile. The seed passes if they are compared 20 s later. |
 | `fleet` 88100 | A rename was refused after 13.4 s, at a node that shared one core with the whole fleet and had a slowed worker. By its deadline, it lay unread for 5.4 s, and the check excuses such waits only in the first 2 s. |
+
+## The last runs
+
+Sixteen more runs used `d0542e9`, on a machine with at most 1% of its CPU idle. Pacing and snapshot downloads changed afterwards. Eleven held.
+
+| Faults (seed) | Finding |
+|---|---|
+| `hosts` (230376), `regions` (75252), `care` (865505) | One call, one call and about a hundred were refused or late with no fault to excuse them. |
+| `busy` (696902) | No worker prepared a write or was killed, so it did not check what it is for. |
+| `nodes` (408105) | Five usage reports were judged wrong for one server. Its flavors were right, and its bill ended while its delete was in flight. A read 86 ms after that end, still before the 204, showed it alive. We take this for too little slack in the checker, and changed neither. |
