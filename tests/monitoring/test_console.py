@@ -162,7 +162,7 @@ def test_a_cut_sites_console_says_what_it_can_launch(real, console):
     real.lab.cut("site-004")
     console.go("#group?name=site-004")
     console.wait_for("tr", "remote", "16 cores", "1 server, 8 cores", "8 servers, 24 cores")
-    console.wait_for("tr", "remote", "7 of m1.nano", "its servers")
+    console.wait_for("tr", "remote", "7 of m1.nano with ", "its servers")
     console.click('td a[href="#quota?project=remote"]')
     console.wait_for(".live .banner", "The limit was last known to be 24 cores")
     console.wait_for("tr", "site-004", "16 cores", "8 servers, 24 cores")

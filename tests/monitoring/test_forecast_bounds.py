@@ -59,3 +59,12 @@ def test_a_restored_site_promises_nothing_until_it_has_heard_its_hosts(fleet):
     fleet.world.run_for(3)
     assert "has yet to hear" in tenant.launch(1, SITE).expect(503).body.decode()
     assert forecast(tenant) == (0, "hosts")
+
+
+def test_it_names_an_image_that_fits_its_flavor(fleet):
+    image = {"name": "large", "min_ram": 64 * 1024, "visibility": "public", "disk_format": "raw"}
+    fleet.admin.post("/image/v2/images", image | {"container_format": "bare"}).expect(201)
+    tenant = with_reserve(fleet, 4)
+    rows = fleet.admin.get(f"/fleet/v1/groups/{SITE}/if-cut").json["projects"]
+    small = tenant.get(f"/image/v2/images/{IMAGE_ID}").json["name"]
+    assert {row["could_launch"]["image"] for row in rows} == {small}

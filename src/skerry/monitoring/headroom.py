@@ -46,6 +46,8 @@ class Forecast(Struct, frozen=True):
     flavor: str | None = None
     # The room that binds is the network's. It is no `Bound`, as 0.5.0 can read no other.
     lacks_addresses: bool = False
+    # The name of an image that boots there with that flavor.
+    image: str | None = None
 
 
 class Headroom(Struct, frozen=True):
@@ -154,11 +156,12 @@ class _Forecaster:
         smallest = None
         for flavor in islice(usable, MAX_FLAVORS):
             if (forecast := self._with(flavor, row)).servers:
-                return forecast
+                image = next(name for least, name in minimums.items() if image_fits(flavor, least))
+                return replace(forecast, image=image)
             smallest = smallest or forecast
         return smallest or Forecast(0, "flavors")
 
-    def _minimums_for(self, project_id: str) -> set[Shape]:
+    def _minimums_for(self, project_id: str) -> dict[Shape, str]:
         if Shape() in self._shared_minimums:
             return self._shared_minimums
         own: Iterable[Image] = self._reader.query(Image).where(owner=project_id)
@@ -166,12 +169,12 @@ class _Forecaster:
             own = (image for image in self._images if image.owner == project_id)
         return self._shared_minimums | self._minimums(own)
 
-    def _minimums(self, among: Iterable[Image]) -> set[Shape]:
-        """Of those that boot here. It reads no further than one that any flavor fits."""
-        found: set[Shape] = set()
+    def _minimums(self, among: Iterable[Image]) -> dict[Shape, str]:
+        """With a name for each, of those that boot here. It stops at one that any flavor fits."""
+        found: dict[Shape, str] = {}
         for image in among:
             if image.shown_status == "active" and (self._has_real_guests or not image.location):
-                found.add(minimum_of(image))
+                found.setdefault(minimum_of(image), image.name or image.id)
                 if Shape() in found:
                     break
         return found

@@ -1,30 +1,25 @@
 // The whole fleet at a glance, from one request.
 
 import {
-  age, badge, counted, div, el, figure, fullness, keyed, link, number, panel, percent, route, span,
-  toneOf, troubleTable,
+  age, badge, banner, counted, div, el, figure, fullness, keyed, link, number, panel, percent,
+  route, span, sum, toneOf, troubleTable,
 } from "./parts.js";
 import { get } from "./session.js";
+import { shortName, siteMap } from "./sites.js";
 
 const MAX_TROUBLES_SHOWN = 8;
-// Beyond this many sites the tiles shrink, so that the fleet still fits a screen.
-const MAX_LARGE_TILES = 60;
-const MAX_NAME_SHOWN = 10;
 const UNITS = { vcpus: "cores", ram_mb: "memory", disk_gb: "disk" };
-
-const shortName = (name) => name.replace(/^site-/, "");
-const sum = (items, measure) => items.reduce((total, item) => total + (measure(item) ?? 0), 0);
 
 export async function fleetPage({ all }) {
   return { load: async () => draw(await get("/fleet/v1"), Boolean(all)) };
 }
 
 function draw(fleet, showsAll) {
-  const isDense = fleet.sites.length > MAX_LARGE_TILES;
-  const panels = fleet.regions.map((region) => regionPanel(fleet, region, isDense));
-  const regions = div(isDense ? "regions dense" : "regions", panels);
-  const longest = Math.max(...fleet.sites.map((site) => shortName(site.name).length));
-  regions.style.setProperty("--name-length", Math.min(longest, MAX_NAME_SHOWN));
+  const regions = siteMap(
+    fleet.sites.map((site) => site.name),
+    (isDense) => fleet.regions.map((region) => regionPanel(fleet, region, isDense)),
+  );
+  const isDense = regions.classList.contains("dense");
   const troubles = attention(fleet, showsAll);
   return [
     fleet.is_cut_off && cutOff(fleet),
@@ -41,8 +36,8 @@ function draw(fleet, showsAll) {
 }
 
 function cutOff(fleet) {
-  return div(
-    "banner warning",
+  return banner(
+    "warning",
     `${fleet.site} hears from no other site, and still serves its own servers. `,
     "The others may be well, and are shown as they were last seen from here.",
   );

@@ -1,8 +1,8 @@
 // A site's or a region's replicas, its hosts, and its latest changes.
 
 import {
-  age, badge, counted, div, el, figure, gauge, link, number, panel, percent, segment, span,
-  table, troubleTable,
+  age, badge, banner, counted, div, el, figure, gauge, link, note, number, panel, percent, segment,
+  span, table, troubleTable,
 } from "./parts.js";
 import { ifCut } from "./quota.js";
 import { get } from "./session.js";
@@ -27,7 +27,7 @@ export async function groupPage({ name = "", all }) {
     servers.hidden = group.kind !== "site";
     const forecast = group.room && (await get(`${path}/if-cut`).then(
       ({ projects }) => ifCut(projects, name, Boolean(all)),
-      (error) => panel("If it is cut now", el("p", { className: "note" }, error.message)),
+      (error) => panel("If it is cut now", note(error.message)),
     ));
     return draw(group, audit, forecast);
   };
@@ -40,7 +40,7 @@ async function lastSeen(name, error) {
   const site = error.status === 503 && (await get("/fleet/v1")).sites.find((s) => s.name === name);
   if (!site?.room) throw error;
   const when = `These are its figures of ${age(site.report_age_ms)} ago.`;
-  return [div("banner warning", `${error.message} ${when}`), figures(site)];
+  return [banner("warning", `${error.message} ${when}`), figures(site)];
 }
 
 function draw(group, audit, forecast) {
@@ -54,7 +54,7 @@ function draw(group, audit, forecast) {
       "Latest changes",
       changes(audit.entries),
       audit.unavailable.length > 0 &&
-        el("p", { className: "note" }, `Without those of ${audit.unavailable.join(", ")}.`),
+        note(`Without those of ${audit.unavailable.join(", ")}.`),
     ),
   ];
 }

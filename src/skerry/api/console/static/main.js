@@ -1,20 +1,28 @@
 // Chooses the page from the address, and keeps it fresh while the tab is in view.
 //
-// A page is an async function of the address's fields. It returns `fixed`, which is drawn once so
-// that typing is not disturbed, and `load`, which fetches and draws the rest.
+// A page is an async function of the address's fields, and of a function that refreshes it early.
+// It may return `fixed` and `below`, which are drawn once so that typing is not disturbed, and
+// `load`, which fetches and draws what lies between them.
 
 import { fleetPage } from "./fleet.js";
 import { groupPage } from "./group.js";
-import { age, div, el, field, form, link } from "./parts.js";
+import { launchPage } from "./launch.js";
+import { age, div, el, field, form, link, note } from "./parts.js";
 import { quotaPage } from "./quota.js";
 import { redraw } from "./redraw.js";
+import { serverPage } from "./server.js";
 import { serversPage } from "./servers.js";
 import { forgetSession, logIn, loginState, logOut, session } from "./session.js";
+import { setPage, setsPage } from "./sets.js";
 
 const PAGES = new Map([
   ["fleet", { open: fleetPage, tab: "Fleet", forAdmins: true, everyMs: 2000 }],
   ["group", { open: groupPage, forAdmins: true, everyMs: 3000 }],
   ["servers", { open: serversPage, tab: "Servers", everyMs: 5000 }],
+  ["server", { open: serverPage, under: "servers", everyMs: 2000 }],
+  ["launch", { open: launchPage, under: "servers", everyMs: 5000 }],
+  ["sets", { open: setsPage, tab: "Sets", everyMs: 5000 }],
+  ["set", { open: setPage, under: "sets", everyMs: 2000 }],
   ["quota", { open: quotaPage, tab: "Quota", everyMs: 10_000 }],
 ]);
 
@@ -48,8 +56,8 @@ async function show() {
   const allowed = [...PAGES].filter(([, page]) => user.isAdmin || !page.forAdmins);
   const [wanted, query] = location.hash.slice(1).split("?");
   const [name, page] = allowed.find(([key]) => key === wanted) ?? allowed[0];
-  showHeader(user, allowed, name);
-  const live = div("live", el("p", { className: "note" }, "Loading…"));
+  showHeader(user, allowed, page.under ?? name);
+  const live = div("live", note("Loading…"));
   main.replaceChildren(live);
 
   const isCurrent = () => thisVisit === visit;
@@ -58,10 +66,11 @@ async function show() {
   while (isCurrent()) {
     try {
       if (!view) {
-        view = await page.open(Object.fromEntries(new URLSearchParams(query)));
+        view = await page.open(Object.fromEntries(new URLSearchParams(query)), () => wake());
         if (!isCurrent()) return;
-        main.replaceChildren(...(view.fixed ?? []), live);
+        main.replaceChildren(...(view.fixed ?? []), live, ...(view.below ?? []));
       }
+      if (!view.load) return live.remove();
       const content = await view.load();
       if (!isCurrent()) return;
       redraw(live, content.filter(Boolean));
@@ -70,7 +79,7 @@ async function show() {
     } catch (error) {
       if (error.status === 401) await checkLogin(isCurrent);
       if (!isCurrent()) return;
-      complain(error.message);
+      complain(error.message + (error.status === 0 ? " Try another node's address." : ""));
       if (drawn) showAge({ ...drawn, staleAt: 0 });
       else live.replaceChildren();
     }

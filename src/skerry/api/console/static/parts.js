@@ -16,6 +16,9 @@ export function el(tag, properties = {}, ...children) {
 
 export const div = (className, ...children) => el("div", { className }, ...children);
 export const span = (className, ...children) => el("span", { className }, ...children);
+export const note = (...children) => el("p", { className: "note" }, ...children);
+export const banner = (tone, ...children) => div(`banner ${tone}`, ...children);
+export const sum = (items, measure) => items.reduce((all, item) => all + (measure(item) ?? 0), 0);
 export const number = (value) => NUMBERS.format(value);
 export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const percent = (part, whole) => (whole ? `${Math.round((100 * part) / whole)}%` : "–");
@@ -34,6 +37,11 @@ export function age(ms) {
   if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
   if (seconds < 172_800) return `${Math.round(seconds / 3600)} h`;
   return `${Math.round(seconds / 86_400)} days`;
+}
+
+export function shapeOf({ vcpus, ram, disk }) {
+  const memory = ram % 1024 ? `${number(ram)} MiB` : `${number(ram / 1024)} GiB`;
+  return `${counted(vcpus, "core")}, ${memory}, ${number(disk)} GB disk`;
 }
 
 export function route(page, fields = {}) {
@@ -75,6 +83,11 @@ export function figure(label, value, note, tone = "") {
   return div(`figure ${tone}`, div("label", label), div("value", value), div("note", note));
 }
 
+export function facts(values) {
+  const fact = ([label, value]) => div("", el("dt", {}, label), el("dd", {}, value || "none"));
+  return el("dl", {}, Object.entries(values).map(fact));
+}
+
 // A title is a name, or a list that begins with one.
 export function panel(title, ...children) {
   const heading = el("h2", {}, title);
@@ -84,7 +97,7 @@ export function panel(title, ...children) {
 
 // A heading that starts with "#" marks a column of numbers. The `keys` columns tell rows apart.
 export function table(headings, rows, whenEmpty = "Nothing to show.", keys = [0]) {
-  if (!rows.length) return el("p", { className: "note" }, whenEmpty);
+  if (!rows.length) return note(whenEmpty);
   const classes = headings.map((heading) => (heading.startsWith("#") ? "number" : ""));
   const row = (tag, cells) =>
     el("tr", {}, cells.map((cell, i) => el(tag, { className: classes[i] }, cell ?? "–")));
@@ -106,6 +119,11 @@ export function troubleTable(troubles) {
 
 export function field(label, properties, tag = "input", ...children) {
   return el("label", {}, label, el(tag, properties, ...children));
+}
+
+// A redraw keeps an element's first handler, so a button belongs in a page's fixed parts.
+export function button(text, onclick, className) {
+  return el("button", { type: "button", className, onclick }, text);
 }
 
 export function form(className, onSubmit, ...children) {

@@ -1,8 +1,8 @@
 // Where a project's quota sits: with its ledger, and at sites.
 
 import {
-  age, badge, bar, counted, div, el, form, link, number, panel, projectField, projectId, route,
-  segment, span, table,
+  age, badge, banner, bar, counted, div, el, form, link, number, panel, projectField, projectId,
+  route, segment, span, table,
 } from "./parts.js";
 import { get, projectNames, session } from "./session.js";
 
@@ -36,8 +36,8 @@ export async function quotaPage({ project = session().project.name }) {
 function draw(quota) {
   if (quota.fault) {
     return [
-      div(
-        "banner warning",
+      banner(
+        "warning",
         "Only this site's rights are known. Any other site's use is as it was last heard. ",
         `The limit was last known to be ${limited(quota.limit)}. ${quota.fault}`,
       ),
@@ -50,8 +50,8 @@ function draw(quota) {
   const names = silent.map(({ holder }) => holder).join(", ");
   return [
     silent.length > 0 &&
-      div("banner warning", `The use at ${names} is not known, and may be more than is shown.`),
-    isPending && div("banner warning", `A lowered limit is not enforced until ${awaited} answers.`),
+      banner("warning", `The use at ${names} is not known, and may be more than is shown.`),
+    isPending && banner("warning", `A lowered limit is not enforced until ${awaited} answers.`),
     div("units", Object.keys(UNITS).map((unit) => shares(quota, unit))),
     panel("Holders", holders(quota.holdings, "The ledger has all the rights.", true)),
   ];
@@ -144,7 +144,9 @@ export function ifCut(projects, site, showsAll) {
 
 function launches(forecast) {
   if (!forecast) return "not known";
-  return forecast.servers ? `${number(forecast.servers)} of ${forecast.flavor}` : "nothing";
+  if (!forecast.servers) return "nothing";
+  const image = forecast.image && span("note", ` with ${forecast.image}`);
+  return [`${number(forecast.servers)} of ${forecast.flavor}`, image];
 }
 
 function amount({ instances, cores, ram_mb: ramMb }, whenNone = null) {

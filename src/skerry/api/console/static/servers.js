@@ -1,10 +1,11 @@
 // Search for servers anywhere in the fleet. Each row says how old it may be.
 
 import {
-  age, badge, counted, div, el, field, form, keyed, link, panel, projectField, projectId, route,
+  age, badge, banner, counted, el, field, form, keyed, link, panel, projectField, projectId, route,
   span, table,
 } from "./parts.js";
 import { get, projectNames, session } from "./session.js";
+import { nearestSites } from "./sites.js";
 
 const PAGE_ROWS = 100;
 const MAX_PAGE_ROWS = 1000;
@@ -14,6 +15,7 @@ const MAX_CHARS_SENT = 40;
 const MAX_PAGES_SKIPPED = 10;
 const STATUSES = ["ACTIVE", "BUILD", "ERROR", "SHUTOFF", "PAUSED", "SUSPENDED", "VERIFY_RESIZE"];
 const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
+const PROJECT_ID = /^[0-9a-f]{32}$/;
 const ADDRESS = /^\d+(\.\d+){3}$/;
 const PART_OF_ADDRESS = /^\d+\.[\d.]*$/;
 
@@ -21,7 +23,7 @@ const literally = (text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
 
 export async function serversPage(wanted) {
   const { text = "", site = "", status = "", project = "" } = wanted;
-  const { isAdmin } = session();
+  const { isAdmin, isMember } = session();
   const names = await projectNames();
   const option = (value) => el("option", { value, selected: value === status }, value || "any");
   const search = form(
@@ -32,7 +34,9 @@ export async function serversPage(wanted) {
     isAdmin && projectField(names, project, "all"),
     field("Status", { name: "status" }, "select", ["", ...STATUSES].map(option)),
     el("button", {}, "Search"),
+    isMember && el("a", { className: "button", href: route("launch") }, "Launch a server"),
   );
+  const absent = await absence(site.trim(), isAdmin && project, names);
   const query = {
     freshness: "true",
     limit: PAGE_ROWS,
@@ -43,7 +47,17 @@ export async function serversPage(wanted) {
     project_id: isAdmin && projectId(names, project),
   };
   const load = async () => draw(await find(text.trim(), query), wanted, names);
-  return { fixed: [search], load };
+  return absent ? { fixed: [search, banner("warning", absent)] } : { fixed: [search], load };
+}
+
+// A deleted project's servers stay, so a project's id is searched for even if it is not listed.
+async function absence(site, project, names) {
+  if (project && !names.has(projectId(names, project)) && !PROJECT_ID.test(project)) {
+    return `There is no project '${project}'.`;
+  }
+  if (site && !(await nearestSites()).some(({ name }) => name === site)) {
+    return `There is no site '${site}'.`;
+  }
 }
 
 // Any text may be a name, whatever else it looks like.
@@ -138,7 +152,7 @@ function draw({ servers, marker, failure, ageMs, unheard }, wanted, names) {
     marker && el("p", {}, link("Next page", "servers", { ...wanted, marker })),
   );
   return [
-    failure && div("banner warning", `There may be more matches. ${failure.message}`),
+    failure && banner("warning", `There may be more matches. ${failure.message}`),
     unheard.length > 0 && unavailable(unheard),
     keyed("servers", found),
   ];
@@ -146,8 +160,8 @@ function draw({ servers, marker, failure, ageMs, unheard }, wanted, names) {
 
 function unavailable(sites) {
   const more = sites.length > MAX_SITES_NAMED ? ` and ${sites.length - MAX_SITES_NAMED} more` : "";
-  return div(
-    "banner warning",
+  return banner(
+    "warning",
     `Nothing recent is known of ${sites.slice(0, MAX_SITES_NAMED).join(", ")}${more}. `,
     "Servers there are UNKNOWN with their true age, and some may be missing.",
   );
@@ -158,7 +172,7 @@ function row(server, names) {
   const ageMs = server["skerry:age_ms"];
   const project = names.get(server.tenant_id) ?? server.tenant_id;
   return [
-    server.name,
+    link(server.name, "server", { id: server.id }),
     badge(server.status),
     span(server.status === "UNKNOWN" ? "late" : "", ageMs === 0 ? "current" : age(ageMs)),
     session().isAdmin ? link(site, "group", { name: site }) : site,

@@ -1,6 +1,9 @@
 // The user's token, and calls to the API with it. The token lasts only as long as the tab.
 
 const KEY = "skerry-session";
+// Whose page the tab shows. It outlasts a login that ends by itself.
+const OWNER = "skerry-owner";
+const PAGE_ROWS = 1000;
 // The API answers within 10 s, so a longer silence is the network's.
 const TIMEOUT_MS = 12_000;
 const TOKENS = "/identity/v3/auth/tokens";
@@ -9,15 +12,22 @@ export class ApiError extends Error {
   constructor(status, message) {
     super(message);
     this.status = status;
+    // Whether the request may have had an effect. The API promises none only with these statuses.
+    this.isUnknown = !((status >= 400 && status < 500) || status === 501 || status === 503);
   }
 }
 
-export function session() {
-  return JSON.parse(sessionStorage.getItem(KEY));
-}
+export const recall = (key) => JSON.parse(sessionStorage.getItem(key));
+export const remember = (key, value) => sessionStorage.setItem(key, JSON.stringify(value));
+export const session = () => recall(KEY);
 
 export function forgetSession() {
   sessionStorage.removeItem(KEY);
+}
+
+function forgetUser() {
+  sessionStorage.clear();
+  history.replaceState(null, "", location.pathname);
 }
 
 export async function logIn(name, password, project) {
@@ -26,28 +36,54 @@ export async function logIn(name, password, project) {
     identity: { methods: ["password"], password: { user: { name, password, domain } } },
     scope: { project: { name: project, domain } },
   };
-  const response = await send("POST", `${TOKENS}?nocatalog`, {}, JSON.stringify({ auth }));
-  const { token } = await response.json();
+  const { headers, body: { token } } = await send("POST", `${TOKENS}?nocatalog`, {}, { auth });
+  const has = (...roles) => token.roles.some((role) => roles.includes(role.name));
+  const owner = `${token.user.id} ${token.project.id}`;
+  if ((recall(OWNER) ?? owner) !== owner) forgetUser();
   const kept = {
-    token: response.headers.get("X-Subject-Token"),
+    token: headers.get("X-Subject-Token"),
     user: token.user.name,
     project: { id: token.project.id, name: token.project.name },
-    isAdmin: token.roles.some((role) => role.name === "admin"),
+    isAdmin: has("admin"),
+    isMember: has("admin", "member"),
   };
-  sessionStorage.setItem(KEY, JSON.stringify(kept));
+  remember(OWNER, owner);
+  remember(KEY, kept);
 }
 
 // Revoking needs the user's region, which a cut site cannot reach. The token is forgotten anyway.
 export function logOut() {
   const { token } = session();
-  forgetSession();
+  forgetUser();
   return send("DELETE", TOKENS, { "X-Auth-Token": token, "X-Subject-Token": token });
 }
 
-export async function get(path, query = {}) {
+export async function call(method, url, body, headers = {}) {
+  const usual = { "X-Auth-Token": session()?.token, "OpenStack-API-Version": "compute 2.79" };
+  return (await send(method, url, { ...usual, ...headers }, body)).body;
+}
+
+export function get(path, query = {}) {
   const fields = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
-  const headers = { "X-Auth-Token": session()?.token, "OpenStack-API-Version": "compute 2.79" };
-  return (await send("GET", `${path}?${fields}`, headers)).json();
+  return call("GET", `${path}?${fields}`);
+}
+
+export async function everyPage(path, plural, query = {}) {
+  const items = [];
+  let marker;
+  do {
+    const page = await get(path, { ...query, limit: PAGE_ROWS, marker });
+    const next = page.next ?? page[`${plural}_links`]?.find(({ rel }) => rel === "next")?.href;
+    items.push(...page[plural]);
+    marker = next && new URL(next, location).searchParams.get("marker");
+  } while (marker);
+  return items;
+}
+
+// A flavor's or an image's name, or its id if it has been deleted or cannot be read.
+export async function nameAt(path, id) {
+  const found = await get(`${path}/${encodeURIComponent(id)}`).catch(() => ({}));
+  return found.name || found.flavor?.name || id;
 }
 
 // What this node makes of the token. Another node's 401 does not mean that the login has ended.
@@ -66,17 +102,17 @@ async function send(method, url, headers, body) {
   try {
     response = await fetch(url, {
       method,
-      body,
+      body: JSON.stringify(body),
       headers: { ...headers, "Content-Type": "application/json" },
       cache: "no-store",
       signal: AbortSignal.timeout(TIMEOUT_MS),
     });
+    if (response.ok) {
+      return { headers: response.headers, body: JSON.parse((await response.text()) || "null") };
+    }
   } catch {
-    throw new ApiError(0, "This node does not answer. Try another node's address.");
+    throw new ApiError(0, "This node does not answer.");
   }
-  if (!response.ok) {
-    const fault = Object.values(await response.json().catch(() => ({})))[0];
-    throw new ApiError(response.status, fault?.message ?? `The node answered ${response.status}.`);
-  }
-  return response;
+  const fault = Object.values(await response.json().catch(() => ({})))[0];
+  throw new ApiError(response.status, fault?.message ?? `The node answered ${response.status}.`);
 }
