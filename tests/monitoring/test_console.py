@@ -175,7 +175,7 @@ def test_a_tenant_sees_its_own_project_and_logging_out_revokes_the_token(real, c
     console.wait_for("#failure", "credentials are wrong")
     console.log_in("site-003", **account)
     console.wait_for("main", "No server matches")
-    assert console.texts("nav a") == ["Servers", "Quota"]
+    assert console.texts("nav a") == ["Servers", "Sets", "Quota"]
 
     token = console.browser.execute_script(
         "return JSON.parse(sessionStorage['skerry-session']).token"
