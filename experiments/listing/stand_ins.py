@@ -98,7 +98,9 @@ class OneReplicaStore:
         """No project here has a reserve."""
 
     async def sync(self, _timeout_s: float) -> None:
+        began_at = asyncio.get_running_loop().time()
         await asyncio.sleep(READ_INDEX_S)
+        self.synced_from = began_at
 
 
 ADMIN = Caller("t" * 250, "admin", "admin", ("admin", "member", "reader"), True, None)
