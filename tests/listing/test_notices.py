@@ -156,9 +156,9 @@ def test_an_index_asks_everybody_only_if_a_few_do_not_have_every_notice(
 ):
     asked, serve = Counter(), notices.NoticeBoard._serve_recall
 
-    async def counted(board, peer, after):
-        asked[peer.name] += 1
-        return await serve(board, peer, after)
+    async def counted(board, peer, missed_s):
+        asked[peer.name] += not missed_s
+        return await serve(board, peer, missed_s)
 
     monkeypatch.setattr(notices, "ASKED_AT_ONCE", 2)
     monkeypatch.setattr(notices, "MAX_RECALLS", 1)

@@ -3,6 +3,8 @@
  * Node 0 gives one notice, which stands for all, as they do not affect each other. Any message may
  * be lost or late, which covers every partition. Time is counted in ticks of the fleet's time, and
  * a round of calls ends within its tick. Other index nodes may ask for marks too.
+ *
+ * With IN_PART, node 1 may also recall only the notices given since some time at which it had all.
  */
 #define SITES 3
 #define NOTICE 1
@@ -25,6 +27,9 @@ byte since[NODES], own_since[NODES], seen_mark[NODES], heard_at[NODES];
 /* The author: the mark that it asks for, those that it may count on, and its round of notices. */
 byte asked_of, asked_until, took, taken_at, excused[NODES];
 byte noticed_until, covered[NODES], permitted_until, used_at;
+
+/* When the notice was last given. At `base_at`, node 1 had those of all polls after `base_since`. */
+byte given_at, base_at, base_since;
 
 hidden byte i, j, best;
 
@@ -90,6 +95,7 @@ inline restart(n) {
 #endif
     if
     :: n == 0 -> stop_giving()
+    :: n == 1 -> base_at = NEVER; base_since = NEVER
     :: else
     fi
 }
@@ -105,6 +111,29 @@ active [NODES] proctype node() {
         j = (_pid + step) % NODES; has[_pid] = has[_pid] || has[j]; mend(_pid, since[j]) }
     :: RECALL(1)
     :: RECALL(NODES - 1)
+#ifdef IN_PART
+#ifdef WITHOUT_OVERLAPPING_THE_ROUND
+#define IS_SENT (given_at > base_at)
+#else
+#define IS_SENT (given_at >= base_at)
+#endif
+#ifdef WITHOUT_KEEPING_THE_OLDER_DOUBT
+#define ADDED_TO(known) known
+#else
+#define ADDED_TO(known) MAX(known, base_since)
+#endif
+#ifdef WITHOUT_A_BASE_IN_TOUCH
+    :: d_step { _pid == 1 && seen_mark[1] < now -> base_at = now; base_since = since[1] }
+#else
+    :: d_step { _pid == 1 && IN_TOUCH(1) && seen_mark[1] < now -> base_at = now; base_since = since[1] }
+#endif
+    /* What it learns serves its waiting polls even while it is marked, and is its next base. */
+#define ADD(known) has[1] = has[1] || (has[0] && IS_SENT); best = ADDED_TO(known); \
+        assert(has[1] || used_at <= best); mend(1, best); base_at = now; base_since = best
+#define MAY_ADD (_pid == 1 && !is_young[1] && base_at != NEVER)
+    :: d_step { MAY_ADD && IN_TOUCH(0) -> ADD(since[0]) }
+    :: d_step { MAY_ADD && NODES == 2 -> j = MAX(own_since[0], own_since[1]); ADD(j) }
+#endif
     /* Every index node answers, and each has the notices that it gave itself. */
     :: d_step {
         !is_young[_pid] -> best = NEVER;
@@ -169,6 +198,9 @@ active proctype author() {
     }
     :: d_step {
         noticed_until == NEVER && used_at == NEVER -> EACH(i) { covered[i] = excused[i] }
+#ifdef IN_PART
+        given_at = now;
+#endif
         noticed_until = now + NOTICE
     }
     :: d_step {

@@ -17,6 +17,7 @@ from skerry.listing.indexing.archive import Archive
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S
 from skerry.listing.indexing.second_opinions import SecondOpinions
 from skerry.listing.indexing.tenancies import Tenancies
+from skerry.listing.polling.arrivals import Revisions
 from skerry.listing.polling.last_release import ask_witnesses_the_time
 from skerry.listing.polling.notices import Notices, Notifier
 from skerry.listing.protocol import (
@@ -53,6 +54,8 @@ HEDGES_PER_S = 0.1
 MAX_HEDGES_AT_ONCE = 2
 # A node that runs late sees everything late, by several times its own lateness.
 SLACK_TIMES = 4
+# Every poll lists a site whole after a notice of it, so a change of its collector must end sooner.
+NOTICED_S = LAGGING_S + 2 * ROUND_S
 
 
 class _Place(NamedTuple):
@@ -239,7 +242,7 @@ class Collection:
         self.lateness.forget_met_offers()
         if len(self._peers) == 1:
             self._second_opinions.tend()
-        compare_since = now - SILENT_S
+        compare_since = now - SILENT_S - self._slack_s
         if not self.lateness.doubted():
             compare_since = min(self.lateness.must_compare_since(), compare_since)
         for upstream in self._peers.values():
@@ -262,7 +265,7 @@ class Collection:
         if any(peer.is_old and now - peer.answered_at < LEASE_S for peer in self._peers.values()):
             self.notices.doubt()
         self.notices.tend()
-        lagging = {}
+        lagging, noticed = Revisions(), Revisions()
         if self.is_ready:
             lateness.settle_doubts(hears_most)
         # Every poll in the fleet makes up for a notice, so none is given for this node's own fault.
@@ -271,15 +274,23 @@ class Collection:
             and now - self._awake_since > ROUND_S
             and not (lateness.is_cut_off(LAGGING_S) or lateness.is_just_back())
         ):
-            lagging = self.polls.older_than(LAGGING_S, lateness.live_sites, EVERY_PROJECT)
+            slack_s, older_than = self._slack_s, self.polls.older_than
+            lagging = older_than(LAGGING_S + slack_s, lateness.live_sites, EVERY_PROJECT)
             for site, _ in lateness.owed(EVERY_PROJECT):
                 lagging.pop(site, None)
+            noticed = older_than(NOTICED_S + slack_s, lagging, EVERY_PROJECT)
         silent = {lateness.live_sites[n] for n in lateness.lacking(LAGGING_S)} - {self._rpc.site}
-        self.notifier.tend(lagging, lambda name: hears_most and lateness.site_of(name) in silent)
+        self.notifier.tend(
+            noticed, bool(lagging), lambda name: hears_most and lateness.site_of(name) in silent
+        )
+
+    @property
+    def _slack_s(self) -> float:
+        return SLACK_TIMES * self._rpc.runtime.strain.late_s
 
     def _tend_sites(self, now: float) -> None:
         runtime, held, old = self._rpc.runtime, self._index.watermarks, now - SILENT_S
-        slack_s = SLACK_TIMES * runtime.strain.late_s
+        slack_s = self._slack_s
         for number in sorted((*self._index.older_than(old), *self.lateness.unheld())):
             site = self._rpc.topology.site_by_number(number)
             if site and site.name not in self._followed_sites:
@@ -331,4 +342,4 @@ class Collection:
             # To a node that is cut off every peer is dead, and it must not dial the whole fleet.
             return not alive and now - self.lateness.cut_off_at(SILENT_S) > SILENT_S
         age_s = now - max(self._index.watermarks.get(number, -math.inf), self._awake_since)
-        return age_s >= SILENT_S + 2 * ROUND_S * alive
+        return age_s >= SILENT_S + (2 * ROUND_S + slack_s) * alive

@@ -239,7 +239,7 @@ class Lateness:
         Every request asks, and a busy node has offers from every peer for most sites. So it looks
         only at the offers for copies that are old enough to matter.
         """
-        now, ages = self._now(), {key: self._age_s(key) for key in self._offered(project)}
+        now, ages = self._now(), {key: self._age_s(key) for key in self._offered_old(project)}
         if any(
             min(age_s, now - self._offers[key].first_at) > PATIENCE_S < self._owed_s(key)
             for key, age_s in ages.items()
@@ -280,6 +280,15 @@ class Lateness:
 
     def _offered(self, project: bytes | None) -> list[Key]:
         return [k for k in self._offers if project is None or k[1] in (EVERY_PROJECT, project)]
+
+    def _offered_old(self, project: bytes | None) -> list[Key]:
+        if not self._offers:
+            return []
+        old = (*self._index.older_than(self._now() - DOUBTED_S), *self.unheld())
+        keys = [(site, EVERY_PROJECT) for site in old]
+        for site, copy in self._index.partial.items():
+            keys += [(site, each) for each in copy.late if project in (None, each)]
+        return list(filter(self._offers.__contains__, keys))
 
     def is_owed(self, site: int) -> bool:
         return bool(self._owed_s((site, EVERY_PROJECT)))

@@ -103,7 +103,9 @@ class Provisions:
                     self._users[site].lacked_at.pop((key, key in reserved), None)
                 if sent or outdated or dropped or is_overdue or request.is_renewal:
                     return Provided(NO_AGES, sent, outdated, dropped)
-            await asyncio.sleep(rounds.ROUND_S if ripe_at == math.inf else rounds.MARGIN_S)
+            # Behind a late site the wait is long, and looking often would make this node late too.
+            is_near = ripe_at < math.inf and level_at > self._clock.monotonic() - rounds.SILENT_S
+            await asyncio.sleep(rounds.MARGIN_S if is_near else rounds.ROUND_S)
 
     def totals(self, site: int, reserved: tuple[str, ...]) -> Iterator[tuple[int, Size] | None]:
         """Long work: by their keys, the use elsewhere of the site's smallest projects."""

@@ -19,6 +19,7 @@ from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, site_in
 from skerry.listing.indexing.collection import Collection
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S, State
 from skerry.listing.indexing.provisions import Provisions
+from skerry.listing.indexing.readers import Readers
 from skerry.listing.parts import is_in, part_of_row
 from skerry.listing.polling.arrivals import Revisions
 from skerry.listing.polling.consensus import Span
@@ -89,7 +90,7 @@ class RegionListing:
         self._lateness, self._polls = self.collection.lateness, self.collection.polls
         self._tenancies = self.collection.tenancies
         self._notices, self._time = self.collection.notices, self.collection.time
-        self._searcher = Searcher(homes.runtime, self.index)
+        self._readers, self._searcher = Readers(homes.rpc), Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
         self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
         homes.rpc.serve(ADD_UP, self._serve_add_up, lambda peer: peer.role == "site")
@@ -216,6 +217,7 @@ class RegionListing:
         self, peer: Identity, request: PageRequest, arrived_at: float, news: News | None = None
     ) -> tuple[Answer, _Standing]:
         query, standings = request.query, list[_Standing]()
+        await self._readers.turn(query.project_id, is_later_page=request.after is not None)
         found = await self._searcher.find(
             Sought(query, check_query(query), request.after, request.count, request.without_site),
             news,
@@ -304,6 +306,7 @@ class RegionListing:
         arrived_at, (token, project_id) = self._clock.monotonic(), request
         self._require_ready()
         require_reader(await self._tokens.authenticate(token), project_id)
+        await self._readers.turn(project_id)
         self._require_part(None, project_id)
         standing = self._standing(peer, project := project_id.encode(), [])
         if standing.state is State.OUTDATED:

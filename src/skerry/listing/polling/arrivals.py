@@ -39,9 +39,11 @@ class SentArrivals(msgspec.Struct, array_like=True):
 class Arrivals:
     """From a time to the lowest number that was noted then or later."""
 
-    __slots__ = ("_revisions", "_times")
+    __slots__ = ("_coarseness", "_revisions", "_times")
 
-    def __init__(self) -> None:
+    def __init__(self, coarseness: int = 1) -> None:
+        """It keeps that many times fewer marks, each of which spans as many times longer."""
+        self._coarseness = coarseness
         # Both rise. The changes between one revision and the next had arrived by the former's time.
         self._times, self._revisions = array("d"), array("q")
 
@@ -79,7 +81,7 @@ class Arrivals:
             del times[-1], revisions[-1]
         times.append(now)
         revisions.append(after_revision)
-        if len(times) > MAX_MARKS:
+        if len(times) * self._coarseness > MAX_MARKS:
             self._blur(now)
 
     def backdate(self, revision: int, by: float) -> None:
@@ -106,7 +108,7 @@ class Arrivals:
     def _blur(self, now: float) -> None:
         times, revisions = self._times[:1], self._revisions[:1]
         for at, revision in zip(self._times[1:], self._revisions[1:], strict=True):
-            if len(times) > 1 and at - times[-2] <= (now - at) * BLUR:
+            if len(times) > 1 and at - times[-2] <= (now - at) * BLUR * self._coarseness:
                 times[-1] = at
             else:
                 times.append(at)

@@ -8,6 +8,10 @@ So a node that hears most sites, and no mark against itself, has every notice. O
 or has restarted, asks the others. It has them all once one has answered that does, or once every
 index node has. Otherwise its polls list everything. `verification/polls` checks these rules.
 
+A node is often marked because it is busy, so a recall costs no more than the absence did. The node
+first asks how much each peer could tell it. It then takes the notices from one, and only those that
+were given since it last had them all (journal/design/index-at-the-peak.md).
+
 Each part of a split index does this by itself. A node of another part is given notices only until
 it has taken one, which shows that it knows of the split, and answers for this part no more.
 
@@ -18,12 +22,13 @@ wall clock, as its client takes the next time from that.
 import asyncio
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
-from skerry.listing.polling.arrivals import Arrivals, Revisions
+from skerry.listing.polling.arrivals import Arrivals, Revisions, SentArrivals
 from skerry.listing.polling.consensus import MAX_AHEAD_S, Consensus
 from skerry.listing.polling.last_release import serve_as_witness, tell_witnesses
 from skerry.listing.polling.untold import (
@@ -40,7 +45,7 @@ from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
-from skerry.runtime.errors import Elsewhere, SkerryError
+from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
 # A notice outlasts the next renewal by as long as it takes to mark a node that misses that one.
 RENEW_S = 2.0
@@ -52,9 +57,9 @@ SILENCE_SHARE = 0.25
 MAX_MARK_S = 600
 # After a restart or a mark a node asks several times, as the others may be catching up too.
 MAX_RECALLS = 5
-# An answer can name every site. If all nodes asked all at once, that work would make them miss
-# notices, so they would be marked and ask again (journal/design/fleets-of-0.7.0.md).
 ASKED_AT_ONCE = 12
+# A site's history then has about 128 marks at most, and the largest fleet's fit in one message.
+COARSENESS = 8
 WAKE_S = 0.05
 
 
@@ -67,14 +72,23 @@ class Notice(NamedTuple):
 class Recalled(NamedTuple):
     # By site: until when, and from which revision.
     notices: dict[int, list[tuple[float, int]]]
+    # When those were given, each with the time until which it held.
+    given: SentArrivals
     listened_s: float
     # From an index node: it has the notices of every poll with a later stamp, and of its own.
     since: float | None = None
     own_since: float = math.inf
 
 
+class _Known(NamedTuple):
+    """At that time by its own clock, a node had the notices of every poll with a later stamp."""
+
+    at: float = -math.inf
+    since: float = math.inf
+
+
 NOTICE = Method[Notice, None]("listing.notice", Notice, None)
-# It takes the earliest stamp that is of interest.
+# For the notices that were given in so many seconds before it arrived. With 0 it gets none.
 RECALL = Method[float, Recalled]("listing.recall_notices", float, Recalled)
 
 
@@ -83,7 +97,9 @@ class NoticeBoard:
 
     def __init__(self, rpc: Rpc) -> None:
         self._rpc, self._now = rpc, rpc.runtime.clock.monotonic
-        self._notices: defaultdict[int, Arrivals] = defaultdict(Arrivals)
+        self._notices: defaultdict[int, Arrivals] = defaultdict(partial(Arrivals, COARSENESS))
+        # From a time by this node's clock, to the earliest end of a notice given since.
+        self._given = Arrivals()
         self._keepers, self._began_at = Keepers.of(rpc.topology), self._now()
         rpc.topology.watch(lambda _: self._read_fleet_map())
         rpc.serve(NOTICE, self._serve_notice, index_nodes(rpc.topology))
@@ -104,13 +120,16 @@ class NoticeBoard:
             if self._notices[site].latest > notice.until + MAX_SET_BACK_S:
                 revision = self._notices.pop(site).floor(-math.inf, revision)
             self._notices[site].note(notice.until, revision)
+        self._given.note(self._now(), notice.until)
 
-    async def _serve_recall(self, _peer: Identity, after: float) -> Recalled:
-        notices = {
-            site: each.marks(after) for site, each in self._notices.items() if each.latest >= after
-        }
+    async def _serve_recall(self, _peer: Identity, missed_s: float) -> Recalled:
+        now, notices = self._now(), {}
+        if given := self._given.marks(now - missed_s) if missed_s else []:
+            held, after = self._notices.items(), given[0][1]
+            notices = {site: each.marks(after) for site, each in held if each.latest >= after}
+        ages = SentArrivals([(now - at, until) for at, until in given])
         is_keeper = self._rpc.name in self._keepers.others
-        return Recalled(notices, self._now() - self._began_at if is_keeper else -math.inf)
+        return Recalled(notices, ages, now - self._began_at if is_keeper else -math.inf)
 
 
 class Notices(NoticeBoard):
@@ -122,12 +141,12 @@ class Notices(NoticeBoard):
         self.electorate = Electorate(homes, marks)
         self._since = self._own_since = math.inf
         self._mark_seen, self._latest = 0, -math.inf
-        self._recalls, self._recall_at, self._wanted = 0, -math.inf, math.inf
-        # When the others were last asked with any success, and what that showed.
-        self._recalled = -math.inf, math.inf
+        self._recalls, self._recall_at = 0, -math.inf
+        # What the last recall showed, and what the next one need only add to.
+        self._recalled = self._base = _Known()
         # When the last recall began, and the last of those that have ended.
         self._recall_began_at = self._asked_at = -math.inf
-        self._asking_the_rest = asyncio.Lock()
+        self._asking_the_rest, self._fetching = asyncio.Lock(), asyncio.Lock()
 
     def doubt(self) -> None:
         if span := self._time.now():
@@ -141,7 +160,7 @@ class Notices(NoticeBoard):
     async def left_out(self, stamp: float, arrived_at: float) -> Revisions | None:
         """By any poll with that stamp or a later one. None if that may be anything."""
         while self._known_since(arrived_at) >= stamp:
-            if self._recalled[0] >= arrived_at and self._recalled[1] < stamp:
+            if self._recalled.at >= arrived_at and self._recalled.since < stamp:
                 break
             is_in_touch = self.electorate.is_in_touch(arrived_at)
             is_settled = self._recalls == MAX_RECALLS and not self._is_marked
@@ -149,9 +168,8 @@ class Notices(NoticeBoard):
             if (is_in_touch and is_final) or self._now() > arrived_at + HEARD_S + SILENT_S:
                 return None
             # Polls that come together share their calls.
-            self._wanted = min(self._wanted, stamp - 1)
             if self._now() > self._recall_began_at + ROUND_S / 2:
-                self._begin_recall(self._wanted)
+                self._begin_recall()
             await asyncio.sleep(WAKE_S)
         notices = self._notices.items()
         return {site: each.floor(stamp, 2**63) for site, each in notices if each.latest >= stamp}
@@ -159,9 +177,12 @@ class Notices(NoticeBoard):
     def tend(self) -> None:
         """Once a round."""
         now = self._now()
-        self._known_since(now)
+        since = self._known_since(now)
+        is_mended = since <= self._base.since or self._recalls == MAX_RECALLS
+        if since < math.inf and is_mended and not self._is_marked:
+            self._base = _Known(now, since)
         is_due = self._recalls < MAX_RECALLS and now >= self._recall_at
-        if is_due and self.electorate.is_in_touch(now) and self._begin_recall(-math.inf):
+        if is_due and self.electorate.is_in_touch(now) and self._begin_recall():
             self._recall_at = now + SILENT_S * 2**self._recalls
             self._recalls += 1
 
@@ -189,50 +210,46 @@ class Notices(NoticeBoard):
         super()._read_fleet_map()
         self.electorate.keepers = self._keepers
 
-    async def _serve_recall(self, peer: Identity, after: float) -> Recalled:
-        recalled, since = await super()._serve_recall(peer, after), self._known_since(self._now())
+    async def _serve_recall(self, peer: Identity, missed_s: float) -> Recalled:
+        recalled = await super()._serve_recall(peer, missed_s)
+        since = self._known_since(self._now())
         return recalled._replace(since=since, own_since=self._own_since)
 
-    def _begin_recall(self, after: float) -> bool:
+    def _begin_recall(self) -> bool:
         """Not until every round of notices that its last process answered has ended."""
         if self._now() < self._started_at + SILENT_S * (1 + MAX_DRIFT) or not self._time.now():
             return False
         self._recall_began_at = self._now()
-        after, self._wanted = min(after, self._wanted), math.inf
-        self._rpc.runtime.spawn(self._recall(after), "learn what polls left out")
+        self._rpc.runtime.spawn(self._recall(), "learn what polls left out")
         return True
 
-    async def _recall(self, after: float) -> None:
+    async def _recall(self) -> None:
         asked_at, keepers, own_name = self._now(), self._keepers, self._rpc.name
-        mark, was_marked = self._mark_seen, self._is_marked
         own_since = {name: math.inf for name in keepers.indexes} | {own_name: self._own_since}
-        known = math.inf
 
-        def learn(since: float) -> None:
-            nonlocal known
-            if since < known:
-                known, since = since, max(since, after)
-                if asked_at >= self._recalled[0]:
-                    self._recalled = asked_at, since
-                self._own_since = min(self._own_since, since)
-                if not was_marked and mark == self._mark_seen:
-                    self._since = min(self._since, since)
+        async def from_one(name: str, after: float) -> float:
+            began_at = self._now()
+            return self._since_at(name, await self._fetch(name, after), began_at)
+
+        async def from_everybody(after: float) -> float:
+            calls = (self._fetch(name, after) for name in keepers.indexes if name != own_name)
+            return max([own_since[own_name], *(r.own_since for r in await asyncio.gather(*calls))])
 
         async def ask(name: str) -> None:
             with suppress(SkerryError):
-                reply = await self._rpc.call(name, RECALL, after, SILENT_S)
-                for site, marks in reply.notices.items():
-                    self._notices[site].add(marks)
+                reply = await self._rpc.call(name, RECALL, 0.0, SILENT_S)
+                offered = self._since_at(name, reply, asked_at)
+                await self._mend(asked_at, offered, partial(from_one, name))
                 if name in own_since:
                     own_since[name] = reply.own_since
-                learn(min(self._since_at(name, reply, asked_at), max(own_since.values())))
+                    await self._mend(asked_at, max(own_since.values()), from_everybody)
 
         def needs_everybody(asked: list[str]) -> bool:
             """Never once one has failed to answer, and the next recall begins with others."""
-            at_best = max(own_since.get(name, after) for name in (own_name, *asked))
-            return max(at_best, after) < known
+            at_best = max(own_since.get(name, -math.inf) for name in (own_name, *asked))
+            return self._would_gain(asked_at, at_best)
 
-        learn(max(own_since.values()))
+        await self._mend(asked_at, max(own_since.values()), from_everybody)
         names = [name for name in keepers.indexes + keepers.others if name != own_name]
         if len(names) > ASKED_AT_ONCE:
             self._rpc.runtime.random.shuffle(names)
@@ -244,6 +261,40 @@ class Notices(NoticeBoard):
                     if needs_everybody(names[:first]):
                         await asyncio.gather(*map(ask, names[first : first + ASKED_AT_ONCE]))
         self._asked_at = max(self._asked_at, asked_at)
+
+    def _would_gain(self, asked_at: float, offered: float) -> bool:
+        recalled = self._recalled.since if self._recalled.at >= asked_at else math.inf
+        return offered < min(recalled, self._known_since(asked_at))
+
+    async def _mend(
+        self, asked_at: float, offered: float, fetch: Callable[[float], Awaitable[float]]
+    ) -> None:
+        """`fetch` takes the notices after a time, and says since when its source had all."""
+        async with self._fetching:
+            if not self._would_gain(asked_at, offered):
+                return
+            now, mark, was_marked = self._now(), self._mark_seen, self._is_marked
+            if offered < (base := self._base).since:
+                since = await fetch(-math.inf)
+            else:
+                since = max(await fetch(base.at), base.since)
+            self._recalled, self._own_since = _Known(now, since), min(self._own_since, since)
+            if since <= self._base.since:
+                self._base = self._recalled
+            if not was_marked and mark == self._mark_seen:
+                self._since = min(self._since, since)
+
+    async def _fetch(self, name: str, after: float) -> Recalled:
+        """Also the notices of any round that was under way at that time."""
+        ends_at = self._now() + BOUND_S
+        missed_s = (ends_at - after + SILENT_S) * (1 + MAX_DRIFT)
+        reply = await self._rpc.call(name, RECALL, missed_s, BOUND_S)
+        if self._now() > ends_at:
+            raise Unavailable(f"{name} may have counted back from too late a time.")
+        self._given.add(Arrivals.from_ages(reply.given, self._now()).marks())
+        for site, marks in reply.notices.items():
+            self._notices[site].add(marks)
+        return reply
 
     def _since_at(self, name: str, reply: Recalled, asked_at: float) -> float:
         """A node with no index hears no sites, so this one judges for it."""
@@ -288,14 +339,17 @@ class Notifier:
             for permit in reversed(self._permits)
         )
 
-    def tend(self, lagging: Revisions, stands_at_one: Callable[[str], bool]) -> None:
-        """Once a round, with the sites that a poll may soon have to leave out."""
+    def tend(self, lagging: Revisions, is_near: bool, stands_at_one: Callable[[str], bool]) -> None:
+        """Once a round, with the sites that a poll may soon have to leave out.
+
+        It begins as soon as any site `is_near` that, as an empty notice shows who must be marked.
+        """
         if (span := self._time.now()) is None:
             return
         spawn, now = self._rpc.runtime.spawn, math.ceil(span.latest)
         if None in self._marks.stored.values():
             spawn(self._electorate.readmit_restored(now + EXCUSE_S), "readmit a restored site")
-        if not lagging:
+        if not is_near:
             self._silent_since.clear()
             return
         keepers = self._electorate.keepers

@@ -1,0 +1,96 @@
+"""An index node that is late makes no more work, for itself or for its peers."""
+
+from collections import Counter
+
+import pytest
+
+from simulation.world.cores import Meter
+from skerry.listing.indexing.region import RegionListing
+from skerry.listing.polling import notices
+from tests.listing.test_changes import Poller, restart
+
+OLD_NOTICES = 1000
+
+
+@pytest.fixture
+def recalled(monkeypatch):
+    """How many marks each node has been sent."""
+    sent, serve = Counter(), notices.NoticeBoard._serve_recall
+
+    async def counted(board, peer, request):
+        reply = await serve(board, peer, request)
+        sent[peer.name] += sum(map(len, reply.notices.values()))
+        return reply
+
+    monkeypatch.setattr(notices.NoticeBoard, "_serve_recall", counted)
+    return sent
+
+
+@pytest.mark.parametrize(("fault", "most_marks"), [("frozen", 10), ("restarted", 300)])
+def test_a_recall_costs_what_was_missed(make_fleet, recalled, fault, most_marks):
+    fleet = make_fleet(sites=6, regions=2, replicas=1)
+    index, giver = fleet["region-01/node-1"], fleet["region-02/node-1"]
+    rpc, now = giver.program.homes.rpc, int(giver.runtime.clock.wall())
+    keepers = notices.Keepers.of(rpc.topology)
+    idle = fleet.tenant.at("site-006").boot(site="site-006")
+    for name in keepers.indexes + keepers.others:
+        board = fleet[name].program.homes.rpc._calls[notices.NOTICE.name].run
+        for n in range(OLD_NOTICES):
+            notice = notices.Notice(keepers.digest, now - 60 * (OLD_NOTICES - n), {3: n})
+            fleet[name].run(board(rpc.identity, notice))
+    fleet.world.run_for(60)
+    recalled.clear()
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    poller._since -= 60
+    index.pause()
+    fleet.cut("site-006")
+    poller.poll(after_s=15).expect(200)
+    assert poller.seen == {idle: "UNKNOWN"}
+    fleet.heal()
+    fleet.world.run_for(10)
+    index.resume() if fault == "frozen" else restart(index)
+    fleet.world.run_for(60)
+    assert 0 < recalled[index.name] <= most_marks
+    board, clock = index.program.listing.collection.notices, index.runtime.clock
+    assert 6 in index.run(board.left_out(poller._since, clock.monotonic()))
+    assert index.run(board.left_out(now + 30, clock.monotonic())) is not None
+
+
+def test_a_flood_of_pages_ages_no_site_and_is_served_as_far_as_there_is_room(
+    make_fleet, monkeypatch
+):
+    fleet, meter, fill = make_fleet(sites=6, regions=2, replicas=1), Meter(), RegionListing._fill
+    page_s, pages_per_s, for_s = 0.05, 160, 6
+
+    def slowly(*arguments):
+        meter.spent_s += page_s
+        fill(*arguments)
+
+    fleet.world.run_for(20)
+    monkeypatch.setattr(RegionListing, "_fill", slowly)
+    indexes = [node for region in fleet.regions for node in fleet.nodes(region)[:2]]
+    for index in indexes:
+        index.run_on(meter)
+    calls, ages, sites = [], [], list(fleet.sites)
+    for n in range(pages_per_s * for_s):
+        calls.append(fleet.tenant.at(sites[n % 6]).begin("GET", "/compute/v2.1/servers"))
+        fleet.world.run_for(1 / pages_per_s)
+        for index in indexes:
+            oldest = min(index.program.listing.index.watermarks.values())
+            ages.append(index.runtime.clock.monotonic() - oldest)
+    statuses = Counter(call.result().status for call in calls)
+    assert max(ages) < 1.5
+    assert statuses.keys() == {200, 429}
+    assert statuses[200] > 0.8 * len(indexes) * for_s / page_s
+
+
+def test_a_change_of_collector_makes_no_poll_list_its_sites_again(make_fleet):
+    fleet = make_fleet(sites=6, regions=2, replicas=1)
+    for site in fleet.sites:
+        fleet.tenant.at(site).boot(site=site)
+    fleet.world.run_for(40)
+    poller = Poller(fleet, fleet.tenant.at("site-004"))
+    for node in fleet.nodes("region-01")[:2]:
+        node.pause()
+    poller.poll(after_s=10).expect(200)
+    assert poller.seen == {}
