@@ -252,7 +252,6 @@ def test_it_stays_though_no_copy_of_the_directory_had_its_move(
     assert_has_it(fleet, neutron, server_id, port)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/forgotten-moves.md")
 def test_it_stays_too_while_it_is_frozen_for_another_move(
     fleet, neutron, network, lose_every_deposit
 ):
@@ -274,7 +273,6 @@ def test_it_stays_too_while_it_is_frozen_for_another_move(
     assert neutron.get("port", port).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/forgotten-moves.md")
 def test_it_stays_deleted_though_no_copy_of_the_directory_had_that(
     fleet, neutron, network, lose_every_deposit
 ):

@@ -37,6 +37,7 @@ Limits = dict[str, Annotated[int, Meta(ge=-1, lt=2**31)]]
 Spans = tuple[tuple[int, int], ...]
 # A site's addresses by their network. It has ports only on a network that is here.
 Blocks = dict[str, Spans]
+PackedId = Annotated[bytes, Meta(min_length=16, max_length=16)]
 Tags = Annotated[tuple[Name, ...], Meta(max_length=50)]
 
 
@@ -144,6 +145,8 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     closing: dict[str, int] = {}
     # The ports that have left the sites that made them, by id.
     moved: dict[str, MovedPort] = {}
+    # The ids of those that have since been deleted, the latest last.
+    deleted: tuple[PackedId, ...] = ()
 
     def all(self, kind: type[ItemT]) -> Iterator[ItemT]:
         return (item for item in self.items.values() if isinstance(item, kind))
@@ -208,6 +211,8 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     marks: bytes = b""
     # The sites that have a moved port, or made one. They stay joined.
     port_sites: tuple[str, ...] = ()
+    # The version that last moved a port, even if that port has been deleted.
+    last_move: int = 0
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])
@@ -216,6 +221,8 @@ class StoredPlan(Record, kw_only=True, frozen=True):
     plan: Plan = Plan()
     # The least of `plan.closing`, so that a deletion that nobody finished can be found.
     closes_since: int | None = None
+    # Once deposits are lost: the moves of the latest copy so far. Nothing is served meanwhile.
+    found: Plan | None = None
 
 
 @model("plan_loss", home="region", key=("region",))
@@ -250,10 +257,12 @@ class Join(Record, kw_only=True, frozen=True):
     blocks: Blocks = {}  # noqa: RUF012 (msgspec copies it)
     # It rises whenever those change.
     blocks_version: int = 0
-    # Once deposits are lost: the addresses of its frozen ports, which it keeps unless they moved.
-    frozen: Blocks = {}  # noqa: RUF012 (msgspec copies it)
-    # And the ports that have moved to it, until they are in the plan again.
+    # Once deposits are lost: the addresses that it keeps only if no other site has a better claim.
+    doubted: Blocks = {}  # noqa: RUF012 (msgspec copies it)
+    # And other sites' ports, of whose coming only its hosts have told it.
     arrived: tuple[MovedPort, ...] = ()
+    # Of two sites that doubt one address, the one with the higher rank had it later.
+    rank: tuple[int, bool, str] = (0, False, "")
 
 
 @model("plan_copy", home="site", key=("project_id",), is_cached=True)

@@ -290,7 +290,7 @@ class Copier:
             block_wants,
             self._low(share, copy),
             leaving(homes.local, share) if shares.is_confirmed(homes.local, share) else (),
-            self._deleted(copy),
+            shares.deleted_at(homes.local, homes.site, copy),
         )
         region = project_region(homes.topology, project_id)
         try:
@@ -305,11 +305,6 @@ class Copier:
     def _low(self, share: Share, copy: Plan | None) -> tuple[str, ...]:
         local, site = self._homes.local, self._homes.site
         return tuple(running_low(local, share, copy, site)) if copy and share.ports_at else ()
-
-    def _deleted(self, copy: Plan | None) -> dict[str, int]:
-        local, moved = self._homes.local, copy.moved.values() if copy else ()
-        own = (each for each in moved if each.site == self._homes.site)
-        return {each.port.id: each.version for each in own if not local.row(PortRow, each.port.id)}
 
     async def _run(self) -> None:
         homes = self._homes
@@ -380,7 +375,7 @@ class Copier:
             or copy.version < shares.names_in(local, project_id).sequence
             or local.query(ChangedItem).where(project_id=project_id).first() is not None
             or not set(self._low(share, copy)) <= set(share.spent)
-            or bool(share.leaving or self._deleted(copy))
+            or bool(share.leaving or shares.deleted_at(local, self._homes.site, copy))
         )
 
     async def _see_to(self, project_id: str) -> None:
@@ -435,7 +430,10 @@ class Copier:
     def _leave(self, project_id: str, tx: Transaction) -> None:
         self._holders.require_all_known(tx)
         is_used = _has_any(tx, project_id, Use, PortRow, FloatingRow, ChangedItem)
-        if not (is_used or self._is_meant(shares.names_in(tx, project_id))):
+        names, copy = shares.names_in(tx, project_id), shares.copy_of(tx, project_id) or Plan()
+        # Its copy may be the only record that a moved port has been deleted.
+        knows_more = copy.version > names.sequence or shares.deleted_at(tx, self._homes.site, copy)
+        if not (is_used or knows_more or self._is_meant(names)):
             share = shares.share_of(tx, project_id)
             tx.put(
                 share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted, blocks={}

@@ -33,7 +33,14 @@ from skerry.networks import edits, ids, moves, protocol, remains
 from skerry.networks.allowances import allowance_of, highest, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
-from skerry.networks.recovery import PLANS, digest_of, digests_in, plan_in, recover_plans
+from skerry.networks.recovery import (
+    PLANS,
+    digest_of,
+    digests_in,
+    plan_in,
+    recover_plans,
+    with_ports_placed,
+)
 from skerry.networks.shares import names_in
 from skerry.recovery import DEPOSITS, Deposits, tenure
 from skerry.runtime.errors import Elsewhere, Forbidden, SkerryError, Unavailable
@@ -132,9 +139,7 @@ class PlanHome:
         stored = {each.site: each for each in self._joins(tx, project_id)}
         stored.setdefault(site, Join(project_id=project_id, site=site))
         topology, unmoved = self._homes.topology, plan.moved
-        plan = moves.with_arrived(plan, joins := dict(stored))
-        moves.mend(topology, project_id, plan, joins)
-        join, was_mended = joins[site], joins != stored
+        joins, join = dict(stored), stored[site]
         is_level = said.turn >= join.turn and said.blocks_version == join.blocks_version
         if said.turn >= join.turn:
             # It may have left before it heard that a port has come to it.
@@ -145,7 +150,7 @@ class PlanHome:
         join = replace(join, returned=highest(join.returned, given))
         joins[site] = _covering(join, statement.used)
         # Every site must then ask again, as what it was granted may no longer fit the limit.
-        has_come_back = was_mended or joins[site] != join
+        has_come_back = joins[site] != join
 
         def free(kind: Allowed) -> int:
             return limit_of(plan, kind) - sum(allowance_of(each, kind) for each in joins.values())
@@ -225,6 +230,7 @@ class PlanHome:
             marks=remains.marks_of(plan),
             has_ports=any(join.has_ports for join in self._joins(reader, project_id)),
             port_sites=moves.sites_in(self._homes.topology, plan),
+            last_move=max([old.last_move if old else 0, *(m.version for m in plan.moved.values())]),
         )
 
     async def _tidy(self) -> None:
@@ -255,6 +261,10 @@ class PlanHome:
             await (asyncio.sleep(REOPEN_AFTER_S) if due else self._has_news.wait())
 
     def _mend(self, project_id: str, reopens_through: int, tx: Transaction) -> None:
+        self._require_home(tx, project_id)
+        joins, version = self._joins(tx, project_id), log.next_sequence(tx, self._origin)
+        if placed := with_ports_placed(self._homes, tx, project_id, joins, version):
+            self._store(tx, project_id, placed)
         plan, names = self._plan(tx, project_id), tx.get(NetworkNames, project_id)
         closing = {key: at for key, at in plan.closing.items() if at > reopens_through}
         is_named = names and replace(names, revision=0) == self._names_of(tx, project_id, plan)

@@ -3,8 +3,12 @@
 A site freezes a free port, and offers it in each of its statements. In one transaction, the region
 passes the port's address and allowance to the new site, and writes the port into the plan. Each of
 the two sites then takes that plan and its own blocks in one transaction, which drops or stores the
-port. The plan says where the port is until its site says that it has been deleted.
+port. The plan says where the port is until its site says that it has been deleted. It then keeps
+the port's id, so that no site's backup brings the port back.
 """
+
+from collections.abc import Iterable
+from uuid import UUID
 
 import msgspec
 from msgspec.structs import replace
@@ -16,23 +20,33 @@ from skerry.net.topology import Topology
 from skerry.networks import edits
 from skerry.networks.allowances import allowance_of, with_more
 from skerry.networks.blocks import spans
-from skerry.networks.blocks.grants import apart_from, with_blocks
+from skerry.networks.blocks.grants import with_blocks
 from skerry.networks.blocks.holding import span_of
 from skerry.networks.protocol import Statement
 
 # This comes on top of the room for a plan's groups and networks.
 MAX_MOVED_BYTES = edits.MAX_PLAN_BYTES // 2
+# Their ids take 72 kB more.
+MAX_DELETED = 4000
 
 
 def without_deleted(topology: Topology, plan: Plan, site: str, deleted: dict[str, int]) -> Plan:
     """Nor with those that have gone with a retired site."""
-    kept = {
-        port_id: each
-        for port_id, each in plan.moved.items()
-        if is_served(topology, each.site)
-        and (each.site, each.version) != (site, deleted.get(port_id))
-    }
-    return replace(plan, moved=kept)
+    kept = {key: each for key, each in plan.moved.items() if is_served(topology, each.site)}
+    gone = (k for k, each in kept.items() if (each.site, each.version) == (site, deleted.get(k)))
+    return with_deleted(replace(plan, moved=kept), map(packed, gone))
+
+
+def with_deleted(plan: Plan, packed_ids: Iterable[bytes]) -> Plan:
+    if not (more := tuple(packed_ids)):
+        return plan
+    deleted = dict.fromkeys(plan.deleted + more)
+    moved = {key: each for key, each in plan.moved.items() if packed(key) not in deleted}
+    return replace(plan, moved=moved, deleted=tuple(deleted)[-MAX_DELETED:])
+
+
+def packed(port_id: str) -> bytes:
+    return UUID(port_id).bytes
 
 
 def with_moves(
@@ -49,45 +63,11 @@ def with_moves(
         is_its_own = site == (known.site if known else first_site(topology, port.id))
         is_sound = port.can_follow and not port.floating and usable >= {*port.names, *port.needs}
         has_place = each.site != site and is_served(topology, each.site) and has_room(plan, port)
-        is_held = _has_address(joins[site], port) and allowance_of(joins[site], "port") > 0
+        is_held = has_address(joins[site], port) and allowance_of(joins[site], "port") > 0
         if is_its_own and is_sound and has_place and is_held:
             _hand_over(joins, site, each)
             kept[port.id] = replace(each, version=version)
     return plan
-
-
-def with_arrived(plan: Plan, joins: dict[str, Join]) -> Plan:
-    """A region that lost its deposits may have forgotten a finished move. It changes `joins`."""
-    for site in [site for site in joins if joins[site].arrived]:
-        for move in joins[site].arrived:
-            if (known := plan.moved.get(move.port.id)) is None or known.version < move.version:
-                plan = replace(plan, moved=plan.moved | {move.port.id: move})
-        joins[site] = replace(joins[site], arrived=())
-    return plan
-
-
-def mend(topology: Topology, project_id: str, plan: Plan, joins: dict[str, Join]) -> None:
-    """A region that lost its deposits hears of no holder for the address of a port on its way.
-
-    That goes to the site that the plan names, or else back to the one that froze the port.
-    """
-
-    def unheld(key: str, addresses: Spans) -> Spans:
-        return apart_from({key: addresses}, joins.values())[key] if key in plan.items else ()
-
-    for move in plan.moved.values():
-        is_whole = move.site in joins and _has_address(joins[move.site], move.port)
-        if (
-            not is_whole
-            and is_served(topology, move.site)
-            and unheld(move.port.network_id, span_of(move.port))
-        ):
-            _give(project_id, joins, move)
-    for site in [site for site in joins if joins[site].frozen]:
-        for key, addresses in joins[site].frozen.items():
-            if free := unheld(key, addresses):
-                joins[site] = _with_addresses(joins[site], key, free)
-        joins[site] = replace(joins[site], frozen={})
 
 
 def has_room(plan: Plan, port: Port) -> bool:
@@ -113,7 +93,7 @@ def is_served(topology: Topology, name: str) -> bool:
     return site is not None and site.kind == "site" and not site.retired
 
 
-def _has_address(join: Join, port: Port) -> bool:
+def has_address(join: Join, port: Port) -> bool:
     return spans.has(join.blocks.get(port.network_id, ()), span_of(port)[0][0])
 
 
@@ -122,15 +102,15 @@ def _hand_over(joins: dict[str, Join], site: str, move: MovedPort) -> None:
     giver = replace(giver, returned=with_more(giver.returned, "port", 1))
     left = spans.without(giver.blocks[key], address)
     joins[site] = with_blocks(giver, giver.blocks | {key: left}, after=giver)
-    _give(giver.project_id, joins, move)
+    give(giver.project_id, joins, move)
 
 
-def _give(project_id: str, joins: dict[str, Join], move: MovedPort) -> None:
+def give(project_id: str, joins: dict[str, Join], move: MovedPort) -> None:
     heir = joins.get(move.site) or Join(project_id=project_id, site=move.site)
     heir = replace(heir, granted=with_more(heir.granted, "port", 1), is_joined=True, has_ports=True)
-    joins[move.site] = _with_addresses(heir, move.port.network_id, span_of(move.port))
+    joins[move.site] = with_addresses(heir, move.port.network_id, span_of(move.port))
 
 
-def _with_addresses(join: Join, key: str, more: Spans) -> Join:
+def with_addresses(join: Join, key: str, more: Spans) -> Join:
     held = spans.joined(join.blocks.get(key, ()) + more)
     return with_blocks(join, join.blocks | {key: held}, after=join)

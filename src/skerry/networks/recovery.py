@@ -17,21 +17,25 @@ from skerry.models.plans import (
     Blocks,
     FoundPlan,
     Join,
+    MovedPort,
     NetworkNames,
+    PackedId,
     Plan,
     PlanCopy,
     PlanLoss,
     Share,
     StoredPlan,
 )
+from skerry.models.ports import PortRow
 from skerry.net.rpc import regions
-from skerry.networks import remains
+from skerry.networks import lost_moves, moves, remains
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import holding
 from skerry.networks.blocks.grants import apart_from, with_blocks
-from skerry.networks.shares import as_join
+from skerry.networks.shares import as_join, deleted_at, names_in
 from skerry.recovery import DEPOSITS, Deposits, Found, Resource, Taking, recover
 from skerry.runtime.batches import until_full
+from skerry.runtime.errors import Unavailable
 
 PLANS = Resource(
     "networks and security groups",
@@ -39,8 +43,18 @@ PLANS = Resource(
     "security groups it uses. Nothing was done. Try again.",
 )
 
-# With the addresses of frozen ports, which are not in that share.
-_Held = tuple[Share, Plan | None, Blocks]
+
+class _Held(msgspec.Struct, frozen=True, array_like=True):
+    """All that a site knows of a project."""
+
+    join: Join
+    copy: Plan | None
+    # False if it has gone back, and has not heard from the region since.
+    is_sure: bool
+    # The moved ports that it has deleted since it got that copy.
+    deleted: tuple[PackedId, ...]
+
+
 # It takes the project after which to go on.
 _SHARES = Procedure[str, list[_Held]]("networks.shares", str, list[_Held])
 SHARES_AT_ONCE = 100
@@ -57,33 +71,80 @@ def digests_in(names: NetworkNames | None) -> tuple[bytes, ...]:
 
 def plan_in(reader: Reader, region: str, project_id: str) -> Plan:
     """As its region has it, once every holder of a copy has answered."""
-    plan, names = _stored(reader, project_id), reader.get(NetworkNames, project_id)
+    stored = _row(reader, project_id)
+    if _found_moves(reader, region, stored):
+        raise Unavailable(PLANS.refusal)
+    return _vouched(reader, region, stored)
+
+
+def with_ports_placed(
+    homes: Homes, tx: Transaction, project_id: str, joins: list[Join], version: int
+) -> Plan | None:
+    """The last step of a project's recovery, if that is due. Its caller must store the plan."""
+    stored, names = _row(tx, project_id), names_in(tx, project_id)
+    if (found := _found_moves(tx, homes.group, stored)) is None:
+        return None
+    found = lost_moves.without_unnamed(homes.topology, found, names)
+    plan = replace(_vouched(tx, homes.group, stored), moved=found.moved, deleted=found.deleted)
+    by_site = {join.site: join for join in joins}
+    plan = lost_moves.placed(homes.topology, project_id, plan, by_site, version)
+    for join in by_site.values():
+        tx.put(join)
+    return plan
+
+
+def _vouched(reader: Reader, region: str, stored: StoredPlan) -> Plan:
+    plan, names = stored.plan, reader.get(NetworkNames, stored.project_id)
     if names and reader.row(PlanLoss, region):
-        found = reader.get(FoundPlan, project_id)
+        found = reader.get(FoundPlan, stored.project_id)
         plan = found.plan if found and _is_later(found.plan, plan, names) else plan
         plan = plan if digest_of(plan) == names.digest else remains.trimmed(plan, names)
     return replace(plan, version=names.sequence if names else 0)
 
 
+def _found_moves(reader: Reader, region: str, stored: StoredPlan) -> Plan | None:
+    """None unless the project's ports have yet to be placed."""
+    is_placed = stored.found is None and stored.revision > reader.restored_at
+    if is_placed or not reader.row(PlanLoss, region):
+        return stored.found
+    left = reader.get(FoundPlan, stored.project_id)
+    found = lost_moves.latest(stored.found or stored.plan, left.plan if left else Plan())
+    return found if stored.found or found.moved or found.deleted else None
+
+
 def serve_shares(homes: Homes, require_all_known: Callable[[Reader], None]) -> None:
     """For site nodes."""
 
-    def vouched(reader: Reader, share: Share) -> Share:
-        """A site that has gone back too may have given away the blocks that it remembers."""
-        if share.confirmed >= max(reader.restored_at, 1):
-            return replace(share, blocks=holding.surely_held(reader, share))
-        return replace(share, confirmed=0, blocks=holding.in_use(reader, share.project_id))
+    def held_in(reader: Reader, share: Share) -> _Held:
+        stored, site = reader.get(PlanCopy, share.project_id), homes.site
+        copy, is_sure = (
+            stored.plan if stored else None,
+            share.confirmed >= max(reader.restored_at, 1),
+        )
+        join, newest = replace(as_join(share, site), granted=share.granted), ""
+        if is_sure:
+            blocks, doubted = holding.surely_held(reader, share), holding.frozen(reader, share)
+        else:
+            # It may have given away whatever its backup has, but not what its hosts have told it.
+            rows = reader.query(PortRow).where(project_id=share.project_id).all()
+            told = [row for row in rows if row.server_id and row.revision > reader.restored_at]
+            doubted = holding.addresses_of(rows)
+            blocks = dict.fromkeys(doubted, ()) | holding.addresses_of(told)
+            others = (row for row in told if moves.first_site(homes.topology, row.id) != site)
+            join = replace(join, arrived=tuple(MovedPort(row.port, site) for row in others))
+            newest = max((row.id for row in rows if row.revision <= reader.restored_at), default="")
+        rank = (copy.version if copy else 0, is_sure, newest)
+        deleted = tuple(map(moves.packed, deleted_at(reader, site, copy)))
+        return _Held(
+            replace(join, blocks=blocks, doubted=doubted, rank=rank), copy, is_sure, deleted
+        )
 
     def shares(reader: Reader, after: str) -> list[_Held]:
         require_all_known(reader)
         region = reader.peer.name.partition("/")[0]
         later = reader.query(Share).where(project_id__gt=after).limit(SHARES_AT_ONCE)
         its_own = later.keep(lambda s: project_region(homes.topology, s.project_id) == region)
-        copies = ((share, reader.get(PlanCopy, share.project_id)) for share in its_own)
-        held = (
-            (vouched(reader, share), copy.plan if copy else None, holding.frozen(reader, share))
-            for share, copy in copies
-        )
+        held = (held_in(reader, share) for share in its_own)
         return list(until_full(held, lambda each: len(msgspec.msgpack.encode(each))))
 
     homes.serve_read(_SHARES, shares, regions)
@@ -95,9 +156,9 @@ def recover_plans(homes: Homes, deposits: Deposits) -> None:
     async def collect(site: str) -> AsyncIterator[list[_Held]]:
         after = ""
         while page := await homes.read(site, _SHARES, after):
-            after = page[-1][0].project_id
+            after = page[-1].join.project_id
             yield [
-                h for h in page if project_region(homes.topology, h[0].project_id) == homes.group
+                h for h in page if project_region(homes.topology, h.join.project_id) == homes.group
             ]
 
     def every_site(reader: Reader) -> list[str]:
@@ -111,7 +172,7 @@ def recover_plans(homes: Homes, deposits: Deposits) -> None:
     def salvage(reader: Reader, found: Found) -> Iterator[Taking]:
         yield partial(_put, PlanLoss(region=homes.group))
         for row in found.records(StoredPlan):
-            is_news = row.plan != _stored(reader, row.project_id)
+            is_news = row.plan != _row(reader, row.project_id).plan
             kept = FoundPlan(project_id=row.project_id, plan=row.plan)
             yield partial(_put, kept) if is_news else None
 
@@ -121,47 +182,58 @@ def recover_plans(homes: Homes, deposits: Deposits) -> None:
 
 def _merge(tx: Transaction, site: str, held: _Held) -> None:
     require_restored(tx)
-    (share, plan, frozen), project_id = held, held[0].project_id
-    said = replace(as_join(share, site), granted=share.granted)
+    said, project_id = replace(held.join, site=site), held.join.project_id
+    row, names = _row(tx, project_id), tx.get(NetworkNames, project_id)
+    if names:
+        if not (row.found and row.revision > tx.restored_at):
+            _forget_blocks(tx, project_id)
+        tx.put(_with_copy(row, held, names))
     known = tx.get(Join, project_id, site) or said
     later, earlier = (said, known) if said.turn >= known.turn else (known, said)
-    moved = plan.moved.values() if plan and share.confirmed else ()
     tx.put(
-        with_blocks(later, _make_way(tx, said, is_sure=bool(share.confirmed)), after=earlier),
+        with_blocks(later, _make_way(tx, said, held.is_sure), after=earlier),
         granted=highest(known.granted, said.granted),
         returned=highest(known.returned, said.returned),
-        frozen=frozen,
-        arrived=tuple(m for m in moved if m.site == site and m.port.id not in share.leaving),
+        doubted=said.doubted,
+        arrived=said.arrived,
+        rank=said.rank,
     )
-    own, names = _stored(tx, project_id), tx.get(NetworkNames, project_id)
-    if plan and names and _is_later(plan, own, names):
-        since = min(plan.closing.values(), default=None)
-        tx.put(StoredPlan(project_id=project_id, plan=plan, closes_since=since))
-    elif plan and names and digest_of(own) not in digests_in(names):
-        plan = remains.with_items_of(plan, own, names)
-        tx.put(StoredPlan(project_id=project_id, plan=plan))
+
+
+def _forget_blocks(tx: Transaction, project_id: str) -> None:
+    """Before the first site's word. Every site is asked, and one that says nothing holds none."""
+    for join in tx.query(Join).where(project_id=project_id).all():
+        tx.put(with_blocks(join, {}, after=join), doubted={}, arrived=())
+
+
+def _with_copy(row: StoredPlan, held: _Held, names: NetworkNames) -> StoredPlan:
+    own, copy = row.plan, held.copy
+    found = lost_moves.latest(copy or Plan(), row.found or own)
+    if copy and _is_later(copy, own, names):
+        own = copy
+    elif copy and digest_of(own) not in digests_in(names):
+        own = remains.with_items_of(copy, own, names)
+    return replace(row, plan=own, found=moves.with_deleted(found, held.deleted))
 
 
 def _make_way(tx: Transaction, said: Join, is_sure: bool) -> Blocks:
-    """A site's word beats the region's old records, and that of a site that is not sure."""
+    """A site's word beats that of a site that is not sure."""
     joins = tx.query(Join).where(project_id=said.project_id)
     others = [join for join in joins if join.site != said.site]
-    blocks = apart_from(
-        said.blocks, (j for j in others if j.revision > tx.restored_at and not is_sure)
-    )
+    if not is_sure:
+        return apart_from(said.blocks, others)
     for join in others:
-        if (left := apart_from(join.blocks, [replace(said, blocks=blocks)])) != join.blocks:
+        if (left := apart_from(join.blocks, [said])) != join.blocks:
             tx.put(with_blocks(join, left, after=join))
-    return blocks
+    return said.blocks
 
 
 def _is_later(copy: Plan, own: Plan, names: NetworkNames) -> bool:
     return digest_of(copy) in takewhile(digest_of(own).__ne__, digests_in(names))
 
 
-def _stored(reader: Reader, project_id: str) -> Plan:
-    stored = reader.get(StoredPlan, project_id)
-    return stored.plan if stored else Plan()
+def _row(reader: Reader, project_id: str) -> StoredPlan:
+    return reader.get(StoredPlan, project_id) or StoredPlan(project_id=project_id)
 
 
 def _put(row: Record, tx: Transaction) -> None:

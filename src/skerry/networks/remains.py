@@ -40,9 +40,7 @@ def trimmed(old: Plan, names: NetworkNames) -> Plan:
     items = _lasting(old, names)
     for group_id, name in names.groups.items():
         items[group_id] = replace(items.get(group_id) or Group(id=group_id), name=name)
-    # A site that has a moved port keeps a copy, so any other site's have all been deleted.
-    moved = {key: each for key, each in old.moved.items() if each.site in names.port_sites}
-    return Plan(items=items, limits=names.limits, moved=moved)
+    return Plan(items=items, limits=names.limits)
 
 
 def with_items_of(copy: Plan, own: Plan, names: NetworkNames) -> Plan:
@@ -52,8 +50,7 @@ def with_items_of(copy: Plan, own: Plan, names: NetworkNames) -> Plan:
         if item.id not in plan.items and _mark(item) in marks:
             with suppress(SkerryError):
                 edits.put(plan, item)
-    later = max(own, copy, key=lambda each: each.version)
-    return replace(plan, version=later.version, moved=later.moved)
+    return plan
 
 
 def _lasting(old: Plan, names: NetworkNames) -> dict[str, AnyItem]:

@@ -7,7 +7,7 @@ import msgspec
 
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.plans import Allowed, ChangedItem, Join, NetworkNames, Plan, PlanCopy, Share, Use
-from skerry.models.ports import Trail
+from skerry.models.ports import PortRow, Trail
 from skerry.networks.allowances import has_room, with_more
 from skerry.networks.protocol import Readiness
 from skerry.runtime.errors import Refused, Unavailable
@@ -93,6 +93,12 @@ def thaw(tx: Transaction, project_id: str, port_ids: Set[str]) -> None:
     share = share_of(tx, project_id)
     if not port_ids.isdisjoint(share.leaving):
         tx.put(share, leaving={i: site for i, site in share.leaving.items() if i not in port_ids})
+
+
+def deleted_at(reader: Reader, site: str, copy: Plan | None) -> dict[str, int]:
+    """The ports that have moved to the site and are gone, each with the version that brought it."""
+    own = (each for each in (copy.moved.values() if copy else ()) if each.site == site)
+    return {each.port.id: each.version for each in own if not reader.row(PortRow, each.port.id)}
 
 
 def require_not_moved(reader: Reader, port_id: str, may_see: Callable[[str], bool]) -> None:

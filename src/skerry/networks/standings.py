@@ -4,14 +4,14 @@ from collections.abc import Callable
 
 from skerry.mapper import Transaction, replace
 from skerry.models.far_ports import FarPage, FarSite
-from skerry.models.plans import Blocks, Group, MovedPort, Network, Plan, PlanCopy, Use
+from skerry.models.plans import Blocks, Group, Network, Plan, PlanCopy, Use
 from skerry.networks import edits, shares
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
 from skerry.networks.protocol import Standing, Statement
 
-# It stores and drops a project's moved ports, given those of the old copy, and the new copy.
-Settle = Callable[[Transaction, str, dict[str, MovedPort], Plan], None]
+# It stores and drops a project's moved ports, given the old copy and the new one.
+Settle = Callable[[Transaction, str, Plan, Plan], None]
 
 
 def take(statement: Statement, standing: Standing, settle: Settle, tx: Transaction) -> None:
@@ -23,7 +23,7 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
     if plan and any(each.site == said.site for each in plan.moved.values()):
         shares.join(tx, project_id, for_ports=True)
     before, old = shares.share_of(tx, project_id), tx.get(PlanCopy, project_id)
-    seen = old.plan.moved if old else {}
+    seen = old.plan if old else Plan()
     has_left = before.turn == turn and not before.joined_at
     _set_peers(tx, project_id, set() if has_left else set(standing.peers))
     if has_left:

@@ -1,6 +1,6 @@
 """Which addresses of its blocks a site has free."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from skerry.mapper import Reader, Transaction
 from skerry.models.plans import Blocks, MovedPort, Network, Plan, Share, Spans, Use
@@ -68,9 +68,9 @@ def running_low(reader: Reader, share: Share, plan: Plan, site: str) -> Iterator
                     yield subnet.id
 
 
-def in_use(reader: Reader, project_id: str) -> Blocks:
+def addresses_of(rows: Iterable[PortRow]) -> Blocks:
     numbers: dict[str, list[int | None]] = {}
-    for row in reader.query(PortRow).where(project_id=project_id):
+    for row in rows:
         if not row.port.is_on_site_network:
             numbers.setdefault(row.network_id, []).append(row.number)
     return {key: spans.of(filter(None, listed)) for key, listed in numbers.items()}
@@ -83,10 +83,7 @@ def leaving(reader: Reader, share: Share) -> tuple[MovedPort, ...]:
 
 def frozen(reader: Reader, share: Share) -> Blocks:
     """The addresses of those ports, which the region may have passed on."""
-    blocks: Blocks = {}
-    for port in (each.port for each in leaving(reader, share)):
-        blocks[port.network_id] = spans.joined(blocks.get(port.network_id, ()) + span_of(port))
-    return blocks
+    return addresses_of(filter(None, (reader.get(PortRow, port_id) for port_id in share.leaving)))
 
 
 def surely_held(reader: Reader, share: Share) -> Blocks:

@@ -1,10 +1,12 @@
 """A site's part in moving a free port to its server's site. `networks/moves.py` has the rules."""
 
+from uuid import UUID
+
 from skerry.compute.attachments.ports import rows
 from skerry.compute.attachments.ports.making import port_at
 from skerry.compute.attachments.ports.recovery import drop
 from skerry.mapper import Transaction, replace
-from skerry.models.plans import MovedPort, Plan
+from skerry.models.plans import Plan
 from skerry.models.ports import Port, PortRow, Trail
 from skerry.networks import moves, shares
 from skerry.networks.blocks.holding import covers
@@ -38,18 +40,17 @@ def freeze(tx: Transaction, row: PortRow, here: str, site: str) -> None:
     tx.put(share, leaving=share.leaving | {row.id: site}, turn=tx.revision)
 
 
-def settle(
-    site: str, tx: Transaction, project_id: str, seen: dict[str, MovedPort], plan: Plan
-) -> None:
-    """Make the site's ports agree with a new copy of the plan. The old copy had `seen`."""
+def settle(site: str, tx: Transaction, project_id: str, old: Plan, plan: Plan) -> None:
+    """Make the site's ports agree with a new copy of the plan."""
     share = shares.share_of(tx, project_id)
-    for port_id in sorted(seen.keys() - plan.moved.keys()):
+    deleted = {str(UUID(bytes=each)) for each in {*plan.deleted} - {*old.deleted}}
+    for port_id in sorted(deleted | (old.moved.keys() - plan.moved.keys())):
         if (trail := tx.get(Trail, port_id)) and trail.project_id == project_id:
             tx.delete(trail)
-            if revived := tx.get(PortRow, port_id):
-                drop(tx, revived)
+        if (revived := tx.get(PortRow, port_id)) and revived.project_id == project_id:
+            drop(tx, revived)
     for port_id, moved in plan.moved.items():
-        if moved == seen.get(port_id):
+        if moved == old.moved.get(port_id):
             continue
         port, row = moved.port, tx.get(PortRow, port_id)
         if row and row.project_id != project_id:

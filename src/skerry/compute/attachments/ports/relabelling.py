@@ -15,7 +15,7 @@ from skerry.mapper import Transaction, replace
 from skerry.models.plans import ChangedItem, Plan, Use
 from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import Fault, Server, site_number_of
-from skerry.networks import edits, shares
+from skerry.networks import edits, moves, shares
 from skerry.networks.blocks.holding import covers
 
 HOLDERS_AT_ONCE = 50
@@ -49,7 +49,8 @@ def relabel(site_number: int, tx: Transaction, changed: ChangedItem, plan: Plan)
 
 def _can_be_found(site_number: int, plan: Plan, port_id: str) -> bool:
     """A moved port leaves the plan only once it has been deleted."""
-    return port_id in plan.moved or site_number_of(port_id) == site_number
+    is_own = site_number_of(port_id) == site_number
+    return port_id in plan.moved or (is_own and moves.packed(port_id) not in plan.deleted)
 
 
 def _rename(tx: Transaction, holder: PortRow | Server | None, key: str, plan: Plan) -> None:
