@@ -1,10 +1,42 @@
 # A region that forgets everything about a moved port can lose or revive it
 
-**Open.** Two tests in `tests/networks/test_moving_ports.py` are expected to fail.
+**Fixed.** A region that has lost its deposits takes the moves of the latest copy of the plan that anybody has, whatever the directory
+knows. It places each port and its address once, before it serves the project. The rule is in `networks/lost_moves.py`.
 
-Both need three things together: the region is restored from a backup, all its deposits are lost, and no copy of the directory had the change.
+## The problem
 
-- The port had moved since the backup, and is frozen for a second move that the region has not heard of. It ends at no site. The likely cause is that `networks/recovery.py` leaves a frozen port out of those that have arrived.
-- The move is in the backup, and the port was deleted afterwards. It comes back.
+Two faults needed the region restored from a backup, all its deposits lost, and a change that no copy of the directory had.
 
-No address was given twice in either case. No fix has been tried.
+- A port that had moved, and was frozen for a second move, ended at no site. A site's word counted only for ports that were not frozen.
+- A port whose move was in the backup, and which was deleted afterwards, came back. A site could add a move, but could take none away.
+
+Both came from believing only those plans whose digest the directory had. That guards rules against a stolen site, but sites act on a
+move before the directory has it. They do so only by storing a copy of the plan, so the latest copy has every move that took effect.
+
+Three more histories then failed on the old code: a move that only the old site had heard of, a second move that only the directory
+had heard of, and a port in use whose two sites went back with the region.
+
+## Options
+
+Only the chosen ones were built. The others were weighed on paper.
+
+| Option | Why not, or why |
+|---|---|
+| Count frozen ports as arrived | It mends only the first fault. |
+| Each site speaks for its own ports alone | A port is lost if its old site has dropped it and its new site has yet to hear. |
+| The latest copy wins | Chosen. It replaces separate rules in the merge, in both salvages of an outdated plan, and in every statement. A stolen site can show a false copy, but in this recovery it could already remove a port by claiming its address. |
+
+The directory still serves one purpose. A site drops its copy an hour or two after its last port has gone, so an older copy may be the
+latest that is left. The directory then shows that the site has no moved port. That alone would lose a port whose second move only the
+directory heard of, so it also records the version of the last move.
+
+## A backup of the first site
+
+Such a backup brought a deleted port back if the port's address had returned to that site. The plan now keeps the ids of its last 4,000
+deleted moved ports, which adds up to 72 kB to each copy. A table at the region would have no such bound, but would need its own messages and
+recovery. Dating every grant of an address would need no ids, but a wrong date would delete a live port.
+
+## What cannot be known
+
+A cut site deletes a moved port, and is restored before the heal. Every disk is then as if the delete had never been sent, so the port
+stays. Refusing the delete would stop a cut site from serving. `tests/networks/test_forgotten_moves.py` checks that default.

@@ -69,6 +69,8 @@ The simulator found a port that was deleted under its server. Sites hear of a mo
 A region that then lost its deposits believed only plans that the directory knew, and the new site took the missing entry for a deletion. The region now takes each
 site's word for the ports that have moved to it, unless that site has gone back too. Merely keeping the port there would not do, as nobody could find it by its id.
 
+That rule, and the two above for a region that lost its deposits, have since been [replaced by one](../bugs/forgotten-moves.md).
+
 ## Floating addresses
 
 kubespray makes its floating addresses with no site too, and the tool has seen each address before any zone is named. An address belongs to one site's own network, so it cannot move. Carrying its packets
