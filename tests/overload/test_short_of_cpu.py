@@ -36,7 +36,7 @@ def load(fleet, seconds):
 
 def test_a_crowded_node_refuses_nothing_while_it_knows_of_no_slow_one(fleet):
     launches, reads = load(fleet, 20)
-    assert fleet.leader(HERE).runtime.strain.crowding > strain.VERY_CROWDED
+    assert fleet.leader(HERE).runtime.strain.crowding > 3 * strain.CROWDED
     assert not refused(launches + reads)
 
 
@@ -76,12 +76,55 @@ def test_it_makes_room_for_a_slow_one_by_refusing_dear_work_first(fleet):
 
 def test_a_status_call_that_takes_the_long_way_is_not_refused_as_dear_work(fleet, monkeypatch):
     node = fleet.followers(HERE)[0]
-    monkeypatch.setattr(strain.Strain, "_note_crowding", lambda *_: None)
-    node.runtime.strain.refused_share = 1.0
+    monkeypatch.setattr(strain.Strain, "_make_room", lambda *_: None)
+    node.runtime.strain.refused_share = node.runtime.strain.refused_lists_share = 1.0
     fleet.world.run_for(2 * TRUST_S)
     for path in fleet.paths.values():
         fleet.web.at(node).get(path).expect(200)
     fleet.web.at(node).launch(1, HERE).expect(429)
+
+
+def test_it_gives_up_lists_before_launches(fleet):
+    load(fleet, 10)
+    runtime = fleet.leader(HERE).runtime
+    runtime.strain.note_slow_process(runtime.clock.monotonic(), for_s=6)
+    fleet.core.runnable -= OTHER_PROGRAMS - 5
+    lists = steadily(fleet.world, 2, 20, lambda _: fleet.web.begin("GET", f"{COMPUTE}/servers"))
+    launches, _ = load(fleet, 20)
+    assert share(lists, 429) > share(launches, 429) + 0.3
+
+
+def saturate(fleet):
+    fleet.core.runnable += 3 * OTHER_PROGRAMS
+    return fleet.leader(HERE).runtime.strain
+
+
+def test_a_node_with_no_idle_moment_makes_room_before_it_counts_as_slow(fleet):
+    load(fleet, 5)
+    leaders = saturate(fleet)
+    steadily(fleet.world, 20, 10, lambda _: fleet.web.begin("GET", fleet.paths[HERE]))
+    fleet.world.run_until(lambda: leaders.refused_share)
+    assert not leaders.shed_share
+
+
+def test_a_node_rests_only_while_it_makes_room_on_a_crowded_core(fleet):
+    load(fleet, 10)
+    assert not any(node.runtime.strain.wants_rests.is_set() for node in fleet.everybody)
+    runtime = fleet.leader(HERE).runtime
+    runtime.strain.note_slow_process(runtime.clock.monotonic())
+    load(fleet, 3)
+    assert runtime.strain.rest_s == strain.LONGEST_REST_S
+    fleet.core.runnable -= OTHER_PROGRAMS
+    load(fleet, 6)
+    assert not any(node.runtime.strain.wants_rests.is_set() for node in fleet.everybody)
+
+
+@pytest.mark.xfail(strict=True, reason="A starved node refuses a call only when it next runs.")
+def test_a_node_with_no_idle_moment_refuses_within_100_ms(fleet):
+    saturate(fleet)
+    reads = steadily(fleet.world, 20, 10, lambda _: fleet.web.begin("GET", fleet.paths[HERE]))
+    fleet.world.run_for(10)
+    assert took_s(refused(reads), 99) < 0.1
 
 
 def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one(fleet):

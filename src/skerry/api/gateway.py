@@ -123,6 +123,8 @@ class Gateway:
                 raise too_large(request.path)
             route, request.params = self.routes.match(request.method, request.path)
             visit.route, share = route, self._strain.refused_share
+            if request.method in _READS:
+                share = self._strain.refused_lists_share
             if share and _is_dear(request, route) and self._chance() < share:
                 return self._shed(visit, share)
             visit.turn = self._admit(request, route, began_at)

@@ -25,6 +25,8 @@ from skerry.store.witnesses.panel import in_force
 MAX_UNACKNOWLEDGED_BYTES = 8 << 20
 MAX_LAZY_ENTRIES = 256
 BEATS_BETWEEN_ACKS = 3
+# A follower has less work than its leader, so on cores that are as short it is often on time.
+PROMPT_FOR_S = 10.0
 
 
 @dataclass(slots=True)
@@ -41,7 +43,9 @@ class Follower:
     silent_beats: int = 0
     is_eager: bool = True
     is_healthy: bool = False
+    # Whether it has lately said that it was short of CPU, and when it last did.
     is_late: bool = False
+    late_at: float = -math.inf
     is_due: bool = True
     is_catching_up: bool = False
     asked_index: int = 0
@@ -158,7 +162,10 @@ class Leadership:
     def hear_ack(self, follower: Follower, ack: Ack, now: float, is_carried: bool) -> None:
         """A leader must hear its quorum directly, or some voters would be two detours away."""
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
-        follower.is_late, follower.is_old = ack.is_late, not ack.heeds_witnesses
+        follower.is_old = not ack.heeds_witnesses
+        if ack.is_late:
+            follower.late_at = now
+        follower.is_late = now - follower.late_at < PROMPT_FOR_S
         if not (ack.recovering or is_carried):
             self._hear(follower)
         if not ack.accepted:

@@ -62,6 +62,8 @@ READ_RETRY_S = 0.2
 LONGEST_WITNESS_WAIT_S = 10.0
 # If the work itself is too much, each successor is starved in turn, and moving only adds to it.
 STARVED_HAND_OVER_EVERY_S = 30.0
+# No lack of CPU explains a sync that takes this long.
+STUCK_DISK_S = 8.0
 # Its successor may have a reason of its own to hand back.
 LOST_LINK_HAND_OVER_EVERY_S = 30.0
 
@@ -501,9 +503,12 @@ class Raft:
             self.read_indexes.append((ticket, (self.state.term, index)))
 
     def _escape_bad_disk(self, leadership: Leadership, now: float) -> None:
+        is_stuck = self.stable.stalled_s(now) > STUCK_DISK_S
         for follower in leadership.successors():
+            # A starved process hears late of its syncs, and so would a starved successor.
+            is_the_disk = is_stuck or not (self.is_late and follower.is_late)
             # When every disk is slow, as on one busy machine, moving would not help.
-            if self.disk_is_failing() or follower.match > self.log.durable:
+            if self.disk_is_failing() or (is_the_disk and follower.match > self.log.durable):
                 cause = "failing_disk" if self.disk_is_failing() else "slow_disk"
                 return leadership.hand_over(follower, cause, now)
 
