@@ -1,12 +1,17 @@
 """An index node that is late makes no more work, for itself or for its peers."""
 
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from simulation.world.cores import Meter
+from skerry.listing import rows
+from skerry.listing.copies.index import Index
+from skerry.listing.copies.site_copy import Update
 from skerry.listing.indexing.region import RegionListing
 from skerry.listing.polling import notices
+from skerry.listing.polling.polls import Debt, Poll
 from tests.listing.test_changes import Poller, restart
 
 OLD_NOTICES = 1000
@@ -94,3 +99,28 @@ def test_a_change_of_collector_makes_no_poll_list_its_sites_again(make_fleet):
         node.pause()
     poller.poll(after_s=10).expect(200)
     assert poller.seen == {}
+
+
+def test_a_site_that_is_back_makes_no_poll_read_the_other_sites_rows(make_server):
+    now, read = 0.0, set()
+    index = Index(SimpleNamespace(monotonic=lambda: now))
+    for site in range(1, 21):
+        held = tuple(rows.pack(make_server(site)) for _ in range(100))
+        index.apply(Update(site, 10**6, rows.digest_of(held), now, held, is_whole=True))
+    blocks = list(index.shelves[b"p"].blocks_from(None, False))
+
+    class Counted(dict):
+        def __getitem__(self, position):
+            read.add(position)
+            return super().__getitem__(position)
+
+    def poll(left_out):
+        read.clear()
+        news = Poll(index, now, Debt(now - 5, left_out), ()).news(int(now - 5) * 1000)
+        return sum(len(news.among(block)) for block in blocks)
+
+    for block in blocks:
+        block.rows = Counted(block.rows)
+    while (now := now + 30) < 300:
+        assert poll({}) == 0
+    assert (poll({3: 0}), len(read)) == (100, 100)

@@ -6,7 +6,7 @@ slices of long work: rows that change meanwhile are seen as they were.
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Awaitable, Callable, Generator, Iterator
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
@@ -19,16 +19,20 @@ from skerry.listing.query import MAX_PAGE_ROWS, ListQuery
 from skerry.listing.rows import ID_BYTES, SITE, Row, site_bytes
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Overloaded
+from skerry.runtime.long_work import SLICE_ITEMS
 
 MAX_FOUND_ROWS = 2 * MAX_PAGE_ROWS
 MAX_PAGE_BYTES = 4 << 20
 MAX_SEARCH_S = 4.0
+# Of a search that takes turns with pages: about as long as a few of those.
+TURN_S = 0.005
 # They take turns, but each is told of every change in its project.
 MAX_LONG_SEARCHES_PER_PROJECT = 16
 # No id has room for this number.
 NO_SITE = 0x4000
 
 T = TypeVar("T")
+Turn = Callable[[], Awaitable[None]]
 _NO_ROWS = Shelf()
 
 
@@ -53,7 +57,11 @@ class Searcher:
         self._running: Counter[str] = Counter()
 
     async def find(
-        self, sought: Sought, news: News | None = None, on_start: Callable[[], object] = tuple
+        self,
+        sought: Sought,
+        news: News | None = None,
+        on_start: Callable[[], object] = tuple,
+        next_turn: Turn | None = None,
     ) -> Found:
         """`on_start` is called at the moment whose rows the page will have."""
         query, count = sought.query, max(1, min(sought.most, MAX_FOUND_ROWS))
@@ -63,13 +71,16 @@ class Searcher:
             found = _unfiltered(self._living.shelves.get(query.project, _NO_ROWS), sought, count)
         else:
             steps = self._steps(sought._replace(most=count), news, on_start)
-            found = await self.in_slices(query.project_id or "", steps)
+            found = await self.in_slices(query.project_id or "", steps, next_turn)
         is_all, size = len(found) < count, sum(map(len, found))
         while size > MAX_PAGE_BYTES and len(found) > 1:
             is_all, size = False, size - len(found.pop())
         return Found(found, is_all)
 
-    async def in_slices(self, owner: str, steps: Generator[None, None, T]) -> T:
+    async def in_slices(
+        self, owner: str, steps: Generator[None, None, T], next_turn: Turn | None = None
+    ) -> T:
+        """With no `next_turn` it is long work, which gets a tenth of a busy process or less."""
         running = self._running
         result: list[T] = []
 
@@ -81,7 +92,10 @@ class Searcher:
         running[owner] += 1
         try:
             async with asyncio.timeout(MAX_SEARCH_S):
-                await self._runtime.long_work.collect(owner, until_done())
+                if next_turn:
+                    await self._in_turns(until_done(), next_turn)
+                else:
+                    await self._runtime.long_work.collect(owner, until_done())
         except TimeoutError:
             raise Overloaded(
                 f"The search took over {MAX_SEARCH_S:.0f} s. Try again, or name a project or site."
@@ -92,6 +106,15 @@ class Searcher:
             if not running[owner]:
                 del running[owner]
         return result[0]
+
+    async def _in_turns(self, steps: Iterator[None], next_turn: Turn) -> None:
+        now = self._runtime.clock.monotonic
+        ends_at = now() + TURN_S
+        for count, _ in enumerate(steps, start=1):
+            if not count % SLICE_ITEMS or now() > ends_at:
+                await asyncio.sleep(0)
+                await next_turn()
+                ends_at = now() + TURN_S
 
     def _steps(
         self, sought: Sought, news: News | None, on_start: Callable[[], object]

@@ -7,10 +7,10 @@ of bytes are not tracked by the garbage collector, as the lists of a sorted cont
 
 import math
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, TypeVar
 
-from skerry.listing.rows import LABEL_MARK, PROJECT_AT, Row, unpack
+from skerry.listing.rows import LABEL_MARK, PROJECT_AT, SITE, Row, unpack
 from skerry.models.servers import Server
 
 MAX_BLOCK_ROWS = 256
@@ -60,6 +60,15 @@ class Block:
             known[read] = found
         return known[read]  # type: ignore[no-any-return]
 
+    def positions_of(self, sites: Iterable[bytes]) -> Iterator[bytes]:
+        """Of those sites' rows, and rarely of another."""
+        held, positions = self.summary(_sites_in_order), None
+        for site in sites:
+            at = -1
+            while (at := held.find(site, at + 1)) >= 0:
+                positions = positions or list(self.rows)
+                yield positions[at // len(site)]
+
     def rows_past(self, after: bytes | None, descending: bool) -> Iterator[Row]:
         positions = self.sorted_positions()
         if after is not None and descending:
@@ -67,6 +76,10 @@ class Block:
         elif after is not None:
             positions = positions[bisect_right(positions, after) :]
         return map(self.rows.__getitem__, reversed(positions) if descending else positions)
+
+
+def _sites_in_order(held: list[Row]) -> bytes:
+    return b"".join([row[SITE] for row in held])
 
 
 class Shelf:

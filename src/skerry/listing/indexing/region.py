@@ -218,12 +218,16 @@ class RegionListing:
     ) -> tuple[Answer, _Standing]:
         query, standings = request.query, list[_Standing]()
         await self._readers.turn(query.project_id, is_later_page=request.after is not None)
+        filters = check_query(query)
+        # Such polls are a part of the ordinary load, so they must not starve behind the pages.
+        is_plain_poll = news and filters.is_empty and query.project_id and query.is_by_id
         found = await self._searcher.find(
-            Sought(query, check_query(query), request.after, request.count, request.without_site),
+            Sought(query, filters, request.after, request.count, request.without_site),
             news,
             lambda: standings.append(
                 self._standing(peer, query.project or None, request.about_sites)
             ),
+            partial(self._readers.turn, query.project_id, True) if is_plain_poll else None,
         )
         (standing,) = standings
         self._require_part(request.part, query.project_id)
@@ -269,9 +273,13 @@ class RegionListing:
         return found._replace(rows=left)
 
     def _fill(self, answer: Answer, found: list[rows.Row], request: PageRequest) -> None:
+        # Endpoints have many more cores between them. One that keeps answers is busy itself.
+        has_time = request.held_digest is not None or not self._readers.is_overloaded
+
         def pack(some: list[rows.Row]) -> bytes:
             answer.is_rendered = (
-                request.style in self._renderings.styles
+                has_time
+                and request.style in self._renderings.styles
                 and sum(map(len, some)) <= MAX_BYTES_TO_RENDER
             )
             if not answer.is_rendered:

@@ -49,11 +49,15 @@ class News(dict[bytes, bytes]):
         stamp_ms: int,
         floors_of: Callable[[int], tuple[int, int]],
         rank: tuple[float, float] | None,
+        owed: tuple[bytes, ...] = (),
         is_of_deleted: bool = False,
     ) -> None:
-        """A poll of a higher `rank` has no lower floors, for the living and for the deleted."""
+        """A poll of a higher `rank` has no lower floors, for the living and for the deleted.
+
+        That leaves out the `owed` sites, where it makes up for a notice.
+        """
         self._stamp_ms, self._floors_of, self._rank = stamp_ms, floors_of, rank
-        self._side = int(is_of_deleted)
+        self._owed, self._side = owed, int(is_of_deleted)
 
     def __bool__(self) -> bool:
         return True
@@ -65,28 +69,37 @@ class News(dict[bytes, bytes]):
 
     @cached_property
     def of_deleted(self) -> "News":
-        return News(self._stamp_ms, self._floors_of, self._rank, is_of_deleted=True)
+        return News(self._stamp_ms, self._floors_of, self._rank, self._owed, is_of_deleted=True)
 
     def has(self, row: rows.Row) -> bool:
         is_late = row[rows.REVISION] > self[row[rows.SITE]]
         return is_late or rows.stamps_of([row])[0] >= self._stamp_ms
 
     def among(self, block: Block) -> set[rows.Row]:
-        """It reads only the rows that an earlier poll listed, and those written since."""
+        """It reads only the rows that an earlier poll listed, the newer ones and the owed."""
         rank, (calm_rank, calm_ms) = self._rank and self._rank[self._side], block.calm_since
         held, stirred = block.rows, block.stirred
         if stirred is None or rank is None or rank < calm_rank or self._stamp_ms < calm_ms:
             stirred = None
-        elif not stirred:
+        elif self._owed:
+            stirred = stirred.union(block.positions_of(self._owed))
+        if stirred is not None and not stirred:
             return set()
         positions = held.keys() if stirred is None else stirred
         found = {p for p in positions if (row := held[p])[rows.REVISION] > self[row[rows.SITE]]}
-        if others := list(positions - found):
+        may_be_stamped = stirred is not None or block.summary(_last_stamp) >= self._stamp_ms
+        if may_be_stamped and (others := list(positions - found)):
             stamps = rows.stamps_of(list(map(held.__getitem__, others)))
             found.update(compress(others, map(self._stamp_ms.__le__, stamps)))
-        if rank is not None and (stirred is None or self._stamp_ms > calm_ms + SETTLE_MS):
+        # Unless that spares some row, older polls may as well go on using what is there.
+        is_due = self._stamp_ms > calm_ms + SETTLE_MS and not found.issuperset(block.stirred or ())
+        if rank is not None and (stirred is None or is_due):
             block.calm_since, block.stirred = (rank, self._stamp_ms), found
         return set(map(held.__getitem__, found))
+
+
+def _last_stamp(held: list[rows.Row]) -> int:
+    return max(rows.stamps_of(held), default=0)
 
 
 def _last_loss(copy: SiteCopy, project: bytes) -> int:
@@ -127,16 +140,11 @@ class Poll:
 
     def news(self, stamp_ms: int) -> News:
         since, left_out = self.debt
-        is_calm = (
-            left_out is not None
-            and self._index.stirred_at < since
-            and not self._is_future
-            and all(
-                self.floors(site).living == self._arrived(site)
-                for site in left_out.keys() & self._index.copies.keys()
-            )
-        )
-        return News(stamp_ms, self.floors, (since, since) if is_calm else None)
+        if left_out is None or since <= self._index.stirred_at or self._is_future:
+            return News(stamp_ms, self.floors, None)
+        held = left_out.keys() & self._index.copies.keys()
+        owed = [site for site in held if self.floors(site).living != self._arrived(site)]
+        return News(stamp_ms, self.floors, (since, since), tuple(map(rows.site_bytes, owed)))
 
     def losses(self, project: bytes, sites: dict[int, str]) -> Revisions:
         """The sites of which some deletion may be missing, each with the latest such."""
