@@ -67,6 +67,8 @@ class Books:
         self.base: list[Vm] = []
         self.recent: deque[Vm] = deque(maxlen=math.ceil(tenant.mean_vms / 20))
         self.unknown_launches = 0
+        # Resizes that failed reads hid from the load, each with the status that it must reach.
+        self.unseen_resizes: list[tuple[Vm, str]] = []
         self.sites_used: set[int] = set()
         self._limits = tenant.limits
         self.listed: set[str] = set()

@@ -171,7 +171,7 @@ class Calls:
         self._time(series, due, (now() - due) * 1000)
 
     async def see_active(self, books: Books, vm: Vm, due: float) -> None:
-        if await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):
+        if "ACTIVE" in await self._watch(books, vm, "ACTIVE", FIRST_POLL_S):
             self._time(SEEN_ACTIVE, due, (now() - vm.acked_at) * 1000)
 
     async def status(self, books: Books, vm: Vm, entry: int, due: float) -> str:
@@ -252,7 +252,7 @@ class Calls:
                 self._time("delete", due, (now() - due) * 1000)
                 if not follow:
                     books.note_deleted(vm)
-                elif await self._wait_for(books, vm, "GONE", 4 * FIRST_POLL_S):
+                elif "GONE" in await self._watch(books, vm, "GONE", 4 * FIRST_POLL_S):
                     books.note_gone(vm, now())
                 return
             if answer.status == 404:
@@ -274,31 +274,60 @@ class Calls:
         answer = await self._fleet.call(entry, "POST", path, books.token, order)
         self._time("resize", due, (now() - due) * 1000)
         was_refused = answer.status in (403, *_NOTHING_DONE)
-        if answer.status == 202 and await self._wait_for(books, vm, "VERIFY_RESIZE", FIRST_POLL_S):
+        if answer.status == 202 and await self._see_resized(books, vm, "VERIFY_RESIZE"):
             order_done = {"confirmResize": None}
             answer = await self._fleet.call(vm.site, "POST", path, books.token, order_done)
-            if answer.status == 204 and await self._wait_for(books, vm, "ACTIVE", FIRST_POLL_S):
+            if answer.status == 204 and await self._see_resized(books, vm, "ACTIVE"):
                 vm.cores = new
         if vm.cores == old and not was_refused:
-            if answer.status in (202, 204):
-                return self.figures.wrong(f"the resize of {vm.id} was accepted, but never ended")
-            return self._failed("resize", answer, due)
+            if answer.status not in (202, 204):
+                self._failed("resize", answer, due)
+            return
         books.free(vm.amount(0, old + new - vm.cores))
         self._check(books.charge(vm.amount(0, vm.cores - min(old, new))))
         vm.other_cores, vm.resized_at = None, now()
 
-    async def _wait_for(self, books: Books, vm: Vm, wanted: str, pause_s: float) -> bool:
-        started = now()
+    async def audit_resizes(self, books: Books) -> None:
+        """Once the load has ended, those that it lost sight of must have ended too."""
+        for vm, wanted in books.unseen_resizes:
+            path = f"{SERVERS}/{vm.id}"
+            answer = await self._fleet.insist(vm.site, "GET", path, books.token, None, [200, 404])
+            if answer.status == 404:
+                self._check(books.fault_in_status(vm, None, "", now()))
+                continue
+            shown = _decode_one(answer.body).server
+            if (shown.status, shown.flavor.vcpus) == (wanted, vm.other_cores):
+                self.figures.failed("resize seen to end only after the load", vm)
+            else:
+                self.figures.wrong(
+                    f"the resize of {vm.id} to {vm.other_cores} cores was accepted, but after the "
+                    f"load it is {shown.status} with {shown.flavor.vcpus}"
+                )
+
+    async def _see_resized(self, books: Books, vm: Vm, wanted: str) -> bool:
+        seen = await self._watch(books, vm, wanted, FIRST_POLL_S)
+        if wanted in seen:
+            return True
+        if seen & {"", "UNKNOWN"}:
+            books.unseen_resizes.append((vm, wanted))
+        else:
+            self.figures.wrong(f"the resize of {vm.id} was accepted, but stayed {sorted(seen)}")
+        return False
+
+    async def _watch(self, books: Books, vm: Vm, wanted: str, pause_s: float) -> set[str]:
+        """Every status that was read until it was the wanted one, or time ran out."""
+        started, seen = now(), set()
         while now() < started + FOLLOW_FOR_S:
             await asyncio.sleep(pause_s)
             entry = (
                 vm.site if wanted == "ACTIVE" else self._workload.entry_for(vm.site, self._random)
             )
-            if await self.status(books, vm, entry, now()) == wanted:
-                return True
+            seen.add(await self.status(books, vm, entry, now()))
+            if wanted in seen:
+                return seen
             pause_s = min(2.0, max(pause_s, (now() - started) / 2))
         self.figures.failed(f"never {wanted}", vm)
-        return False
+        return seen
 
     def _freshness(self, page: Answer, due: float) -> tuple[float, bool]:
         """Its age in seconds, and whether that holds for every site that the load uses."""

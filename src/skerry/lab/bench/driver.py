@@ -139,6 +139,7 @@ class Driver:
             if len(extra := listed - books.live.keys()) > books.unknown_launches:
                 self.calls.figures.wrong(f"{min(extra)} is listed, but was refused or deleted")
             books.listed = listed
+            await self.calls.audit_resizes(books)
             self.advance()
 
         await for_each(self._books.values(), compare, self._lanes // 4)

@@ -1,6 +1,7 @@
 """What a run measured. Figures from several processes add up."""
 
 import math
+import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Any
@@ -30,7 +31,8 @@ class Figures:
         self.durations[series][_bucket_of(duration_ms)] += count
 
     def wrong(self, what: str) -> None:
-        """An answer that breaks a promise."""
+        """An answer that breaks a promise. It is told at once, as the run may never report."""
+        print(f"Wrong answer: {what}", file=sys.stderr, flush=True)
         self.counts["wrong"] += 1
         if len(self.wrong_examples) < MAX_EXAMPLES:
             self.wrong_examples.append(what)
