@@ -4,10 +4,8 @@ from email.utils import parsedate_to_datetime
 
 import pytest
 
-from skerry.api.compute import host_statuses
 from skerry.listing import BOUND_MS
 from skerry.mapper import replace
-from skerry.mapper.ages import at_most_ms
 from skerry.net.topology import Member
 from tests.listing.test_changes import Poller, come_and_go
 from tests.listing.test_restarts import restart, restore_the_site
@@ -182,9 +180,7 @@ def test_a_node_that_has_yet_to_start_holds_up_no_poll_of_its_cut_site(fleet):
     Poller(fleet, fleet.tenant.at(f"{SITE}/node-1"), ZONE).poll(after_s=12).expect(200)
 
 
-def test_an_admins_listing_states_no_age_past_the_bound(fleet, monkeypatch):
-    # On a real clock, even the shortest wait takes some time.
-    monkeypatch.setattr(host_statuses, "at_most_ms", lambda seconds: at_most_ms(seconds + 1e-6))
+def test_an_admins_listing_states_no_age_past_the_bound(fleet):
     admin = fleet.admin.at(f"{SITE}/node-1")
     ages = []
     # No page has an age close to the bound if the node is fetching a new one just then.

@@ -19,6 +19,7 @@ from skerry.api.unread_refusals import made_plain
 from skerry.directory import Tokens
 from skerry.directory.tokens import InDoubt
 from skerry.mapper import Homes
+from skerry.mapper.ages import PastBound
 from skerry.monitoring.service import Monitoring
 from skerry.runtime.charges import Ticket, ticket
 from skerry.runtime.errands import TIMEOUT_S, Errand, errand
@@ -202,7 +203,10 @@ class Gateway:
             if (caller := request.authenticated) and self._tokens.is_local(caller):
                 response = await self._serve_local_admin(request, route)
             else:
-                response = await route.handler(request)
+                try:
+                    response = await route.handler(request)
+                except PastBound:
+                    response = await route.handler(request)
         except asyncio.CancelledError:
             if task in self._deadlines or task.uncancel():
                 raise

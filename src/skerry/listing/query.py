@@ -7,6 +7,7 @@ import msgspec
 from msgspec import field
 
 from skerry.mapper.ages import BOUND_MS as BOUND_MS
+from skerry.mapper.ages import Age
 from skerry.mapper.ages import Freshness as Freshness
 from skerry.mapper.selection import MAX_PAGE_ROWS as MAX_PAGE_ROWS
 from skerry.mapper.selection import Selection
@@ -89,10 +90,10 @@ AS_STORED = Showing()
 
 
 class Listed(msgspec.Struct, gc=False):
-    """A server as it was at most `age_ms` ago. The API shows an unavailable one as UNKNOWN."""
+    """A server as it was at most `age` ago. The API shows an unavailable one as UNKNOWN."""
 
     server: Server
-    age_ms: int
+    age: Age
     is_unavailable: bool
 
 

@@ -20,7 +20,20 @@ _ID = attrgetter("id")
 
 
 class PastBound(Unavailable):
-    """The page was in time when it was made. Another would name the sites that are now too old."""
+    """It was in time when it was read. Another read would name the sites that are now too old."""
+
+
+class Age:
+    """It was `ms` at the moment `dated_at` of this node's clock."""
+
+    __slots__ = ("dated_at", "ms")
+
+    def __init__(self, ms: int, dated_at: float) -> None:
+        self.ms, self.dated_at = ms, dated_at
+
+    def at(self, moment: float) -> int:
+        """What is exact stays so, as it is true of a time within its request."""
+        return self.ms and self.ms + at_most_ms(max(0.0, moment - self.dated_at))
 
 
 class Freshness(msgspec.Struct, frozen=True):
@@ -29,6 +42,14 @@ class Freshness(msgspec.Struct, frozen=True):
     age_ms: int = 0
     bound_ms: int = BOUND_MS
     unavailable_sites: tuple[str, ...] = ()
+    # The moment of this node's clock that this age, and those of its rows, count back from.
+    dated_at: float = 0.0
+
+    def at(self, moment: float) -> "Freshness":
+        age_ms = Age(self.age_ms, self.dated_at).at(moment)
+        if self.age_ms <= self.bound_ms < age_ms:
+            raise PastBound("This node was held up until the answer was past its bound. Try again.")
+        return Freshness(age_ms, self.bound_ms, self.unavailable_sites, moment)
 
 
 class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
@@ -48,8 +69,6 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
     end: str | None = None
     # From a row's id. Rows that it maps to one value are all available, or all unavailable.
     source_of: Callable[[str], str] = str
-    # The moment of this node's clock that the ages count back from, unless that is its return.
-    dated_at: float | None = None
 
     def has_unavailable_row(self) -> bool:
         if not self.freshness.unavailable_sites:
@@ -59,19 +78,20 @@ class AgedPage(msgspec.Struct, Generic[Item], frozen=True):
         return any(self.age_of(row_id)[1] for row_id in one_of_each.values())
 
 
-def held_up(page: AgedPage[Item], waited_ms: int) -> AgedPage[Item]:
-    """With a wait since it was made added to its ages. An exact row stays exact."""
-    freshness = page.freshness
-    if freshness.age_ms and freshness.age_ms + waited_ms > freshness.bound_ms:
-        raise PastBound("This node was held up until the page was past its bound. Try again.")
+def held_up(page: AgedPage[Item], until: float) -> AgedPage[Item]:
+    """With its ages as they are at that moment."""
+    waited_ms = at_most_ms(max(0.0, until - page.freshness.dated_at))
 
     def age_of(row_id: str) -> tuple[int, bool]:
         age_ms, is_unavailable = page.age_of(row_id)
         return age_ms and age_ms + waited_ms, is_unavailable
 
-    later = replace(freshness, age_ms=freshness.age_ms and freshness.age_ms + waited_ms)
-    dated_at = None if page.dated_at is None else page.dated_at + waited_ms / 1000
-    return replace(page, freshness=later, age_of=age_of, dated_at=dated_at)
+    return replace(page, freshness=page.freshness.at(until), age_of=age_of)
+
+
+def read_since(began_at: float, unavailable_sites: tuple[str, ...]) -> Freshness:
+    """Of exact reads at several sites, which together show no single moment."""
+    return Freshness(1, BOUND_MS, unavailable_sites, began_at)
 
 
 def at_most_ms(seconds: float) -> int:

@@ -11,7 +11,7 @@ from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from msgspec.structs import replace
 
-from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms
+from skerry.mapper.ages import BOUND_MS, Age, AgedPage, Freshness
 from skerry.mapper.plan import Plan
 from skerry.mapper.query import UnindexedQuery
 from skerry.mapper.schema import Record
@@ -44,8 +44,7 @@ class FleetReader:
         self.unavailable_sites: set[str] = set()
         # Whether any row at all may be at one of those.
         self.is_blind = False
-        # The age that each read had, and when. An exact read stays true of the time of the request.
-        self._ages: list[tuple[int, float]] = []
+        self._ages: list[Age] = []
 
     def query(self, kind: type[R]) -> "FleetQuery[R]":
         if kind is not self.source.everything.kind:
@@ -67,26 +66,22 @@ class FleetReader:
     @property
     def freshness(self) -> Freshness:
         now = self.now()
-        ages = (age_ms + at_most_ms(now - at) for age_ms, at in self._ages)
-        return Freshness(max(ages, default=0), BOUND_MS, tuple(sorted(self.unavailable_sites)))
+        age_ms = max((age.at(now) for age in self._ages), default=0)
+        return Freshness(age_ms, BOUND_MS, tuple(sorted(self.unavailable_sites)), now)
 
-    async def in_slices(self, steps: Iterable[T | None]) -> tuple[list[T], int]:
-        """Also the milliseconds by which rows have aged meanwhile."""
-        began_at = self.now()
-        found = await self._long_work.collect(self._owner, steps)
-        return found, at_most_ms(self.now() - began_at)
+    async def in_slices(self, steps: Iterable[T | None]) -> list[T]:
+        return await self._long_work.collect(self._owner, steps)
 
     async def read(self, selection: Selection) -> AgedPage[Any]:
         page = await self.source.read(selection)
         self.unavailable_sites.update(page.freshness.unavailable_sites)
         self.is_blind |= page.is_blind
-        self.note_age(page.freshness.age_ms)
+        self.note_age(Age(page.freshness.age_ms, page.freshness.dated_at))
         return page
 
-    def note_age(self, age_ms: int) -> None:
+    def note_age(self, age: Age) -> None:
         """Of rows that go into the answer."""
-        if age_ms:
-            self._ages.append((age_ms, self.now()))
+        self._ages.append(age)
 
 
 class FleetQuery(Generic[R]):
@@ -131,17 +126,16 @@ class FleetQuery(Generic[R]):
         if len(self._parts) == 1 and not self._tests:
             return await self._reader.read(replace(self._parts[0], limit=size, marker=after))
         found: list[R] = []
-        reader, sources = self._reader, dict[str, tuple[AgedPage[R], float]]()
+        reader, sources = self._reader, dict[str, AgedPage[R]]()
 
         async def read(part: Selection) -> AgedPage[R]:
             page = await reader.read(part)
-            sources.update(dict.fromkeys([row.id for row in page.rows], (page, reader.now())))
+            sources.update(dict.fromkeys([row.id for row in page.rows], page))
             return page
 
         def age_of(row_id: str) -> tuple[int, bool]:
-            page, read_at = sources[row_id]
-            age_ms, is_unavailable = page.age_of(row_id)
-            return age_ms and age_ms + at_most_ms(reader.now() - read_at), is_unavailable
+            age_ms, is_unavailable = (page := sources[row_id]).age_of(row_id)
+            return Age(age_ms, page.freshness.dated_at).at(freshness.dated_at), is_unavailable
 
         count = 0.0
         while count < MAX_PAGES_READ:
@@ -152,7 +146,7 @@ class FleetQuery(Generic[R]):
             rows = [row for page in pages for row in page.rows]
             count += max(1, *(len(page.rows) for page in pages)) / limit
             for test in self._tests:
-                rows, _ = await reader.in_slices(row if test(row) else None for row in rows)
+                rows = await reader.in_slices(row if test(row) else None for row in rows)
             rows, after = order.cut(rows, [order.position_at(p.cursor) for p in pages if p.cursor])
             found += rows
             if after is None or len(found) >= size:
@@ -161,9 +155,8 @@ class FleetQuery(Generic[R]):
             raise Invalid("Too many rows would have to be read to find a match. Narrow the search.")
         if len(found) > size:
             after = order.cursor_after(found[size - 1])
-        return AgedPage(
-            found[:size], reader.freshness, after, age_of, cursor_after=order.cursor_after
-        )
+        freshness = reader.freshness
+        return AgedPage(found[:size], freshness, after, age_of, cursor_after=order.cursor_after)
 
     async def each(self) -> AsyncIterator[R]:
         """It holds one page at a time."""

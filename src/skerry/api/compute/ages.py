@@ -1,15 +1,20 @@
 """Answers that are worked out from servers at many sites, and give their age as a listing does."""
 
+from collections.abc import Callable
+from operator import methodcaller
 from typing import Any
 
+import msgspec
+
 from skerry.api.compute.fields import switch
-from skerry.api.compute.server_view import age_headers
-from skerry.api.messages import Request, Response, json_response
+from skerry.api.messages import Request, Response
 from skerry.api.services import Services
 from skerry.listing import Showing
-from skerry.mapper.ages import Freshness
+from skerry.mapper.ages import Age, Freshness
 from skerry.mapper.fleet import FleetReader
 
+# A first guess at how long a small reply takes to render.
+RENDER_S = 0.0009
 AGE_PARAMETERS = ("freshness", "complete")
 
 
@@ -32,6 +37,62 @@ def fleet_for(services: Services, request: Request) -> FleetReader:
     return services.listing.fleet(request.caller, wants_every_site(request), showing)
 
 
-def aged_response(request: Request, body: dict[str, Any], freshness: Freshness) -> Response:
-    stated = {"freshness": freshness} if wants_ages(request) else {}
-    return json_response(body | stated, 200, age_headers(freshness))
+def dated_reply(
+    services: Services, render: Callable[[float], Response], allowed_s: float = RENDER_S
+) -> Response:
+    """Every reply that states an age is made here, so that the age holds once the reply is whole.
+
+    `render` states each age as it will be at the moment that it is given. If it ends later than
+    that, it runs again with more time (journal/bugs/ages-left-out-the-rendering.md).
+    """
+    now = services.homes.runtime.clock.monotonic
+    while True:
+        whole_by = (began_at := now()) + allowed_s
+        response = render(whole_by)
+        if now() <= whole_by:
+            return response
+        allowed_s = min(2 * (now() - began_at), 16 * allowed_s)
+
+
+def aged_response(
+    services: Services,
+    request: Request,
+    body: dict[str, Any],
+    freshness: Freshness,
+    more_headers: dict[str, Age] | None = None,
+) -> Response:
+    """The body may hold an Age anywhere."""
+
+    def render(moment: float) -> Response:
+        aged = freshness.at(moment)
+        headers = {name: str(age.at(moment)) for name, age in (more_headers or {}).items()}
+        whole = body | {"freshness": stated(aged)} if wants_ages(request) else body
+        return Response(200, json_at(moment, whole), age_headers(aged) | headers)
+
+    return dated_reply(services, render)
+
+
+def json_at(moment: float, body: object) -> bytes:
+    """With each Age in it as a number."""
+    return msgspec.json.encode(body, enc_hook=methodcaller("at", moment))
+
+
+def with_age(row: dict[str, Any], dated_at: float, name: str = "age_ms") -> dict[str, Any]:
+    """With the number under that name, if there is one, as an Age."""
+    return row | {name: row[name] and Age(row[name], dated_at)}
+
+
+def stated(freshness: Freshness) -> dict[str, object]:
+    return {
+        "age_ms": freshness.age_ms,
+        "bound_ms": freshness.bound_ms,
+        "unavailable_sites": freshness.unavailable_sites,
+    }
+
+
+def age_headers(freshness: Freshness) -> dict[str, str]:
+    return {
+        "Skerry-Age-Ms": str(freshness.age_ms),
+        "Skerry-Age-Bound-Ms": str(freshness.bound_ms),
+        "Skerry-Unavailable-Sites": str(len(freshness.unavailable_sites)),
+    }

@@ -10,7 +10,7 @@ from contextlib import suppress
 
 from skerry.api.compute.calls import Call
 from skerry.api.compute.server_view import Detail
-from skerry.mapper.ages import BOUND_MS, AgedPage, at_most_ms, held_up
+from skerry.mapper.ages import BOUND_MS, AgedPage
 from skerry.models.servers import Server
 from skerry.runtime.errors import SkerryError
 
@@ -34,23 +34,20 @@ async def add_to(call: Call, row: Detail, server: Server) -> None:
 async def beside(
     call: Call, reading: Awaitable[AgedPage[Server]], zone: str | None
 ) -> tuple[list[str], AgedPage[Server]]:
-    """Each row's, and the page with any more wait added to its ages."""
-    now = call.services.homes.runtime.clock.monotonic
+    """Each row's, and the page."""
     asking = asyncio.ensure_future(_at_site(call, zone) if zone else _at_every_site(call))
     try:
-        page, began_at = await reading, now()
+        page = await reading
         freshness = page.freshness
         wait_s = min(MAX_WAIT_S, (freshness.bound_ms - freshness.age_ms) / 1000 - MARGIN_S)
-        waited_ms = 0
         if wait_s > 0 and not asking.done():
             await asyncio.wait([asking], timeout=wait_s)
-            waited_ms = at_most_ms(now() - began_at)
         known = asking.result() if asking.done() else {}
     finally:
         asking.cancel()
     known = {site: known[site] for site in known.keys() - set(freshness.unavailable_sites)}
     statuses = [_status_of(server, known) for server in page.rows]
-    return statuses, held_up(page, waited_ms)
+    return statuses, page
 
 
 async def _at_site(call: Call, site: str) -> _Known:

@@ -12,7 +12,7 @@ from msgspec.structs import astuple, replace
 from skerry.api.compute.ages import aged_response, wants_every_site
 from skerry.api.messages import Request, Response
 from skerry.api.services import Services
-from skerry.mapper.ages import Freshness, some_of
+from skerry.mapper.ages import Age, Freshness, some_of
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED
 from skerry.models.size import Size
@@ -93,12 +93,13 @@ def last_known_limits(services: Services, project_id: str) -> Limits | None:
     return None if limit is None else Limits(limit, limit)
 
 
-def use_response(request: Request, body: dict[str, Any], found: KnownUse) -> Response:
-    reply = aged_response(request, body, found.freshness)
+def use_response(
+    services: Services, request: Request, body: dict[str, Any], found: KnownUse
+) -> Response:
     ages = [h.age_ms or 0 for h in found.usage.holdings if h.is_unavailable]
-    if oldest_ms := max([found.elsewhere_age_ms, *ages]):
-        reply.headers["Skerry-Last-Known-Age-Ms"] = str(oldest_ms)
-    return reply
+    oldest = Age(max([found.elsewhere_age_ms, *ages]), found.freshness.dated_at)
+    headers = {"Skerry-Last-Known-Age-Ms": oldest} if oldest.ms else {}
+    return aged_response(services, request, body, found.freshness, headers)
 
 
 def _filled_in(

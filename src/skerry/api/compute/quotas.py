@@ -94,7 +94,9 @@ async def show_usage(call: Call) -> Response:
         name: {"limit": limit, "in_use": used.get(name, 0), "reserved": 0}
         for name, limit in _quota_set(call, limits.in_force).items()
     }
-    reply = use_response(call.request, {"quota_set": rows | {"id": project_id}}, found)
+    reply = use_response(
+        call.services, call.request, {"quota_set": rows | {"id": project_id}}, found
+    )
     reply.headers |= _pending(limits)
     return reply
 
@@ -127,7 +129,9 @@ async def show_limits(call: Call) -> Response:
     } | {label: used.get(name, 0) for label, name in _USE_LABELS.items() if name in quota_set}
     if call.version < 39:
         absolute["maxImageMeta"] = MAX_PROPERTIES
-    reply = use_response(call.request, {"limits": {"rate": [], "absolute": absolute}}, found)
+    reply = use_response(
+        call.services, call.request, {"limits": {"rate": [], "absolute": absolute}}, found
+    )
     reply.headers |= _pending(found.usage.limits)
     return reply
 

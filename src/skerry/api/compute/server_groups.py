@@ -77,7 +77,7 @@ async def list_groups(call: Call) -> Response:
     rows, freshness = await fleet_for(call.services, call.request).answer(
         partial(_rows, call, groups)
     )
-    return aged_response(call.request, {"server_groups": rows} | links, freshness)
+    return aged_response(call.services, call.request, {"server_groups": rows} | links, freshness)
 
 
 async def create(call: Call) -> Response:
@@ -112,7 +112,7 @@ async def show(call: Call) -> Response:
     (row,), freshness = await fleet_for(call.services, request).answer(
         partial(_rows, call, [group])
     )
-    return aged_response(request, {"server_group": row}, freshness)
+    return aged_response(call.services, request, {"server_group": row}, freshness)
 
 
 async def delete(call: Call) -> Response:

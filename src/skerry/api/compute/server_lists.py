@@ -9,6 +9,7 @@ from msgspec import UNSET, UnsetType, field
 from msgspec.structs import replace
 
 from skerry.api.compute import host_statuses, server_rows
+from skerry.api.compute.ages import RENDER_S, age_headers, dated_reply, stated
 from skerry.api.compute.calls import Call, ComputeRoutes, check_fields
 from skerry.api.compute.fields import (
     Count,
@@ -20,13 +21,12 @@ from skerry.api.compute.fields import (
     switch,
     time_window_ms,
 )
-from skerry.api.compute.server_view import age_headers
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import model
 from skerry.api.network.selection import next_link, values_of
 from skerry.api.routing import Access
 from skerry.listing.query import Showing
-from skerry.mapper.ages import AgedPage, PastBound, at_most_ms, held_up
+from skerry.mapper.ages import AgedPage, held_up
 from skerry.mapper.conditions import MAX_PATTERN_CHARS, Pattern
 from skerry.mapper.fleet import FleetQuery
 from skerry.mapper.selection import MAX_PAGE_ROWS
@@ -120,13 +120,6 @@ async def list_detail(call: Call) -> Response:
 
 
 async def _list(call: Call, is_detailed: bool) -> Response:
-    try:
-        return await _list_once(call, is_detailed)
-    except PastBound:
-        return await _list_once(call, is_detailed)
-
-
-async def _list_once(call: Call, is_detailed: bool) -> Response:
     request, caller, asked = call.request, call.request.caller, _understand(call)
     style = server_rows.style_name(is_detailed, call.version, caller.is_admin)
     with_hosts = is_detailed and host_statuses.is_shown(call)
@@ -147,30 +140,24 @@ async def _list_once(call: Call, is_detailed: bool) -> Response:
     if asked.flaw and not (page.rows or page.cursor or asked.marker):
         raise Invalid(asked.flaw)
     members: dict[str, object] = {}
-    now = call.services.homes.runtime.clock.monotonic
-    dated_at = now() if page.dated_at is None else min(page.dated_at, now())
     rows, cursor = server_rows.rows_of(page, style, statuses)
     if rows and asked.has_limit:
         # With no link, openstacksdk goes on from the last id, which is refused if that has moved.
         cursor = cursor or page.end
     if cursor:
         members["servers_links"] = next_link(request, cursor)
-    # The ages must hold when the reply is whole. If it took longer than they allow, it is redone.
-    allowed_s = FINISH_A_ROW_S * len(rows)
-    while True:
-        added_ms = at_most_ms((began_at := now()) - dated_at + allowed_s)
-        aged = held_up(page, added_ms)
+
+    def render(moment: float) -> Response:
+        aged = held_up(page, moment)
         if asked.wants_ages:
-            members["freshness"] = aged.freshness
+            members["freshness"] = stated(aged.freshness)
         shown = server_rows.with_ages(rows, aged, asked.wants_ages)
-        body = server_rows.body_of(shown, members, request.base_url)
-        if at_most_ms(now() - dated_at) <= added_ms:
-            break
-        allowed_s = 2 * (now() - began_at)
-    headers = age_headers(aged.freshness)
-    if page.wall is not None:
-        headers["Date"] = formatdate(page.wall // 1, usegmt=True)
-    return Response(200, body, headers)
+        headers = age_headers(aged.freshness)
+        if page.wall is not None:
+            headers["Date"] = formatdate(page.wall // 1, usegmt=True)
+        return Response(200, server_rows.body_of(shown, members, request.base_url), headers)
+
+    return dated_reply(call.services, render, max(RENDER_S, FINISH_A_ROW_S * len(rows)))
 
 
 def _at_its_site(

@@ -16,7 +16,7 @@ from msgspec import UNSET, Raw, Struct, UnsetType, field
 
 from skerry.api.compute.calls import ROOT
 from skerry.api.compute.fields import show_exact_time, show_time
-from skerry.listing.query import TO_HASH, Freshness
+from skerry.listing.query import TO_HASH
 from skerry.models.servers import Server, ServerFlavor, hostname_of
 
 MAX_SHARED_PARTS = 512
@@ -245,14 +245,6 @@ def bare_addresses(server: Server) -> dict[str, tuple[Address, ...]]:
     return {
         name: tuple(Address(each.addr, type=UNSET) for each in found)
         for name, found in _addresses(server).items()
-    }
-
-
-def age_headers(freshness: Freshness) -> dict[str, str]:
-    return {
-        "Skerry-Age-Ms": str(freshness.age_ms),
-        "Skerry-Age-Bound-Ms": str(freshness.bound_ms),
-        "Skerry-Unavailable-Sites": str(len(freshness.unavailable_sites)),
     }
 
 

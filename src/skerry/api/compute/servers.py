@@ -7,12 +7,12 @@ from contextlib import suppress
 from msgspec import UNSET, UnsetType, field
 
 from skerry.api.compute import host_statuses
+from skerry.api.compute.ages import age_headers, dated_reply, stated, wants_ages
 from skerry.api.compute.calls import Call, ComputeRoutes, after
 from skerry.api.compute.fields import DiskConfig, Fields, Name, Text, ip_address, switch
 from skerry.api.compute.server_view import (
     Detail,
     ServerView,
-    age_headers,
     bare_addresses,
     shared_view,
 )
@@ -22,8 +22,7 @@ from skerry.api.routing import Access
 from skerry.compute.orders import Action, Edit
 from skerry.compute.servers.actions import visible_server
 from skerry.compute.service import SHOW_TIMEOUT_S
-from skerry.listing.query import Freshness
-from skerry.mapper.ages import at_most_ms
+from skerry.mapper.ages import BOUND_MS, Age, Freshness
 from skerry.mapper.schema import decode_record
 from skerry.models.filters import FIXED_GROUPS
 from skerry.models.plans import Group
@@ -132,7 +131,7 @@ async def _show_current(call: Call, server: Server) -> Response:
     row = view_for(call).single(server)
     await _add_for_admin(call, row, server)
     if call.request.query:
-        return _with_age(call, row, 0, Freshness())
+        return _with_age(call, row, Freshness())
     return json_response({"server": row}, 200, _CURRENT.copy())
 
 
@@ -164,27 +163,28 @@ async def _show_last_known(call: Call, why: Unavailable) -> Response:
     if known is None:
         raise why
     # After a heal, the index may reach the home again some seconds before this node does.
-    now = homes.runtime.clock.monotonic
-    found_at, age_ms = now(), known.age_ms
-    while not known.is_unavailable and age_ms < SHOW_TIMEOUT_S * 1000:
+    now, age = homes.runtime.clock.monotonic, Age(known.age.ms or 1, known.age.dated_at)
+    while not known.is_unavailable and age.at(now()) < SHOW_TIMEOUT_S * 1000:
         await asyncio.sleep(_ASK_AGAIN_AFTER_S)
         with suppress(Unavailable):
             server = await call.services.compute.show(request.caller, known.server.id)
             return await _show_current(call, server)
-        age_ms = known.age_ms + at_most_ms(now() - found_at)
     row = view_for(call).single(known.server)
     row.status = "UNKNOWN"
     if host_statuses.is_shown(call):
         row.host_status = "UNKNOWN"
-    freshness = Freshness(age_ms, unavailable_sites=(known.server.site,))
-    return _with_age(call, row, age_ms, freshness)
+    moment = now()
+    return _with_age(call, row, Freshness(age.at(moment), BOUND_MS, (known.server.site,), moment))
 
 
-def _with_age(call: Call, row: Detail, age_ms: int, freshness: Freshness) -> Response:
-    body: dict[str, Detail | Freshness] = {"server": row}
-    if switch(call.request.args.get("freshness"), "freshness"):
-        row.age_ms, body["freshness"] = age_ms, freshness
-    return json_response(body, 200, age_headers(freshness))
+def _with_age(call: Call, row: Detail, freshness: Freshness) -> Response:
+    def render(moment: float) -> Response:
+        aged, body = freshness.at(moment), dict[str, object](server=row)
+        if wants_ages(call.request):
+            row.age_ms, body["freshness"] = aged.age_ms, stated(aged)
+        return json_response(body, 200, age_headers(aged))
+
+    return dated_reply(call.services, render)
 
 
 async def update(call: Call) -> Response:

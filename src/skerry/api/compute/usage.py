@@ -18,7 +18,7 @@ from skerry.compute.site.admin_calls import known_site
 from skerry.compute.usage.at_site import MAX_SERVERS, Line, Question
 from skerry.compute.usage.report import Report, gather
 from skerry.compute.usage.sums import HOUR_MS
-from skerry.mapper.ages import Freshness, at_most_ms, some_of
+from skerry.mapper.ages import read_since, some_of
 from skerry.models.servers import site_number_of
 from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
@@ -97,10 +97,9 @@ async def _answer(call: Call, project_id: str | None) -> Response:
     body = {name: list(usages.values()) if project_id is None else usages.get(project_id, {})}
     if report.has_more and call.version >= 40:
         body[f"{name}_links"] = next_link(request, report.lines[-1].span.server_id)
-    age_ms = at_most_ms(clock.monotonic() - began_at)
     lacking = tuple(sorted({*report.silent, *(site for site, _, _ in report.gaps)}))
     gaps = {"usage_gaps": [_shown_gap(*gap) for gap in report.gaps]} if report.gaps else {}
-    return aged_response(request, body | gaps, Freshness(age_ms, unavailable_sites=lacking))
+    return aged_response(call.services, request, body | gaps, read_since(began_at, lacking))
 
 
 def _shown_gap(site: str, start_ms: int, end_ms: int) -> dict[str, str]:

@@ -6,6 +6,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import asdict, astuple
 
+from skerry.api.compute.ages import with_age
 from skerry.api.compute.fields import Count, Key
 from skerry.api.compute.quota_use import known_use, use_response
 from skerry.api.fleet.resources import ROOT
@@ -58,7 +59,9 @@ class QuotaRoutes:
             "limit": asdict(usage.limits.requested),
             "used": None if found.doubt else asdict(found.used),
             "holdings": [
-                spelt_out(h) for h in usage.holdings if h.held or h.reserve or h.age_ms != 0
+                with_age(spelt_out(h), found.freshness.dated_at)
+                for h in usage.holdings
+                if h.held or h.reserve or h.age_ms != 0
             ],
         }
         if found.fault:
@@ -70,7 +73,7 @@ class QuotaRoutes:
                 "unassigned": asdict(usage.unassigned),
                 "unaccounted": asdict(usage.unaccounted),
             }
-        return use_response(request, body, found)
+        return use_response(self._services, request, body, found)
 
     async def _list(self, request: Request) -> Response:
         return json_response({"reserves": list(map(_reserve, await self._of(request).all()))})

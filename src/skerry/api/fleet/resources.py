@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict
 
+from skerry.api.compute.ages import dated_reply, json_at, with_age
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
@@ -40,11 +41,15 @@ class FleetRoutes:
         routes.add("GET", f"{ROOT}/groups/{{name}}/audit", self._audit, Access.ADMIN)
 
     async def _overview(self, request: Request) -> Response:
+        # Each report was dated at some time after this.
+        began_at = self._homes.runtime.clock.monotonic()
         overview = await self._overviews.overview(request.caller)
         regions, sites = (
-            [_standing(s) for s in part] for part in (overview.regions, overview.sites)
+            [with_age(_standing(s), began_at, "report_age_ms") for s in part]
+            for part in (overview.regions, overview.sites)
         )
-        return json_response(asdict(overview) | {"regions": regions, "sites": sites})
+        body = asdict(overview) | {"regions": regions, "sites": sites}
+        return dated_reply(self._services, lambda moment: Response(200, json_at(moment, body)))
 
     async def _login(self, request: Request) -> Response:
         return json_response(await self._overviews.logins.of(request.caller))

@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import UNSET, Meta, UnsetType, field
 from msgspec.structs import asdict
 
+from skerry.api.compute.ages import aged_response, with_age
 from skerry.api.compute.fields import (
     Fields,
     Flag,
@@ -19,7 +20,6 @@ from skerry.api.compute.fields import (
     show_time,
 )
 from skerry.api.compute.launches import MAX_LIST_ITEMS
-from skerry.api.compute.server_view import age_headers
 from skerry.api.fleet.resources import ROOT
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import groups
@@ -115,8 +115,9 @@ class SetRoutes:
         found, freshness = await statuses(homes, fleet, caller.token, wish, only)
         paused = templates.obstacle(homes.local, wish)
         is_whole = not paused and all(each.is_whole and not each.reason for each in found)
-        body = _whole(request, wish) | {"paused": paused, "is_whole": is_whole, "status": found}
-        return json_response({"server_set": body}, 200, age_headers(freshness))
+        rows = [with_age(asdict(each), freshness.dated_at) for each in found]
+        body = _whole(request, wish) | {"paused": paused, "is_whole": is_whole, "status": rows}
+        return aged_response(self._services, request, {"server_set": body}, freshness)
 
     async def _update(self, request: Request) -> Response:
         fields = await self._fields(request, request.json(_Body).server_set)

@@ -3,12 +3,13 @@
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import asdict
 
+from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, Key, Milliseconds, query
-from skerry.api.compute.server_view import age_headers
-from skerry.api.messages import Request, Response, json_response
+from skerry.api.messages import Request, Response
 from skerry.api.services import Services
-from skerry.mapper.ages import BOUND_MS, Freshness
+from skerry.mapper.ages import Age, Freshness, read_since
 
 
 class _Query(Fields):
@@ -20,10 +21,15 @@ class _Query(Fields):
 
 async def list_sites(services: Services, request: Request) -> Response:
     asked = query(request, _Query)
-    origin = asked.near or services.homes.site
+    origin, began_at = asked.near or services.homes.site, services.homes.runtime.clock.monotonic()
     rows = await services.compute.sites_near(
         request.caller, origin, asked.within_ms, asked.limit, asked.flavor
     )
     silent = tuple(row.name for row in rows if asked.flavor and row.fits is None)
-    freshness = Freshness(max((row.age_ms or 0 for row in rows), default=0), BOUND_MS, silent)
-    return json_response({"sites": rows}, 200, age_headers(freshness))
+    is_any_heard = any(row.fits is not None for row in rows)
+    freshness = (
+        read_since(began_at, silent) if is_any_heard else Freshness(unavailable_sites=silent)
+    )
+    age = Age(freshness.age_ms, began_at)
+    sites = [asdict(row) | {"age_ms": None if row.fits is None else age} for row in rows]
+    return aged_response(services, request, {"sites": sites}, freshness)

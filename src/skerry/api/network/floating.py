@@ -52,14 +52,16 @@ async def list_all(walks: Walks, services: Services, request: Request) -> Respon
                 id=floating.id, project_id=listed.server.project_id, floating=floating
             )
             rows.append(_row(Bound(replace(row, port_id=port_id), port.address, listed.server.id)))
-        return aged_response(request, {f"{KIND}s": rows}, Freshness(listed.age_ms))
+        freshness = Freshness(listed.age.ms, dated_at=listed.age.dated_at)
+        return aged_response(services, request, {f"{KIND}s": rows}, freshness)
     select(request, [_row(_SAMPLE)])  # A filter is refused even if there is no row.
     canvass = Canvass(services, request)
     rows, marker = await sites.page_of(request, partial(_after, services, request, canvass))
     body: Row = {f"{KIND}s": [trim(request, row) for row in rows]}
     if marker:
         body[f"{KIND}s_links"] = next_link(request, marker)
-    return aged_response(request, body, Freshness(unavailable_sites=tuple(sorted(canvass.silent))))
+    freshness = Freshness(unavailable_sites=tuple(sorted(canvass.silent)))
+    return aged_response(services, request, body, freshness)
 
 
 async def _after(

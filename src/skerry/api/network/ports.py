@@ -34,7 +34,7 @@ from skerry.api.network.walks import Walks
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import PORTS, Found, Scan
 from skerry.listing.query import Listed
-from skerry.mapper.ages import Freshness, some_of
+from skerry.mapper.ages import Age, Freshness, some_of
 from skerry.mapper.fleet import FleetQuery, FleetReader
 from skerry.models.plans import Interface
 from skerry.models.ports import PortRow
@@ -44,6 +44,7 @@ from skerry.networks import edits
 from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
 AGE = "skerry:age_ms"
+_EXACT = Age(0, 0.0)
 _PLAIN_FIELDS = (
     *("id", "device_id", "project_id", "tenant_id", "network_id", "device_owner", "status"),
     *("mac_address", *model.SAME_FOR_FIRST_PORTS),
@@ -62,7 +63,7 @@ async def list_ports(walks: Walks, services: Services, request: Request) -> Resp
     body: Row = {"ports": [_shown(request, port) for port in ports]}
     if marker:
         body["ports_links"] = next_link(request, marker)
-    return aged_response(request, body, freshness)
+    return aged_response(services, request, body, freshness)
 
 
 async def show_port(walks: Walks, services: Services, request: Request) -> Response:
@@ -72,13 +73,14 @@ async def show_port(walks: Walks, services: Services, request: Request) -> Respo
     if not ports:
         _refuse_to_guess(freshness)
         raise edits.not_found("port", port_id)
-    freshness = replace(freshness, age_ms=ports[0].get(AGE, 0))
-    return aged_response(request, {"port": _shown(request, ports[0])}, freshness)
+    age = ports[0].get(AGE, _EXACT)
+    freshness = replace(freshness, age_ms=age.at(freshness.dated_at))
+    return aged_response(services, request, {"port": _shown(request, ports[0])}, freshness)
 
 
 def _shown(request: Request, port: Row) -> Row:
-    age_ms = port.pop(AGE, 0)
-    return trim(request, port) | {AGE: age_ms} if wants_ages(request) else trim(request, port)
+    age = port.pop(AGE, 0)
+    return trim(request, port) | {AGE: age} if wants_ages(request) else trim(request, port)
 
 
 def _refuse_to_guess(freshness: Freshness) -> None:
@@ -207,7 +209,10 @@ class _Search:
         page = await self._query(fleet).page(self._limit, after)
         is_dated = wants_ages(self._request) or page.freshness.unavailable_sites
         age_of = page.age_of if is_dated else lambda _: (page.freshness.age_ms, False)
-        found = [Listed(replace(server, ports=()), *age_of(server.id)) for server in page.rows]
+        found, dated_at = [], page.freshness.dated_at
+        for server in page.rows:
+            age_ms, is_unavailable = age_of(server.id)
+            found.append(Listed(replace(server, ports=()), Age(age_ms, dated_at), is_unavailable))
         return Run(await self._rows_of(fleet, found), page.cursor and model.port_id_of(page.cursor))
 
     async def _named(self, fleet: FleetReader) -> Run:
@@ -222,10 +227,10 @@ class _Search:
         def matching(listed: Listed) -> list[Row]:
             return list(filter(self._matches, model.ports_of(self._services.homes, listed.server)))
 
-        ports, late_ms = await fleet.in_slices(map(matching, found))
+        ports = await fleet.in_slices(map(matching, found))
         for listed, rows in zip(found, ports, strict=True):
             for row in rows:
-                row[AGE] = listed.age_ms and listed.age_ms + late_ms
+                row[AGE] = listed.age
                 if listed.is_unavailable:
                     row["status"] = "UNKNOWN"
         return [row for rows in ports for row in rows]
@@ -236,7 +241,7 @@ class _Search:
         if is_plain and (ahead := await self._walks.step(fleet, caller, server_id)):
             return ahead
         try:
-            return Listed(await services.compute.show(caller, server_id), 0, False)
+            return Listed(await services.compute.show(caller, server_id), _EXACT, False)
         except NotFound:
             return None
         except Unavailable:

@@ -55,7 +55,7 @@ async def show_details(services: Services, request: Request) -> Response:
     used["port"] = await _count_ports_by_id(canvass, asked, caller.token, project_id)
     rows = {k: {"limit": plan.limit(k), "used": used[k], "reserved": 0} for k in DEFAULT_LIMITS}
     freshness = Freshness(unavailable_sites=tuple(sorted(canvass.silent)))
-    return aged_response(request, {"quota": rows}, freshness)
+    return aged_response(services, request, {"quota": rows}, freshness)
 
 
 async def _count_ports_by_id(canvass: Canvass, sites: list[str], token: str, owner: str) -> int:

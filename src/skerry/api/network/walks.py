@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from skerry.api.services import Services
 from skerry.directory import Caller
 from skerry.listing.query import Listed
-from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms
+from skerry.mapper.ages import BOUND_MS, Age, AgedPage, Freshness, at_most_ms
 from skerry.mapper.fleet import FleetReader
 from skerry.models.ports import Port
 from skerry.models.servers import Server, site_number_of
@@ -59,7 +59,7 @@ class Walks:
         if is_past_page or walk.page.freshness.age_ms + self._elapsed_ms(walk) > OLDEST_MS:
             await self._read_ahead(walk, caller, before)
         if listed := self._last_of(walk):
-            fleet.note_age(listed.age_ms)
+            fleet.note_age(listed.age)
         return listed
 
     def port(self, caller: Caller, port_id: str) -> tuple[Port, Listed] | None:
@@ -84,10 +84,11 @@ class Walks:
         if server is None or server.site == self._services.homes.site:
             return None
         age_ms, is_unavailable = walk.page.age_of(server.id)
+        dated_at = self._now()
         age_ms += self._elapsed_ms(walk)
         if is_unavailable or age_ms > OLDEST_MS or forwarded.has_news(server, walk.read_at):
             return None
-        return Listed(server, age_ms, False)
+        return Listed(server, Age(age_ms, dated_at), False)
 
     def _elapsed_ms(self, walk: _Walk) -> int:
         return at_most_ms(self._now() - walk.read_at)

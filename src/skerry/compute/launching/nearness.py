@@ -6,7 +6,6 @@ from msgspec import Struct
 
 from skerry.compute.launching.canvass import Canvass, Question, Room
 from skerry.mapper import Homes
-from skerry.mapper.ages import at_most_ms
 from skerry.net.topology import Topology
 
 # So many of the nearest sites are asked directly. Their regions speak for the others.
@@ -17,9 +16,8 @@ class SiteRoom(Struct, frozen=True):
     name: str
     region: str
     round_trip_ms: float | None
-    # These two are None if the site did not answer, or was not asked.
+    # None if the site did not answer, or was not asked.
     fits: int | None
-    age_ms: int | None
 
 
 def sites_near(topology: Topology, origin: str, within_ms: float | None) -> list[str]:
@@ -43,8 +41,7 @@ async def room_near(
     question: Question | None,
 ) -> list[SiteRoom]:
     """This site is always asked directly, so that it shows its own room during a cut."""
-    topology, now, room = homes.topology, homes.runtime.clock.monotonic, Room()
-    began_at = now()
+    topology, room = homes.topology, Room()
     if question is not None:
         direct = names if len(names) <= NEAR_SITES else [n for n in names if n == homes.site]
         far = dict.fromkeys(topology.group(name).region for name in names if name not in direct)
@@ -52,14 +49,12 @@ async def room_near(
         asked += [regions.ask(region, question) for region in far]
         for answer in asked:
             room |= await asyncio.shield(answer)
-    age_ms = at_most_ms(now() - began_at)
     return [
         SiteRoom(
             name,
             topology.group(name).region,
             _known_round_trip_ms(topology, origin, name),
             room.get(name),
-            age_ms if name in room else None,
         )
         for name in names
     ]

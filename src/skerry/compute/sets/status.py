@@ -90,15 +90,17 @@ async def statuses(
     """By name, for the set's sites and any other that still has members, or for `only` that one."""
     topology, clock, names = homes.topology, homes.runtime.clock, (only,) if only else wish.sites
     found = {name: _unknown(name, wish.wanted_at(name)) for name in names}
+    listed_at, amiss = clock.monotonic(), []
     # With no index in reach, the sites themselves may still be.
     with suppress(Unavailable):
-        listed, freshness = await fleet.answer(partial(_listed, wish, only))
+        (listed, dated_at), freshness = await fleet.answer(partial(_listed, wish, only))
+        listed_at = freshness.dated_at
+        listed = {name: _aged(each, listed_at - dated_at) for name, each in listed.items()}
         found |= {name: SiteStatus(name, wish.per_site, age_ms=freshness.age_ms) for name in names}
         found |= listed
         for name in found.keys() & freshness.unavailable_sites:
             last_known = listed.get(name) or _unknown(name, wish.per_site)
             found[name] = replace(last_known, reason=_OUT_OF_REACH)
-    listed_at, amiss = clock.monotonic(), []
     for name, status in found.items():
         if (site := topology.find(name)) is None:
             found[name] = replace(_unknown(name, status.wanted), reason=_OUT_OF_REACH)
@@ -119,26 +121,29 @@ async def statuses(
             found[name] = replace(found[name], reason=reason)
 
     await asyncio.gather(*(ask(s.name) for s in topology.nearest(homes.site, amiss)[:MOST_ASKED]))
-    aged = [_aged(found[name], clock.monotonic() - listed_at) for name in sorted(found)]
+    now = clock.monotonic()
+    aged = [_aged(found[name], now - listed_at) for name in sorted(found)]
     recent = {s.site: s.age_ms for s in aged if s.age_ms is not None and s.age_ms <= BOUND_MS}
     stale = tuple(s.site for s in aged if s.site not in recent or s.reason == _OUT_OF_REACH)
-    return aged, Freshness(max(recent.values(), default=0), BOUND_MS, stale)
+    return aged, Freshness(max(recent.values(), default=0), BOUND_MS, stale, now)
 
 
-async def _listed(wish: ServerSet, only: str | None, fleet: FleetReader) -> dict[str, SiteStatus]:
-    """The sites that have members."""
+async def _listed(
+    wish: ServerSet, only: str | None, fleet: FleetReader
+) -> tuple[dict[str, SiteStatus], float]:
+    """The sites that have members, and the moment that their ages count back from."""
     template, after, found = wish.template.digest(), None, dict[str, SiteStatus]()
     query = fleet.query(Server).where(project_id=wish.project_id, group_id=wish.id, site=only)
     first_read_at = math.inf
     while True:
         page = await query.page(MAX_PAGE_ROWS, after)
-        first_read_at = min(first_read_at, fleet.now())
+        first_read_at = min(first_read_at, page.freshness.dated_at)
         for server in page.rows:
             status = found.get(server.site) or SiteStatus(server.site, wish.wanted_at(server.site))
             age_ms = max(status.age_ms or 0, page.age_of(server.id)[0])
             found[server.site] = replace(_counting(status, server, template), age_ms=age_ms)
         if (after := page.cursor) is None:
-            return {name: _aged(each, fleet.now() - first_read_at) for name, each in found.items()}
+            return found, first_read_at
 
 
 def _unknown(site: str, wanted: int) -> SiteStatus:

@@ -17,7 +17,7 @@ from skerry.listing.endpoint.forwarded import Note
 from skerry.listing.parts import is_in
 from skerry.listing.protocol import NO_AGES, Ages
 from skerry.listing.query import BOUND_MS, Freshness, ListQuery, Rendered
-from skerry.mapper.ages import AgedPage, at_most_ms
+from skerry.mapper.ages import Age, AgedPage, at_most_ms
 from skerry.models.servers import Server
 from skerry.net.topology import Topology
 
@@ -147,7 +147,7 @@ def merge(
     groups = filter(None, map(topology.site_by_number, _numbers(stale | unknown)))
     named = [site for site in groups if stale >> site.number & 1 or topology.may_have_served(site)]
     is_blind = not all(_is_known(site.number, winners, copies, now) for site in named)
-    freshness = Freshness(age_ms, BOUND_MS, tuple([site.name for site in named]))
+    freshness = Freshness(age_ms, BOUND_MS, tuple([site.name for site in named]), now)
     age_of = partial(_age_of, winners, notes, now)
     return AgedPage(
         servers,
@@ -157,22 +157,22 @@ def merge(
         is_blind,
         query.cursor_after,
         source_of=_site_digits,
-        dated_at=now,
     )
 
 
-def after_empty(empty: MixedPage, page: MixedPage, elapsed_s: float) -> MixedPage:
+def after_empty(empty: MixedPage, page: MixedPage) -> MixedPage:
     """A page that also answers for the empty one before it. Its age may be past the bound."""
     first, then = empty.freshness, page.freshness
-    age_ms = max(first.age_ms and first.age_ms + at_most_ms(elapsed_s), then.age_ms)
+    age_ms = max(Age(first.age_ms, first.dated_at).at(then.dated_at), then.age_ms)
     named = tuple(dict.fromkeys(first.unavailable_sites + then.unavailable_sites))
     is_blind = empty.is_blind or page.is_blind
-    freshness = Freshness(age_ms, BOUND_MS, named)
+    freshness = Freshness(age_ms, BOUND_MS, named, then.dated_at)
     return replace(page, freshness=freshness, is_blind=is_blind, wall=empty.wall)
 
 
-def of_parts(query: ListQuery, pages: Sequence[MixedPage], ages_s: Sequence[float]) -> MixedPage:
-    """From each part's page, which was made so long ago, the rows of that part's projects."""
+def of_parts(query: ListQuery, pages: Sequence[MixedPage], now: float) -> MixedPage:
+    """From each part's page, the rows of that part's projects."""
+    ages_s = [now - page.freshness.dated_at for page in pages]
     sources = {
         row.id: (row, part)
         for part, page in enumerate(pages)
@@ -193,7 +193,8 @@ def of_parts(query: ListQuery, pages: Sequence[MixedPage], ages_s: Sequence[floa
     age_ms = max(aged(page.freshness.age_ms, part) for part, page in enumerate(pages))
     named = dict.fromkeys(name for page in pages for name in page.freshness.unavailable_sites)
     wall = min((page.wall for page in pages if page.wall is not None), default=None)
-    freshness, is_blind = Freshness(age_ms, BOUND_MS, tuple(named)), any(p.is_blind for p in pages)
+    freshness = Freshness(age_ms, BOUND_MS, tuple(named), now)
+    is_blind = any(page.is_blind for page in pages)
     return AgedPage(servers, freshness, cursor, age_of, is_blind, query.cursor_after, wall)
 
 

@@ -35,7 +35,7 @@ from skerry.listing.rounds import ROUND_S
 from skerry.listing.streams.feed import Feed
 from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import Homes, Reader
-from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms, held_up, some_of
+from skerry.mapper.ages import BOUND_MS, AgedPage, Freshness, at_most_ms, some_of
 from skerry.mapper.fleet import FleetReader, Source
 from skerry.mapper.plan import Plan
 from skerry.models.servers import Server, site_number_of
@@ -123,11 +123,8 @@ class SiteListing:
                 page = self._of_restored_site(page, query, showing)
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
-                made_at = self._clock.monotonic()
                 if why := await self._why_refused(caller, page, query, filters, showing):
                     raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
-                if page.is_blind:  # Its other pages may have been searched meanwhile.
-                    page = held_up(page, at_most_ms(self._clock.monotonic() - made_at))
         return with_end(page, query)
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
@@ -236,7 +233,7 @@ class SiteListing:
             with suppress(FellSilent):
                 page = await self._page_with_rows(caller, query, start, filters, showing)
                 age_ms = page.freshness.age_ms
-                if age_ms <= BOUND_MS and self._clock.monotonic() - age_ms / 1000 >= lost_at:
+                if age_ms <= BOUND_MS and page.freshness.dated_at - age_ms / 1000 >= lost_at:
                     return page
             await asyncio.sleep(ROUND_S)
 
@@ -246,10 +243,10 @@ class SiteListing:
         """Stock clients stop at an empty page, and later changes can take every row off one."""
         page = await self._page(caller, query, start, filters, showing)
         while page.cursor and not page.rows:
-            began_at, start = self._clock.monotonic(), Start(query.position_at(page.cursor))
+            start = Start(query.position_at(page.cursor))
             onward = replace(query, marker=page.cursor)
             later = await self._page(caller, onward, start, filters, showing)
-            page = after_empty(page, later, self._clock.monotonic() - began_at)
+            page = after_empty(page, later)
         return page
 
     async def _page(
@@ -265,7 +262,7 @@ class SiteListing:
         if not sites:
             if since is not None:
                 sources.refuse_if_retired(query, since)
-            return AgedPage([], Freshness(), None)
+            return AgedPage([], Freshness(dated_at=self._clock.monotonic()), None)
         if query.project_id is None or query.is_search or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         # The row of a marker that has moved may come again, and must not be what fills the page.
@@ -287,9 +284,7 @@ class SiteListing:
         if len(wanted) == 1:
             return await self._from_part(wanted[0], with_own_rows)
         pages = await asyncio.gather(*(self._from_part(each, with_own_rows) for each in wanted))
-        now = self._clock.monotonic()
-        ages_s = [now - (page.dated_at or now) for page in pages]
-        return replace(of_parts(wanted[0].sought.query, pages, ages_s), dated_at=now)
+        return of_parts(wanted[0].sought.query, pages, self._clock.monotonic())
 
     async def _from_part(self, wanted: Wanted, with_own_rows: bool) -> MixedPage:
         sources, query = self._sources, wanted.sought.query

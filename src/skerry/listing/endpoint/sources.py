@@ -54,7 +54,7 @@ from skerry.listing.protocol import (
 )
 from skerry.listing.query import AS_STORED, BOUND_MS, Listed, ListQuery, Showing
 from skerry.mapper import Homes
-from skerry.mapper.ages import MAX_DRIFT
+from skerry.mapper.ages import MAX_DRIFT, Age
 from skerry.models.servers import Server, site_number_of
 from skerry.net.rpc import HEDGE_AFTER_S
 from skerry.net.topology import Group, IndexPart
@@ -184,7 +184,10 @@ class Sources:
         page = self.merge(Wanted(caller, sought, AS_STORED, self.every_site), copies, notes)
         found = (s for s in page.rows if s.id == server_id and isinstance(s, Server))
         held = (server for server in found if is_in(part, server.project_id))
-        return next((Listed(server, *page.age_of(server_id)) for server in held), None)
+        if (server := next(held, None)) is None:
+            return None
+        age_ms, is_unavailable = page.age_of(server_id)
+        return Listed(server, Age(age_ms, page.freshness.dated_at), is_unavailable)
 
     async def use(self, caller: Caller, project_id: str, sites: int) -> MixedPage:
         """An index's total for each site, or else the rows that were kept."""
