@@ -280,4 +280,4 @@ Sixteen more runs used `d0542e9`, on a machine with at most 1% of its CPU idle. 
 |---|---|
 | `hosts` (230376), `regions` (75252), `care` (865505) | One call, one call and about a hundred were refused or late with no fault to excuse them. |
 | `busy` (696902) | No worker prepared a write or was killed, so it did not check what it is for. |
-| `nodes` (408105) | Five usage reports were judged wrong for one server. Its flavors were right, and its bill ended while its delete was in flight. A read 86 ms after that end, still before the 204, showed it alive. We take this for too little slack in the checker, and changed neither. |
+| `nodes` (408105) | Five usage reports were judged wrong for one server. Its flavors were right, and its bill ended while its delete was in flight. A read 86 ms after that end, still before the 204, showed it alive. The checker was wrong. A bill ends when the delete's transaction runs, and reads show the delete only once it has committed. The checker now allows such a read only during the call that ended the bill. |

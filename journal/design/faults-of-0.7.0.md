@@ -73,6 +73,11 @@ The load counted **a wrong answer in two runs on two cores.** On seed 715313 it 
 In that run 369 waits for ACTIVE also ran out, as most status calls were refused. Whether the resize finished later was not checked.
 The other was with rests, on seed 508348, and its text was not kept. It may be of the same kind, but that is not known: two more runs of that seed, one with rests, had none.
 
+**The load's check was at fault in each case whose text we have.** Seed 508348 ran twice more at `b1fd8ea6`, from four cores to two, and one run counted such a resize.
+The check took refused reads as proof that the resize had not ended. It now counts a wrong answer at once only if every read was answered, and otherwise reads the server again after the load.
+Four runs with that check and twelve times the resizes (seeds 930011, 930127, 508348 and 930241) lost sight of 1, 1, 6 and 0 resizes. All eight had reached `VERIFY_RESIZE` with the right flavor,
+and no answer was wrong. How long they took is not known. The load now also prints each wrong answer as it counts it.
+
 ### The released code, alone
 
 `97e19b9` then ran as `764db1ef` had, beside one other lab, on seeds 617872, 611680 and 602605. The two did not run in turn.
