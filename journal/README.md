@@ -31,6 +31,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Replicas that forget](design/store-recovery.md)
 - [A vouch must not reuse a term](design/vouching.md)
 - [Hosts as witnesses](design/witnesses.md)
+- [Sites as a region's witnesses: built, and left out](design/witnesses-of-regions.md)
 - [A spare changes places with a dead replica](design/spares.md)
 - [A failed sync, and the process that comes after it](design/failed-syncs.md)
 - [Forgetting request ids without trusting a clock](design/store-request-ids.md). *Its 15 s rule for late calls is superseded by the next.*
