@@ -265,12 +265,12 @@ Most had four cores. All had the fixes for listings, and those from seed 205891 
 | An affinity group was at two sites. | Its only member at the first had failed to boot, as in the first check. | The checker was wrong. |
 | In a crowded run, 12 rows of one poll seemed older than it said. | The checker took the reply to have left within 0.3 s of its arrival. The rows were within their age of when the call was sent. | On crowded cores, the checker now assumes only that. |
 
-Two of 267 new seeds of the simulator failed after these fixes. Neither had a wrong answer, and we changed neither check, so both still fail.
+Two of 267 new seeds of the simulator failed after these fixes. Neither had a wrong answer.
 
 | Seed | Cause |
 |---|---|
-| `homes` 88212 | That world copies two entries a batch. One site was still catching up when the copies were compared, and had answered changes with 503 meanwhile. The seed passes if they are compared 20 s later. |
-| `fleet` 88100 | A rename was refused after 13.4 s, at a node that shared one core with the whole fleet and had a slowed worker. By its deadline, it lay unread for 5.4 s, and the check excuses such waits only in the first 2 s. |
+| `homes` 88212 | That world copies two entries a batch. One site was still catching up when the copies were compared, and had answered changes with 503 meanwhile. With batches that small, the audit now waits while each wait leaves fewer rows that differ. The seed fails at `0d1e2f69` without that change, and passes there with it. |
+| `fleet` 88100 | A rename was refused after 13.4 s, at a node that shared one core with the whole fleet and had a slowed worker. By its deadline, it lay unread for 5.4 s, and the check excuses such waits only in the first 2 s. The seed did not fail again on eight commits of that hour. Its core charges for each Python call, and the nearest replay first differed by 3 ms, at 50 s. We do not know why. The check is unchanged, so another seed can fail in this way. |
 
 ## The last runs
 

@@ -5,6 +5,7 @@ commands are interrupted and repeated, and regions' nodes crash or reboot in the
 """
 
 import logging
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
@@ -19,11 +20,13 @@ from simulation.fleet import Fleet, Layout, Reply
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.desk import Desk
 from simulation.fleet.fleet import PASSWORD
+from simulation.knobs import is_shrunk
 from simulation.scenarios.fleet import STRAGGLERS_S
 from simulation.scenarios.load import NOT_SERVED, Load
 from simulation.world import World
 from skerry.directory import log as directory_log
 from skerry.directory.unconfirmed import confirmed_state
+from skerry.mapper import Homes, Reader
 from skerry.models.directory import KeyPair, Project
 from skerry.models.moves import Handover
 from skerry.models.servers import Server
@@ -157,25 +160,28 @@ class _Racers:
                 if reply.status not in (202, *NOT_SERVED) or fleet.world.now > deadline:
                     raise Violation("progress: every project can use its quota", str(reply))
         fleet.world.run_for(STRAGGLERS_S)
-        nodes = [fleet.leader(name).program.homes for name in fleet.sites + regions]
+        # Batches of two can take a minute to copy a moved home, but every wait must gain rows.
+        most_left = math.inf if is_shrunk("directory.log.MAX_BATCH_ENTRIES") else 0
+        while 0 < (left := len(_odd_rows(*self._copies(regions)))) < most_left:
+            most_left = left
+            fleet.world.run_for(STRAGGLERS_S)
+        nodes, copies = self._copies(regions)
         self._check_servers([s for n in nodes[: len(fleet.sites)] for s in n.local.query(Server)])
-        copies = [confirmed_state(n) if n.group in fleet.sites else n.local for n in nodes]
-        # Nobody reads the end of a retired region's log, and so its last Handover.
         if len({(*map(n.topology.slots.home, range(n.topology.slots.count)),) for n in nodes}) > 1:
             raise Violation("every group knows each slot's home", "their tables differ")
-        for kind in (kind for kind in directory_log.KINDS.values() if kind is not Handover):
-            tables = [[replace(row, revision=0) for row in copy.query(kind)] for copy in copies]
-            for node, table in zip(nodes, tables, strict=True):
-                if odd := [
-                    row for row in table + tables[0] if (row in table) != (row in tables[0])
-                ]:
-                    raise Violation("the copies of the directory agree", f"{node.group}: {odd}")
+        if odd := _odd_rows(nodes, copies):
+            raise Violation("the copies of the directory agree", str(odd))
         names = [(project.name, project.id) for project in copies[0].query(Project)]
         if len(dict(names)) < len(names) or not self._named.items() <= {*names}:
             raise Violation("each confirmed name has its one project", f"{names} {self._named}")
         for key, exists in self._pairs.items():
             if bool(copies[0].row(KeyPair, *key)) != exists:
                 raise Violation("a confirmed change survives a move", str(key))
+
+    def _copies(self, regions: list[str]) -> tuple[list[Homes], list[Reader]]:
+        sites = self._fleet.sites
+        nodes = [self._fleet.leader(name).program.homes for name in sites + regions]
+        return nodes, [confirmed_state(n) if n.group in sites else n.local for n in nodes]
 
     def _check_servers(self, servers: list[Server]) -> None:
         counts = Counter(server.project_id for server in servers)
@@ -189,6 +195,17 @@ class _Racers:
             sites[server.group_id].add(server.site)
         if any(len(sites[group]) > 1 for group in self._groups):
             raise Violation("an affinity group stays at one site", str(sites))
+
+
+def _odd_rows(nodes: list[Homes], copies: list[Reader]) -> list[tuple[str, object]]:
+    """Those in which a group's copy of the directory differs from the first."""
+    odd: list[tuple[str, object]] = []
+    # Nobody reads the end of a retired region's log, and so its last Handover.
+    for kind in (kind for kind in directory_log.KINDS.values() if kind is not Handover):
+        first, *tables = ([replace(row, revision=0) for row in copy.query(kind)] for copy in copies)
+        for node, table in zip(nodes[1:], tables, strict=True):
+            odd += [(node.group, row) for row in table + first if (row in table) != (row in first)]
+    return odd
 
 
 class HomesScenario:
