@@ -1,5 +1,7 @@
 # A group that ran 0.6.0 lacked the tick and the quota class
 
+Its rules for a restore and for confirming the class are superseded by [one rule for every new kind](old-leader-passed-sets-over.md#a-regions-restore).
+
 **Decision.** Each new leader reads these two kinds of record from a region's log. A restore takes a site's lack of one for no evidence. The class cannot be set until the upgrade has ended.
 
 **Result.** A site that is upgraded late signs good tokens at once, and a restore keeps the class (`tests/directory/test_passed_over.py`, `tests/operations/test_restored_quota_class.py`).

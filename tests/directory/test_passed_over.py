@@ -20,7 +20,14 @@ LATE = "site-004"
 @contextmanager
 def passing_over(fleet, monkeypatch, *groups, kinds=passed_over.KINDS):
     """As under the last release, their copies move past those kinds and store none."""
-    store = log._store
+    store, apply = log._store, log.apply
+
+    def apply_as_then(tx, batch, *rest, **named):
+        whole_at = log.position(tx, batch.origin).whole_at
+        applied = apply(tx, batch, *rest, **named)
+        if tx.peer.name.split("/")[0] in groups:
+            tx.put(replace(log.position(tx, batch.origin), whole_at=whole_at))
+        return applied
 
     def store_known(tx, kind, key, body):
         is_at_its_home = tx.peer.role == "site" and tx.query(LogEntry).first()
@@ -29,6 +36,7 @@ def passing_over(fleet, monkeypatch, *groups, kinds=passed_over.KINDS):
 
     with monkeypatch.context() as patch:
         patch.setattr(log, "_store", store_known)
+        patch.setattr(log, "apply", apply_as_then)
         yield
         fleet.world.run_for(5)
 
@@ -94,7 +102,10 @@ def test_a_project_that_a_late_region_made_without_the_class_is_reported(fleet, 
     assert b"Set its quota" in made.expect(504).body
 
 
-def test_sites_of_the_last_release_confirm_no_quota_class(fleet, monkeypatch):
-    monkeypatch.setattr(copied, "COPY_NOW", Method[str, None]("unknown to them", str, None))
-    fleet.admin.post("/identity/v3/projects", {"project": {"name": "new"}}).expect(201)
-    set_class(fleet.admin, cores=7).expect(504)
+@pytest.mark.parametrize("old", ["every node", "the leader"])
+def test_sites_of_the_last_release_confirm_no_quota_class(fleet, monkeypatch, old):
+    if old == "every node":
+        monkeypatch.setattr(copied, "COPY_NOW", Method[str, None]("unknown to them", str, None))
+    with passing_over(fleet, monkeypatch, *fleet.sites):
+        fleet.admin.post("/identity/v3/projects", {"project": {"name": "new"}}).expect(201)
+        set_class(fleet.admin, cores=7).expect(504)

@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.directory.test_passed_over import passing_over
+from tests.directory.test_passed_over import passing_over, upgrade
 from tests.operations.simulated import by_restore
 from tests.operations.test_confirmed_changes import OTHER, bring_back, lose_while_apart
-from tests.operations.test_going_back import HOUSING, PLAIN, REGION, SITE
+from tests.operations.test_going_back import HOUSING, PLAIN, REGION, SITE, make_project
 from tests.quota.test_default_class import set_class
 
 
@@ -36,9 +36,12 @@ def test_a_class_outlasts_a_restore_from_sites_that_passed_it_over(
     fleet = office.fleet
     lose = None if is_in_backup else by_restore(office, REGION)
     with passing_over(fleet, monkeypatch, *late):
-        set_class(fleet.admin, cores=7).expect(200)
+        is_confirmed = 2 * len(late) < len(HOUSING)
+        set_class(fleet.admin, cores=7).expect(200 if is_confirmed else 504)
         lose = lose or by_restore(office, REGION)
-        fleet.new_tenant("after the backup")
+        make_project(office, status=201 if is_confirmed else 504)
     office.run(lose())
     office.world.run_for(10)
+    for site in HOUSING:
+        upgrade(fleet, site)
     assert set_class(fleet.admin, instances=2).expect(200).json["quota_class_set"]["cores"] == 7

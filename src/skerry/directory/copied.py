@@ -11,6 +11,7 @@ from functools import partial
 
 from skerry.directory.log import END, Cursor, confirmed_to, position
 from skerry.directory.nearby import abandon, first_answer, unfenced
+from skerry.directory.new_kinds import can_confirm
 from skerry.directory.procedures import COPY_NOW, POSITION, READ_LOG
 from skerry.mapper import Homes, Transaction
 from skerry.mapper.ages import some_of
@@ -45,7 +46,8 @@ def confirm_own_log(homes: Homes) -> None:
 
     It hurries nobody, as a client's change would have to wait for the end of that round.
     """
-    origin, has_moved = homes.topology.group(homes.group).number, asyncio.Event()
+    home = homes.topology.group(homes.group)
+    origin, has_moved = home.number, asyncio.Event()
 
     def note(copied: int, tx: Transaction) -> None:
         held = position(tx, origin)
@@ -58,7 +60,8 @@ def confirm_own_log(homes: Homes) -> None:
                 await has_moved.wait()
                 continue
             with suppress(SkerryError):
-                await _await_holders(homes, homes.group, partial(_until_held, homes, held))
+                until_held = partial(_until_held, homes, home, held.sequence)
+                await _await_holders(homes, homes.group, until_held)
                 await homes.write_now(partial(note, held.sequence))
             await asyncio.sleep(ASK_EVERY_S)
 
@@ -66,17 +69,12 @@ def confirm_own_log(homes: Homes) -> None:
     homes.while_leading(run)
 
 
-async def await_copy(homes: Homes, region: str, is_new_kind: bool = False) -> int:
+async def await_copy(homes: Homes, region: str) -> int:
     """Wait until enough groups hold all that the region has logged, and return how far that is.
 
     That proves nothing if it has been restored meanwhile, which the caller must ask it afterwards.
-    A site of 0.6.0 holds no record of a new kind, however far it has copied (`passed_over.py`).
     """
-
-    async def copy_at(group: str) -> int:
-        must_be_upgraded = is_new_kind and homes.topology.group(group).kind == "site"
-        return await _copy_at(homes, homes.topology.group(region), group, must_be_upgraded)
-
+    copy_at = partial(_copy_at, homes, homes.topology.group(region))
     return await _await_holders(homes, region, copy_at)
 
 
@@ -137,22 +135,24 @@ async def _await_holders(homes: Homes, region: str, ask: Callable[[str], Awaitab
         ) from None
 
 
-async def _until_held(homes: Homes, end: LogPosition, group: str) -> int:
-    while (await homes.read(group, POSITION, end.origin)).settled < end.sequence:
+async def _until_held(homes: Homes, home: Group, end: int, group: str) -> int:
+    while True:
+        held = await homes.read(group, POSITION, home.number)
+        if held.settled >= end and await can_confirm(homes, group, home.name, held):
+            return end
         await asyncio.sleep(ASK_EVERY_S)
-    return end.sequence
 
 
-async def _copy_at(homes: Homes, home: Group, group: str, must_be_upgraded: bool) -> int:
+async def _copy_at(homes: Homes, home: Group, group: str) -> int:
     async def watch() -> int:
         """A node of 0.6.0 cannot be hurried."""
         await asyncio.sleep(WATCH_AFTER_S)
         ends = await homes.read(home.name, READ_LOG, [Cursor(home.number, END, END)])
         end = max((batch.settled or 0 for batch in ends), default=0)
-        return await _until_held(homes, LogPosition(origin=home.number, sequence=end), group)
+        return await _until_held(homes, home, end, group)
 
     async def hurry() -> int:
         return await homes.rpc.call_group(group, COPY_NOW, home.name, left_s, SLOW_AFTER_S)
 
     left_s = time_left(homes.runtime.clock)
-    return await first_answer([hurry] if must_be_upgraded else [hurry, watch], left_s)
+    return await first_answer([hurry, watch], left_s)

@@ -12,7 +12,7 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.directory import endings, log, sweeping, unconfirmed
+from skerry.directory import endings, log, new_kinds, sweeping, unconfirmed
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch, Span
 from skerry.directory.nearby import unfenced
@@ -210,7 +210,10 @@ class Copy:
 
     async def _copy_now(self, _: Identity, region: str) -> int:
         await self.read_to_the_end(home := self._homes.topology.group(region))
-        return log.position(self._homes.local, home.number).settled
+        held = log.position(self._homes.local, home.number)
+        if not await new_kinds.can_confirm(self._homes, self._group.name, region, held):
+            raise Unavailable(f"{self._group.name} lacks a change that a leader of 0.6.0 skipped.")
+        return held.settled
 
     async def catch_up_everywhere(self) -> None:
         """Return once the fleet map has every site that joined before the call."""
@@ -241,11 +244,15 @@ class Copy:
         homes, group = self._homes, self._group.name
         local = await homes.sync(STEP_TIMEOUT_S)
         pages = [page for page in pages if not log.news(local, page)]
+        await self.drop_casualties(pages)
+        swept = [replace(p, entries=[], survivors=None, span=sweeping.span_of(p)) for p in pages]
+        await homes.write(group, apply, swept, STEP_TIMEOUT_S)
+
+    async def drop_casualties(self, pages: list[LogBatch]) -> None:
+        homes, group = self._homes, self._group.name
         gone = await sweeping.casualties(homes, pages)
         for first in range(0, len(gone), DROPS_AT_ONCE):
             await homes.write(group, DROP, gone[first : first + DROPS_AT_ONCE], STEP_TIMEOUT_S)
-        swept = [replace(p, entries=[], survivors=None, span=sweeping.span_of(p)) for p in pages]
-        await homes.write(group, apply, swept, STEP_TIMEOUT_S)
 
     async def _run_rounds(self, home: Group) -> None:
         """One read at a time for each home, shared by all who began to wait before it."""

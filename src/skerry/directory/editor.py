@@ -11,7 +11,7 @@ from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
-from skerry.directory import endings, passed_over
+from skerry.directory import endings
 from skerry.directory.copied import await_copy, offer_abroad
 from skerry.directory.log import Key, key_of, position
 from skerry.directory.nearby import abandon
@@ -190,7 +190,7 @@ class Editor:
 
         async def confirm(shows_it: Callable[[R | None], bool]) -> None:
             try:
-                is_safe = await self._is_copied(key[0], kind, known, slots, must_spread)
+                is_safe = await self._is_copied(key[0], known, slots, must_spread)
                 is_lost = not is_safe and not shows_it((await self.fetch(kind, key))[0])
             except SkerryError as error:
                 raise OutcomeUnknown(
@@ -216,9 +216,7 @@ class Editor:
         async def stands(refusal: SkerryError) -> bool:
             home = self._home(homed_with := refusal.details.get("homed_with", key[0]))
             try:
-                return await self._is_copied(
-                    homed_with, kind, known, slots, must_spread=kind in _MAY_END_ACCESS
-                )
+                return await self._is_copied(homed_with, known, slots, kind in _MAY_END_ACCESS)
             except SkerryError:
                 raise Unavailable(
                     f"{refusal} But this site cannot tell that a restore of {home.name} would find "
@@ -244,24 +242,20 @@ class Editor:
         return {home.name: position(self._homes.local, home.number).sequence for home in homes}
 
     async def _is_copied(
-        self, homed_with: str, kind: type[R], known: dict[str, int], slots: Slots, must_spread: bool
+        self, homed_with: str, known: dict[str, int], slots: Slots, must_spread: bool
     ) -> bool:
         """Waits for the copies. False if the home was restored or has changed since those."""
         topology, slot = self._homes.topology, slots.slot_of(homed_with)
         while True:
             term = topology.slots.term(slot)
-            is_copied = await self._is_copied_from(self._home(homed_with), kind, known, must_spread)
+            is_copied = await self._is_copied_from(self._home(homed_with), known, must_spread)
             if topology.slots.term(slot) == term:
                 return is_copied and term == slots.term(slot)
 
-    async def _is_copied_from(
-        self, home: Group, kind: type[R], known: dict[str, int], must_spread: bool
-    ) -> bool:
+    async def _is_copied_from(self, home: Group, known: dict[str, int], must_spread: bool) -> bool:
         if self._copy is None:
             return True
-        copying = asyncio.ensure_future(
-            await_copy(self._homes, home.name, kind in passed_over.KINDS)
-        )
+        copying = asyncio.ensure_future(await_copy(self._homes, home.name))
         offers = (
             [asyncio.ensure_future(offer_abroad(self._homes, home.name))] if must_spread else []
         )

@@ -258,7 +258,7 @@ def enter_term(tx: Transaction, origin: int, term: int) -> None:
     """From now on this log's sequences follow all that a slot's former homes have or will use."""
     held, first = position(tx, origin), term << TERM_BITS
     if held.sequence < first:
-        tx.put(replace(held, sequence=first, settled=first))
+        tx.put(as_whole(replace(held, sequence=first, settled=first)))
 
 
 def is_outdated(reader: Reader, entry: LogEntry | EarlyEntry) -> bool:
@@ -410,14 +410,15 @@ def news(reader: Reader, batch: LogBatch, is_own: bool = False) -> list[LogEntry
     """The entries that would change a record here, in their turn or ahead of it."""
     held = position(reader, batch.origin)
     has_early = held.previewed > held.sequence
-
-    def is_new(entry: LogEntry | EarlyEntry) -> bool:
-        early = reader.get(EarlyEntry, entry.kind, entry.key) if has_early else None
-        return (early is None or entry.sequence > early.sequence) and not is_outdated(reader, entry)
-
     ahead = (entry for entry in batch.early if entry.sequence > held.sequence)
     entries: list[LogEntry | EarlyEntry] = [*_lacked(reader, batch, is_own), *ahead]
-    return list(filter(is_new, entries)) if batch.after <= held.sequence else []
+    fresh = (entry for entry in entries if not is_superseded(reader, entry, has_early))
+    return list(fresh) if batch.after <= held.sequence else []
+
+
+def is_superseded(reader: Reader, entry: LogEntry | EarlyEntry, has_early: bool = True) -> bool:
+    early = reader.get(EarlyEntry, entry.kind, entry.key) if has_early else None
+    return (early is not None and entry.sequence <= early.sequence) or is_outdated(reader, entry)
 
 
 def _lacked(reader: Reader, batch: LogBatch, is_own: bool) -> list[LogEntry]:
@@ -470,11 +471,9 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
     for entry in news(tx, batch, is_own):
         # A kind from a later version is passed on to others, but not stored as a record.
         if kind := KINDS.get(entry.kind):
-            key = entry_key(entry)
             if entry.sequence > confirmed and not keep_log:
-                new = None if entry.body is None else decode_record(kind, entry.body)
-                unconfirmed.keep_former(tx, entry.origin, entry.sequence, tx.get(kind, *key), new)
-            _store(tx, kind, key, entry.body)
+                keep_former(tx, entry)
+            _store(tx, kind, entry_key(entry), entry.body)
         if isinstance(entry, EarlyEntry):
             tx.put(entry)
     current = [entry for entry in fresh if not (keep_log and is_outdated(tx, entry))]
@@ -490,6 +489,7 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
         settled = min(settled, trim.floor - 1)
     previewed, horizon = max(held.previewed, batch.previewed), max(held.horizon, batch.horizon)
     moved = replace(held, sequence=sequence, settled=settled, previewed=previewed, horizon=horizon)
+    moved = as_whole(moved) if held.is_whole else moved
     # A restore waits for every other region, so what one of those holds is confirmed.
     moved = confirmed_to(moved, max(confirmed, settled) if keep_log else confirmed)
     if moved != held:
@@ -512,6 +512,10 @@ def _note_trims(tx: Transaction, batch: LogBatch, fresh: list[LogEntry]) -> LogT
     if span and 0 < trim.floor <= batch.floor and span.start <= trim.swept_to < span.end:
         return tx.put(replace(trim, swept_to=span.end))
     return trim
+
+
+def as_whole(held: LogPosition) -> LogPosition:
+    return replace(held, whole_at=(held.settled, held.sequence, held.previewed))
 
 
 def confirmed_to(held: LogPosition, sequence: int) -> LogPosition:
@@ -545,8 +549,15 @@ def _log(
     is_shown = is_restoring(tx) or tx.last(models.Tick) is None
     held = position(tx, origin)
     is_shown |= kind in _NOT_READ_BY_CLIENTS and held.unconfirmed_after is None
-    end = LogPosition(origin=origin, sequence=sequence, settled=sequence)
+    end = as_whole(LogPosition(origin=origin, sequence=sequence, settled=sequence))
     tx.put(confirmed_to(end, END if is_shown else held.confirmed))
+
+
+def keep_former(tx: Transaction, entry: LogEntry | EarlyEntry) -> None:
+    """At a site, before it stores a change that is not confirmed."""
+    kind = KINDS[entry.kind]
+    new = None if entry.body is None else decode_record(kind, entry.body)
+    unconfirmed.keep_former(tx, entry.origin, entry.sequence, tx.get(kind, *entry_key(entry)), new)
 
 
 def store_record(tx: Transaction, entry: LogEntry) -> None:

@@ -2,26 +2,19 @@
 
 The group's copy has moved past them, so no feed sends them again. But every region's log keeps
 entries of all kinds. So each new leader reads these few from a region, and stores what it lacks.
-
-For the same reason, a site that lacks one is no evidence to a restored region. That keeps what it
-has, and asks every site for a later version.
 """
 
 import asyncio
 from contextlib import suppress
 from functools import partial
 
-import msgspec
-
 from skerry.directory import log
 from skerry.directory.nearby import LOOK_TIMEOUT_S, first_answer, other_regions, unfenced
-from skerry.directory.placement import origin_of
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.directory import LogEntry, LogPosition, QuotaClass, Tick
 from skerry.models.moves import Handover
-from skerry.net.rpc import any_node, regions
-from skerry.net.topology import Topology
-from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
+from skerry.net.rpc import any_node
+from skerry.runtime.errors import SkerryError, Unavailable
 
 KINDS = (Tick, QuotaClass, Handover)
 """None of their records is ever deleted."""
@@ -30,48 +23,27 @@ RETRY_S = 2.0
 _LOGGED = Procedure[list[LogPosition], list[LogEntry]](
     "directory.passed_over", list[LogPosition], list[LogEntry]
 )
-_COPIED = Procedure[int, list[LogEntry]]("directory.not_passed_over", int, list[LogEntry])
 
 
-def fetch_passed_over(homes: Homes) -> None:
-    if _is_region(homes):
-        homes.serve_read(_LOGGED, _logged, any_node)
-    else:
-        homes.serve_read(_COPIED, partial(_copied, homes.topology), regions)
-    homes.while_leading(partial(_fetch, homes))
+def serve_passed_over(homes: Homes) -> None:
+    homes.serve_read(_LOGGED, _logged, any_node)
 
 
-async def held_at(homes: Homes, site: str, origin: int, timeout_s: float) -> list[LogEntry]:
-    try:
-        return await homes.read(site, _COPIED, origin, timeout_s)
-    except Unavailable as error:
-        if OTHER_VERSION in error.message:
-            return []
-        raise
-
-
-async def store(homes: Homes, entries: list[LogEntry]) -> None:
-    def put(tx: Transaction) -> None:
-        for entry in missing(tx, entries):
-            if entry.body is not None:
-                log.store_record(tx, entry)
-            if _is_region(homes):
-                tx.put(entry)
-
-    if missing(homes.local, entries):
-        await homes.write_now(put)
-
-
-def lacks_any(reader: Reader) -> bool:
-    """At a region, until its new leader has stored them."""
-    return bool(missing(reader, _logged(reader, [])))
-
-
-async def _fetch(homes: Homes) -> None:
+async def fetch(homes: Homes) -> None:
     while True:
         with suppress(SkerryError):
-            return await store(homes, await _latest_entries(homes))
+            return await _store(homes, await _latest_entries(homes))
         await asyncio.sleep(RETRY_S)
+
+
+async def _store(homes: Homes, entries: list[LogEntry]) -> None:
+    def put(tx: Transaction) -> None:
+        for entry in _missing(tx, entries):
+            if entry.body is not None:
+                log.store_record(tx, entry)
+
+    if _missing(homes.local, entries):
+        await homes.write_now(put)
 
 
 async def _latest_entries(homes: Homes) -> list[LogEntry]:
@@ -91,22 +63,7 @@ def _logged(reader: Reader, held: list[LogPosition]) -> list[LogEntry]:
     return [entry for found in of_kinds for entry in found if not _is_undone(reader, entry)]
 
 
-def _copied(topology: Topology, reader: Reader, origin: int) -> list[LogEntry]:
-    return [
-        LogEntry(
-            kind=kind.schema.name,
-            key=msgspec.msgpack.encode(key := log.key_of(record)),
-            origin=origin,
-            sequence=record.sequence,
-            body=reader.row(kind, *key),
-        )
-        for kind in KINDS
-        for record in reader.query(kind)
-        if origin_of(topology, record) == origin
-    ]
-
-
-def missing(reader: Reader, entries: list[LogEntry]) -> list[LogEntry]:
+def _missing(reader: Reader, entries: list[LogEntry]) -> list[LogEntry]:
     """Not those that lie ahead, which come in their turn."""
 
     def is_missing(entry: LogEntry) -> bool:

@@ -1,18 +1,19 @@
 """Tenants' records that a group passed over while a node of 0.6.0 led it.
 
-Unlike those of `passed_over.py`, they are many, may be large, and can be deleted. So each new
-leader reads only their versions from a region's log, a page at a time, and then those that differ.
+Unlike those of `passed_over.py`, they are many, may be large, and can be deleted. So a new leader
+reads only their versions from a region's log, a page at a time, and then those that differ. With
+both sorts stored, it notes that the copy is whole again.
 """
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice
 
 import msgspec
 
-from skerry.directory import log
+from skerry.directory import log, passed_over
 from skerry.directory.nearby import other_regions, unfenced
 from skerry.directory.placement import home_position
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
@@ -29,6 +30,7 @@ from skerry.runtime.errors import SkerryError, Unavailable
 
 KINDS: tuple[type[DirectoryRecord], ...] = (Ending, NetworkNames, RoomReserve, ServerSet)
 PAGE_TIMEOUT_S, RETRY_S, LONGEST_RETRY_S = 5.0, 2.0, 30.0
+LOOK_EVERY_S = 0.1
 
 # A kind's name, and a key as the log packs it.
 _Address = tuple[str, bytes]
@@ -44,7 +46,7 @@ class _Ask(msgspec.Struct, frozen=True, array_like=True):
 class _Page(msgspec.Struct, frozen=True, array_like=True):
     entries: list[LogEntry]
     is_last: bool
-    # By origin, how far the source's logs were settled.
+    # By origin, how far the source's logs were settled, but for those in which it is behind.
     settled: dict[int, int]
 
 
@@ -54,39 +56,68 @@ _REREAD = Procedure[_Ask, _Page]("directory.reread", _Ask, _Page)
 def reread_when_elected(homes: Homes) -> None:
     if homes.rpc.identity.role == "region":
         homes.serve_read(_REREAD, partial(_page, homes.topology), any_node)
+        passed_over.serve_passed_over(homes)
     homes.while_leading(partial(_run, homes))
 
 
-def may_lack_some(held: LogPosition) -> bool:
-    """Whether 0.6.0, which knows no horizon, had a part in a site's last step in that log."""
-    return held.horizon < held.sequence
-
-
 async def _run(homes: Homes) -> None:
-    pause_s = RETRY_S
-    while True:
-        with suppress(SkerryError):
-            return await _reread(homes)
-        await asyncio.sleep(pause_s)
-        pause_s = min(2 * pause_s, LONGEST_RETRY_S)
-
-
-async def _reread(homes: Homes) -> None:
-    followed = {region.number for region in unfenced(homes.local, homes.topology.regions())}
-    if not (held := [each for each in homes.local.query(LogPosition) if each.origin in followed]):
+    if not _in_doubt(homes):
         return
-    wanted = await _differing(homes, held)
+    await passed_over.fetch(homes)
+    now, ends = homes.runtime.clock.monotonic, dict[int, int]()
+    due_at, pause_s = now(), RETRY_S
+    while held := _in_doubt(homes):
+        if now() >= due_at and (unread := [each for each in held if each.origin not in ends]):
+            with suppress(SkerryError):
+                ends |= await _reread(homes, unread)
+            due_at, pause_s = now() + pause_s, min(2 * pause_s, LONGEST_RETRY_S)
+        if _caught_up(homes.local, ends):
+            with suppress(SkerryError):
+                await homes.write_now(partial(_note_whole, ends))
+        await asyncio.sleep(LOOK_EVERY_S)
+
+
+def _in_doubt(homes: Homes) -> list[LogPosition]:
+    followed = {region.number for region in unfenced(homes.local, homes.topology.regions())}
+    return [p for p in homes.local.query(LogPosition) if p.origin in followed and not p.is_whole]
+
+
+def _caught_up(reader: Reader, ends: dict[int, int]) -> list[LogPosition]:
+    """A record that had changed again by that end of the source's log comes with the feed."""
+    held = (log.position(reader, origin) for origin in ends)
+    return [each for each in held if not each.is_whole and each.settled >= ends[each.origin]]
+
+
+def _note_whole(ends: dict[int, int], tx: Transaction) -> None:
+    for held in _caught_up(tx, ends):
+        tx.put(log.as_whole(held))
+
+
+async def _reread(homes: Homes, held: list[LogPosition]) -> dict[int, int]:
+    """Returns the sources' ends of the logs for which every page could speak."""
+    ends = {each.origin: 0 for each in held}
+
+    async def read(ask: _Ask) -> _Page:
+        nonlocal ends
+        page = await _read(homes, ask)
+        ends = {o: max(end, page.settled[o]) for o, end in ends.items() if o in page.settled}
+        return page
+
+    wanted = await _differing(homes, held, read)
     while wanted:
-        page = await _read(homes, _Ask(held, wanted=wanted[: log.MAX_BATCH_ENTRIES]))
+        page = await read(_Ask(held, wanted=wanted[: log.MAX_BATCH_ENTRIES]))
         if any(_is_newer(homes.local, entry) for entry in page.entries):
             await homes.write_now(partial(_store, page))
         del wanted[: len(page.entries)]
+    return ends
 
 
-async def _differing(homes: Homes, held: list[LogPosition]) -> list[_Address]:
+async def _differing(
+    homes: Homes, held: list[LogPosition], read: Callable[[_Ask], Awaitable[_Page]]
+) -> list[_Address]:
     is_newer, ask = dict[_Address, bool](), _Ask(held)
     while True:
-        page = await _read(homes, ask)
+        page = await read(ask)
         is_newer |= {(e.kind, e.key): _is_newer(homes.local, e) for e in page.entries}
         if page.is_last:
             break
@@ -112,8 +143,9 @@ async def _read(homes: Homes, ask: _Ask) -> _Page:
 
 
 def _page(topology: Topology, reader: Reader, ask: _Ask) -> _Page:
-    settled = {each.origin: log.position(reader, each.origin).settled for each in ask.held}
-    if log.is_restoring(reader) or any(settled[each.origin] < each.reach for each in ask.held):
+    ends = ((each, log.position(reader, each.origin).settled) for each in ask.held)
+    settled = {each.origin: end for each, end in ends if end >= each.reach}
+    if log.is_restoring(reader) or not settled:
         raise Unavailable("This region is behind the group that asks.")
     if ask.wanted:
         whole = (_last_change(topology, reader, *address) for address in ask.wanted)
@@ -160,6 +192,8 @@ def _store(page: _Page, tx: Transaction) -> None:
         if entry.origin in page.settled and _is_newer(tx, entry):
             held = log.position(tx, entry.origin)
             is_level = held.settled == held.reach <= page.settled[entry.origin]
-            if not is_level or entry.sequence > held.confirmed:
+            if not is_level:
                 raise Unavailable("The copy has moved since that page was read.")
+            if entry.sequence > held.confirmed and tx.peer.role == "site":
+                log.keep_former(tx, entry)
             log.store_record(tx, entry)

@@ -13,8 +13,8 @@ from skerry.directory.migration import migrate_region
 from skerry.directory.moves.aftermath import tidy_copy
 from skerry.directory.moves.fencing import serve_fences
 from skerry.directory.moves.heir import serve_standing
+from skerry.directory.new_kinds import serve_new_kinds
 from skerry.directory.opening import Opener, serve_openings
-from skerry.directory.passed_over import fetch_passed_over
 from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.rereading import reread_when_elected
 from skerry.directory.restore import Restorer
@@ -47,7 +47,6 @@ class Directory:
         keep_topology_current(homes)
         FeedReader(homes, copy)
         answer_about_upgrade(homes)
-        fetch_passed_over(homes)
         reread_when_elected(homes)
         serve_fences(homes)
         serve_standing(homes)
@@ -56,6 +55,7 @@ class Directory:
             DirectoryHome(homes, tokens)
             FeedSource(homes)
             confirm_own_log(homes)
+            serve_new_kinds(homes)
             Restorer(homes, copy)
             Trimmer(homes)
             Ticker(homes)

@@ -12,7 +12,7 @@ from itertools import islice
 
 import msgspec
 
-from skerry.directory import log, passed_over
+from skerry.directory import log, new_kinds
 from skerry.directory.log import LAST_KEY, Cursor, LogBatch, Span
 from skerry.directory.placement import origin_of
 from skerry.directory.procedures import Address, Casualty
@@ -29,10 +29,20 @@ _Survivor = tuple[list[int], int, bytes]
 
 
 def read_log(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
-    """At a region: what it has past these cursors, with the survivors that they need."""
+    """At a region: what it has past these cursors, with the survivors that they need.
+
+    It lists none for a log of which its copy is not whole, so the reader asks again.
+    """
     batches = log.read(reader, cursors)
-    is_unsure = any(batch.floor for batch in batches) and passed_over.lacks_any(reader)
-    return with_survivors(topology, reader, cursors, batches, passed_over.KINDS * is_unsure)
+    sure = {b.origin for b in batches if b.floor and log.position(reader, b.origin).is_whole}
+    return with_survivors(topology, reader, [c for c in cursors if c.origin in sure], batches, ())
+
+
+def give_log_back(topology: Topology, reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
+    """The same for a restore, which cannot wait, as this region may be restoring too."""
+    batches = log.read(reader, cursors)
+    is_unsure = any(b.floor and not log.position(reader, b.origin).is_whole for b in batches)
+    return with_survivors(topology, reader, cursors, batches, new_kinds.KINDS * is_unsure)
 
 
 def with_survivors(

@@ -6,6 +6,9 @@ stand that it has every confirmed change (`copied.py`).
 
 A site's word could make anybody an admin. So it counts only where a region's node stands, whose
 keys allow that anyway, or if the operator trusts it. If another site claims more, the region waits.
+
+A site whose copy is not whole would take the log past records that only others have. So it is read
+last, once enough groups have answered and those records are merged from them all (`new_kinds.py`).
 """
 
 import asyncio
@@ -15,7 +18,7 @@ from functools import partial
 
 import msgspec
 
-from skerry.directory import log, passed_over, rereading, sweeping
+from skerry.directory import log, new_kinds, sweeping
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.giving_back import CopyAsLog
@@ -25,7 +28,7 @@ from skerry.directory.nearby import abandon
 from skerry.directory.procedures import POSITION, may_read
 from skerry.directory.standing import DIRECTORY
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.directory import EarlyEntry, LogEntry, LogPosition
+from skerry.models.directory import EarlyEntry, LogPosition
 from skerry.models.restores import TakingBack
 from skerry.net.rpc import operators, regions
 from skerry.net.topology import Group, Topology
@@ -104,7 +107,7 @@ def serve_taking_back(homes: Homes) -> None:
     homes.serve_read(POSITION, log.position, may_read)
     homes.serve_read(_TAKE_EARLY, _read_early, regions)
     if homes.rpc.identity.role == "region":
-        homes.serve_read(_TAKE_BACK, partial(sweeping.read_log, homes.topology), regions)
+        homes.serve_read(_TAKE_BACK, partial(sweeping.give_log_back, homes.topology), regions)
         homes.serve_write(GIVE_WORD, _give_word, operators)
     else:
         homes.serve_read(_TAKE_BACK, CopyAsLog(homes).read, regions)
@@ -135,7 +138,8 @@ class Search:
         self._region, self._adopts = lost or homes.topology.group(homes.group), lost is not None
         self._turns = asyncio.Semaphore(GROUPS_AT_ONCE)
         self._shares: dict[str, Share] = {}
-        self._not_passed_over: dict[str, list[LogEntry]] = {}
+        # Once the new kinds are merged: how far the log is sure to have them.
+        self._whole_to: int | None = None
         # The groups that have nothing more to give.
         self._taken: set[str] = set()
 
@@ -150,7 +154,7 @@ class Search:
                 *map(self._take_from_region, others), self._locate_all(sites, patience_s)
             )
             patience_s = None
-            doubted = await self._take_from_sites(sites, search)
+            doubted = await self._take_from_sites(others, sites, search)
             silent = {g.name for g in (*others, *sites)} - self._taken - {*doubted}
             is_due = bool(others) or clock.monotonic() >= patient_until
             stranded = self._stranded(search)
@@ -168,7 +172,7 @@ class Search:
         others = [group for group in fenced if group.kind == "region"]
         asked = [group for group in fenced if group.kind == "site"]
         await asyncio.gather(*map(self._take_from_region, others), self._locate_all(asked, None))
-        await self._take_from_sites(asked, TakingBack(restored_at=0))
+        await self._take_from_sites(others, sites, TakingBack(restored_at=0))
         silent = {group.name for group in (*others, *sites)} - self._taken
         return set() if self._can_spare(silent, sites) else silent
 
@@ -180,14 +184,14 @@ class Search:
         copies = [local.get(Gaps, origin), *(share.gaps for share in self._shares.values())]
         return [s for s in stranded_sites(self._topology, copies) if s not in search.given_up]
 
-    def _can_spare(self, silent: set[str], sites: list[Group]) -> bool:
+    def _can_spare(self, silent: set[str], sites: list[Group], due: Collection[str] = ()) -> bool:
         topology, region = self._topology, self._topology.group(self._region.name)
         served = {site.name for site in sites if topology.may_have_served(site)}
         if not has_outlived_old_endpoints(self._homes.local, topology, region.number):
             needed = served
         else:
             heard = [name for name, share in self._shares.items() if share.is_whole]
-            needed = could_hide_a_change(topology, region, self._taken.intersection(heard))
+            needed = could_hide_a_change(topology, region, {*self._taken, *due}.intersection(heard))
         return silent <= {site.name for site in sites} - needed and 2 * len(silent & served) <= len(
             served
         )
@@ -221,41 +225,79 @@ class Search:
         if name not in self._shares:
             with suppress(SkerryError):
                 async with self._turns:
-                    self._shares[name], self._not_passed_over[name] = await asyncio.gather(
-                        homes.read(name, _SHARE, origin, STEP_TIMEOUT_S),
-                        passed_over.held_at(homes, name, origin, STEP_TIMEOUT_S),
-                    )
+                    self._shares[name] = await homes.read(name, _SHARE, origin, STEP_TIMEOUT_S)
 
-    async def _take_from_sites(self, sites: list[Group], search: TakingBack) -> list[str]:
+    async def _take_from_sites(
+        self, others: list[Group], sites: list[Group], search: TakingBack
+    ) -> list[str]:
         """Returns those that claim more, and are not believed."""
         believed = _believed_sites(self._topology, search)
         heard = [site.name for site in sites if site.name in self._shares]
-        heard.sort(key=lambda name: rereading.may_lack_some(self._shares[name].position))
         # The furthest first, as a site keeps no deletion that would undo another's older record.
         heard.sort(key=lambda name: self._shares[name].position.sequence, reverse=True)
-        for name in heard:
-            if name in believed and name not in self._taken:
-                with suppress(SkerryError):
-                    await passed_over.store(self._homes, self._not_passed_over[name])
-                if await self._has_more(name):
-                    await self._take(name, [self._region])
-        rest = [name for name in heard if name not in self._taken]
+
+        def due() -> list[str]:
+            return [name for name in heard if name in believed and name not in self._taken]
+
+        if self._whole_to is None:
+            await self._take_each([name for name in due() if self._shares[name].position.is_whole])
+        ahead = [name for name in due() if await self._has_more(name)]
+        silent = {group.name for group in (*others, *sites)} - self._taken - {*heard}
+        if ahead and self._can_spare(silent, sites, heard) and await self._merge_new_kinds(ahead):
+            await self._take_each(ahead)
+        rest = [name for name in heard if name in self._shares and name not in self._taken]
         has_more = await asyncio.gather(*map(self._has_more, rest))
         self._taken.update(name for name, more in zip(rest, has_more, strict=True) if not more)
         return [name for name in rest if name not in self._taken and name not in believed]
 
+    async def _take_each(self, sites: list[str]) -> None:
+        for name in sites:
+            if await self._has_more(name):
+                await self._take(name, [self._region])
+
+    async def _merge_new_kinds(self, sites: list[str]) -> bool:
+        """False if one of them has gone silent. It then counts as unheard."""
+        homes, whole_to = self._homes, self._whole_to
+        if whole_to is None:
+            whole_to = log.position(homes.local, self._region.number).settled
+        for site in sites:
+            try:
+                async for batch in self._new_kinds_at(site, whole_to):
+                    await homes.write_now(partial(new_kinds.merge, batch.entries))
+                    await self._copy.drop_casualties([batch] if batch.span else [])
+            except SkerryError:
+                del self._shares[site]
+                return False
+            whole_to = max(whole_to, self._shares[site].position.whole_to)
+        self._whole_to = whole_to
+        return True
+
+    async def _new_kinds_at(self, site: str, after: int) -> AsyncIterator[LogBatch]:
+        cursor = Cursor(self._region.number, after, 0, swept_to=b"")
+        while True:
+            (batch,) = await self._homes.read(site, _TAKE_BACK, [cursor], STEP_TIMEOUT_S)
+            yield new_kinds.only(batch, self._shares[site].position.whole_to)
+            if batch.settled is not None:
+                return
+            cursor = cursor.past(batch, 0)
+
     async def _has_more(self, site: str) -> bool:
         local, theirs = self._homes.local, self._shares[site].position
         ours = Cursor.at(local, self._region.number)
-        if ours.is_behind(theirs) or passed_over.missing(local, self._not_passed_over[site]):
+        if ours.is_behind(theirs):
             return True
-        if theirs.previewed <= ours.sequence:
-            return False
         with suppress(SkerryError):
             async with self._turns:
-                async for preview in self._previews(site):
-                    if log.news(local, preview):
-                        return True
+                if self._whole_to is not None and theirs.sequence > self._whole_to:
+                    async for batch in self._new_kinds_at(site, self._whole_to):
+                        if new_kinds.newer(local, batch.entries):
+                            return True
+                        if batch.span:
+                            break
+                if theirs.previewed > ours.sequence:
+                    async for preview in self._previews(site):
+                        if log.news(local, preview):
+                            return True
                 return False
         return True
 
@@ -297,8 +339,10 @@ class Search:
 
     async def _take_some(self, group: str, cursors: list[Cursor]) -> list[LogBatch]:
         if batches := await self._homes.read(group, _TAKE_BACK, cursors, STEP_TIMEOUT_S):
+            is_merged = self._whole_to is not None and group in self._shares
             await self._copy.store(
-                batches, self._adopts and cursors[0].origin == self._region.number
+                list(map(new_kinds.without, batches)) if is_merged else batches,
+                self._adopts and cursors[0].origin == self._region.number,
             )
         return batches
 

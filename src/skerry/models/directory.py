@@ -341,6 +341,19 @@ class LogPosition(Record, kw_only=True, frozen=True):
     """How far its sources had got. It may have skipped an entry that had moved as far as that."""
     unconfirmed_after: int | None = None
     """A restore of the home might undo what is later. None if it could undo nothing here."""
+    whole_at: tuple[int, int, int] = (0, 0, 0)
+    """`settled`, `sequence` and `previewed` when the copy last had every kind of record.
+
+    A leader of 0.6.0, which stores only the kinds that it knows, moves those and leaves this.
+    """
+
+    @property
+    def is_whole(self) -> bool:
+        return self.whole_at == (self.settled, self.sequence, self.previewed)
+
+    @property
+    def whole_to(self) -> int:
+        return self.whole_at[0]
 
     @property
     def reach(self) -> int:

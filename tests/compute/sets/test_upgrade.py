@@ -1,13 +1,12 @@
 """A group that the last release led gets the sets, room and networks that it passed over."""
 
-from contextlib import contextmanager
 from functools import partial
 
 import pytest
 
+from simulation.fleet.sets import SETS, begin_new_set
 from skerry.directory import log, rereading, trimming
 from skerry.directory.placement import home_of
-from skerry.mapper import replace
 from skerry.models.directory import LogEntry
 from skerry.models.kept_room import RoomReserve
 from tests.compute.sets.owner import OwnedSet
@@ -16,24 +15,15 @@ from tests.directory.conftest import wide  # noqa: F401
 from tests.directory.test_passed_over import passing_over, upgrade
 from tests.operations.conftest import make_office  # noqa: F401
 from tests.operations.simulated import by_restore
+from tests.operations.test_going_back import HOUSING, REGION, make_project
+
+GROUPS = "/network/v2.0/security-groups"
+ROOM = {"reserve": {"instances": 1, "cores": 1, "ram": 4096, "room": {"c1": 1}}}
 
 
 @pytest.fixture
 def old_leader(monkeypatch):
-    """It notes no horizon either."""
-
-    @contextmanager
-    def leading(fleet, group, apply=log.apply):
-        def apply_as_then(tx, batch, *rest, **named):
-            is_old = tx.peer.name.startswith(group)
-            return apply(tx, replace(batch, horizon=0) if is_old else batch, *rest, **named)
-
-        with monkeypatch.context() as patch:
-            patch.setattr(log, "apply", apply_as_then)
-            with passing_over(fleet, monkeypatch, group, kinds=rereading.KINDS):
-                yield
-
-    return leading
+    return lambda fleet, *groups: passing_over(fleet, monkeypatch, *groups, kinds=rereading.KINDS)
 
 
 def test_a_late_site_makes_grows_and_deletes_its_sets(fleet, old_leader, monkeypatch):
@@ -75,11 +65,10 @@ def test_a_late_group_ends_with_the_records_of_their_home(wide, old_leader, kind
     tenant, kinds = wide.tenant, rereading.KINDS
     home = home_of(wide.operator.program.topology, tenant.project_id).name
     late = "site-004" if kind == "site" else min(set(wide.regions) - {home})
-    room = {"reserve": {"instances": 1, "cores": 1, "ram": 4096, "room": {"c1": 1}}}
     with old_leader(wide, late):
         OwnedSet(tenant, per_site=0)
-        wide.admin.put(f"/fleet/v1/quotas/{tenant.project_id}/reserves/site-001", room).expect(200)
-        tenant.post("/network/v2.0/security-groups", {"security_group": {"name": "a"}}).expect(201)
+        wide.admin.put(f"/fleet/v1/quotas/{tenant.project_id}/reserves/site-001", ROOM).expect(200)
+        tenant.post(GROUPS, {"security_group": {"name": "a"}}).expect(201)
     assert not records(late)
     upgrade(wide, late)
     assert records(late) == records(home) and len(records(home)) == 3
@@ -96,17 +85,57 @@ def test_a_restored_region_takes_its_sets_from_a_site_that_has_them(make_office,
     web.change(per_site=1)
 
 
-@pytest.mark.parametrize(
-    "is_in_backup",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="The site has no copy of the set."))],
-)
-def test_a_set_outlasts_a_restore_from_a_late_site_alone(make_office, old_leader, is_in_backup):  # noqa: F811
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_a_late_site_alone_confirms_no_set_until_it_has_it(make_office, old_leader, is_in_backup):  # noqa: F811
     office = make_office(sites=1)
-    lose = None if is_in_backup else by_restore(office, "region-01")
-    with old_leader(office.fleet, "site-001"):
-        web = OwnedSet(office.fleet.tenant)
-        lose = lose or by_restore(office, "region-01")
-        office.fleet.new_tenant("after the backup")
+    fleet, lose = office.fleet, by_restore(office, REGION)
+    with old_leader(fleet, "site-001"):
+        begin_new_set(fleet.tenant).result().expect(504)
+        begin_new_set(fleet.tenant).result().expect(503)
+        lose = by_restore(office, REGION) if is_in_backup else lose
+        make_project(office, status=504)
+    if not is_in_backup:
+        upgrade(fleet, "site-001")
+        begin_new_set(fleet.tenant).result().expect(409)
     office.run(lose())
     office.world.run_for(10)
-    web.change(per_site=1)
+    assert len(fleet.tenant.get(SETS).expect(200).json["server_sets"]) == 1
+
+
+@pytest.mark.parametrize("others", ["whole", "late afterwards"])
+@pytest.mark.parametrize("batch_entries", [2, log.MAX_BATCH_ENTRIES])
+def test_a_restore_keeps_what_the_furthest_site_passed_over(
+    make_office,  # noqa: F811
+    old_leader,
+    monkeypatch,
+    others,
+    batch_entries,
+):
+    office = make_office()
+    fleet, (late, *rest) = office.fleet, HOUSING
+    tenant, admin = fleet.tenant.at(rest[0]), fleet.admin.at(rest[0])
+    ended, kept = (f"/fleet/v1/quotas/{tenant.project_id}/reserves/{site}" for site in rest)
+    admin.put(ended, ROOM).expect(200)
+    grown, lose = OwnedSet(tenant, name="grown", per_site=1), by_restore(office, REGION)
+    with old_leader(fleet, late):
+        new = OwnedSet(tenant, name="new", per_site=1)
+        grown.change(per_site=2)
+        admin.delete(ended).expect(204)
+        admin.put(kept, ROOM).expect(200)
+        group = tenant.post(GROUPS, {"security_group": {"name": "a"}}).expect(201).json
+    with old_leader(fleet, late, *(rest if others != "whole" else ())):
+        fleet.new_tenant("at every site")
+    for site in rest:
+        for node in fleet.nodes(site):
+            node.kill()
+    make_project(office, at=late, status=504)
+    repair = lose()
+    for site in rest:
+        for node in fleet.nodes(site):
+            node.start()
+    monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", batch_entries)
+    office.run(repair)
+    office.world.run_for(10)
+    assert [each.show()["per_site"] for each in (new, grown)] == [1, 2]
+    assert [r.site for r in fleet.leader(REGION).program.homes.local.query(RoomReserve)] == rest[1:]
+    assert tenant.get(f"{GROUPS}/{group['security_group']['id']}").expect(200).json == group

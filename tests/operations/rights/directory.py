@@ -39,7 +39,7 @@ RIGHTS = {
     "directory.take_back": REGIONS,
     "directory.take_early": REGIONS,
     "directory.share": REGIONS,
-    "directory.not_passed_over": REGIONS,
+    "directory.new_kinds_after": NODES | OPERATOR,
     "directory.copy_now": NODES | OPERATOR,
     "directory.restored_past": NODES | OPERATOR,
     "directory.groups": NODES | OPERATOR,
