@@ -90,7 +90,7 @@ and no answer was wrong. How long they took is not known. The load now also prin
 The last run on two cores counted two more resizes that it did not see finish.
 
 **This has more elections and a slower recovery than `764db1ef`.** So we were wrong to blame those on the rests, whose runs were better than these. The suspects are the two changes that stayed,
-as each refuses less or later. Neither was measured alone. That is the next thing to do, before trying the rests again.
+as each refuses less or later. They were [later measured apart, and the rests came back](short-of-cpu.md#making-room-sooner), which supersedes this section's figures.
 
 ## Not measured under the peak load
 

@@ -1,11 +1,10 @@
 # Why a fleet that lacks CPU collapsed
 
-**Decision.** A node that spends its time waiting for a core, and knows of a slow node, takes on less new work. It gives up dear
-work first, refuses only where a call enters, and tells clients to stay away for longer.
+**Decision.** A node that spends its time waiting for a core makes room, once it knows of a slow node or is itself falling behind. It rests between its turns,
+gives up dear work first, refuses only where a call enters, and tells clients to stay away for longer.
 
-**Result.** Thirty sites at the peak serve 49% of their calls on three cores, up from 42%, and 40% on two, up from 13%. On three there
-was no election and every acknowledged step ended. The aim of 65% on three was missed. On two, a few elections and slow refusals remain.
-[Later runs on new seeds](faults-of-0.7.0.md#too-few-cores) had elections on three cores too.
+**Result.** Thirty sites at the peak serve 72 to 77% of their calls on three cores, up from 42%, and 49 to 54% on two, up from 13%. Most launches are still refused,
+and slow refusals and a rare hand-over remain. [The last changes](#making-room-sooner) follow the first design below.
 
 ## The problem
 
@@ -86,7 +85,7 @@ A status call is now drawn for once, as it enters.
 ## Rests, which were taken out
 
 A crowded process slept whenever it had caught up. Its work then came in batches, and fewer processes were ready to run, so a busy one could have more than an equal share.
-The code and its tests are in `experiments/rests.patch`.
+They [came back](#making-room-sooner) in a narrower form, as `runtime/rests.py`.
 
 Three labs of six sites ran side by side, once, on busy cores. Their site nodes took 1.13 cores with no rest, 1.09 with rests of 20 ms, and 0.94 with 45 ms.
 Then one lab of 30 sites on three cores refused 97% of dear work, and took each variant in turn for 16 s. Status calls were still refused twice.
@@ -106,8 +105,61 @@ But in five runs of six the fleet was not normal 16 s after it got its cores bac
 The slowest refusals took twice as long. Nodes also went on resting in lightly loaded labs on shared cores. The patch has a fix for that last fault, which only the simulator has tried.
 The others were not traced. Its thresholds were chosen while another lab had taken the whole machine, so they deserve a second try.
 
+## Making room sooner
+
+[A later check](faults-of-0.7.0.md#too-few-cores) found more elections and a slower recovery than before. To try the suspects apart, one lab of 30 sites ran the peak load on seed 1,
+and its nodes changed their rules between squeezes of 16 or 20 s. **Each row below is one squeeze, on a busy machine whose speed drifted,** so only large differences mean anything.
+
+| Rules, on three cores | Served | Of launches | A 429's p50; p99, ms | Hand-overs |
+|---|---|---|---|---|
+| `b1fd8ea6` | 65% | 22% | 86; 3,865 | 4 |
+| The same, without `b4e34811` | 77% | 29% | 21; 2,530 | 1 |
+| The same, but with status calls refused twice | 63% | 24% | 42; 3,725 | 2 |
+| The same, with the earlier rests | 62% | 20% | 70; 5,868 | 1 |
+
+So the loss came with `b4e34811`, which made a node wait longer before it counts as slow. **The trouble was the start of an overload.** Slowness needs three late timers and then 2 s,
+and a starved node's timers fire seconds apart. Hardly a call was refused for 4 s, and the queues of those seconds took ten more to work off.
+Undoing that commit would bring back a minute of refusals after one stall. Instead, a crowded node now makes room once it has been late, with work for 85% of its time, for 1.5 s.
+
+| Rules, on three cores | Served | Of launches | A 429's p50; p99, ms | Hand-overs |
+|---|---|---|---|---|
+| That sign after 1 s, lists refused first, and rests whenever crowded | 78% | 41% | 67; 1,512 | 0 |
+| Without the new sign | 50% | 12% | 165; 7,448 | 8 |
+| Without rests | 46% | 10% | 46; 5,152 | 2 |
+| Rests of 40 ms in place of 75 | 62% | 15% | 50; 4,603 | 4 |
+| With `SCHED_BATCH` | 77% | 39% | 57; 2,359 | 0 |
+| **Rests only while it makes room** | 78% | 39% | 50; 4,417 | 0 |
+| Every crowded node makes room, with no other sign | 80% | 41% | 45; 442 | 0 |
+| That, without rests | 62% | 15% | 17; 1,558 | 1 |
+
+The four rows under 70% began with a median call of 18 to 35 ms, and the others with 2 to 10 ms, so they overstate what each part gains.
+We chose the row in bold, because a node that knows of no shortage then never rests or refuses, and a healthy fleet pays only a few sums a second.
+Making room with no other sign had the best tail, but a node beside other programs would refuse work that it could serve.
+For the same reason the sign then gained its need for late timers and went from 1 s to 1.5, after simulated tests of one stall had failed.
+
+**Nearly all elections were hand-overs,** and no follower needed more patience. A follower has less work than its leader, so on the same short cores it is often on time for a moment.
+It now must have been on time for 10 s. A starved leader also hears late of its syncs, and blamed its disk in 9 of one run's 11 hand-overs.
+If both it and its successor are late, it now waits 8 s for a sync. These two rules are in no row above, and only simulated tests show them apart.
+The election timers did not change. But a resting follower counts as short of CPU, and so waits 3 s longer for a leader that is silent and has not closed its connection.
+
+All of it together, at `a50bc251`, with `collapse.py --warmup-s 6 --overload-s 40 --after-s 16` from seven cores of a busy machine. It did not run in turn with the older code.
+
+| Cores | Seeds | Served, % | Of launches, % | Elections | Steps unfinished after 15 s | A 429's p50, ms | Its p99, s | Normal again after, s |
+|---|---|---|---|---|---|---|---|---|
+| 3 | 830417, 830641, 830867 | 72, 77, 72 | 20, 25, 21 | 0, 0, 2 | 0, 0, 0 | 57, 49, 53 | 1.3, 1.3, 3.5 | 6, 2, 6 |
+| 2 | 830529, 830753, 830971 | 49, 54, 50 | 3, 5, 3 | 0, 0, 1 | 20, 2, 34 | 99, 92, 98 | 8.8, 13.0, 8.9 | 6, 6, 6 |
+
+The three elections were hand-overs. The first two runs on two cores each began one more, which led to no new term. All five blamed a slow disk, in about the first seconds of the squeeze,
+before the leader counted its timers as late. So the rule for disks does not yet cover the start of an overload.
+
+Two ideas were dropped. On two cores, a profile of 1,767 samples of user time was flat. Reading HTTP requests and answering those that need no wait took 12%, of which shedding took 3%.
+So **a cheaper refusal** has little to gain. The listing feed and the check of links took 2.5% each, so **stretching those** has little too.
+Rests of 150 ms served 27% on two cores, against 23% with 75 ms, which is within the noise.
+
 ## What remains
 
+Launches get far less than their share, as each costs many status calls. A refused one also comes back and competes with first tries.
+
 Most of what is served is reads. The kernel's equal shares still bound the hottest site, and on two cores it can barely refuse its calls in time.
-A fleet that is only just short of CPU now refuses more, and answers sooner: before the squeeze, 12 to 34% of answers were 429s with a p99 of 1.4 to 2.9 s,
+With the first design, a fleet that was only just short of CPU refused more, and answered sooner: before the squeeze, 12 to 34% of answers were 429s with a p99 of 1.4 to 2.9 s,
 against 9 to 22% and 4.7 to 5.9 s. The overload by clients that only make projects and users was not run.

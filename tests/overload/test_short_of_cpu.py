@@ -119,7 +119,11 @@ def test_a_node_rests_only_while_it_makes_room_on_a_crowded_core(fleet):
     assert not any(node.runtime.strain.wants_rests.is_set() for node in fleet.everybody)
 
 
-@pytest.mark.xfail(strict=True, reason="A starved node refuses a call only when it next runs.")
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="A starved node refuses a call only when it next runs.",
+)
 def test_a_node_with_no_idle_moment_refuses_within_100_ms(fleet):
     saturate(fleet)
     reads = steadily(fleet.world, 20, 10, lambda _: fleet.web.begin("GET", fleet.paths[HERE]))
@@ -140,3 +144,14 @@ def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_o
     fleet.world.run_for(1)
     assert leader.name not in [node.program.homes.leader for node in others]
     assert fleet.leader(HERE) in others
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="Launches are refused long before status calls are."
+)
+def test_launches_get_half_the_share_that_status_calls_do(fleet):
+    load(fleet, 10)
+    runtime = fleet.leader(HERE).runtime
+    runtime.strain.note_slow_process(runtime.clock.monotonic())
+    launches, reads = load(fleet, 15)
+    assert share(launches, 202) > share(reads, 200) / 2

@@ -12,3 +12,15 @@ def test_a_follower_that_is_on_time_only_for_a_moment_is_handed_nothing(world):
     assert group.status(leader).term == 2
     starve(world, [leader], 10)
     assert group.leader() is not leader
+
+
+def test_a_starved_leader_blames_its_disk_only_once_that_is_stuck(world):
+    group = SimulatedGroup(world, kind="region")
+    leader = group.leader()
+    starve(world, group.nodes, 5)
+    leader.drive.stalled_until = world.now + 60
+    group.begin(leader, "add")
+    starve(world, group.nodes, 7)
+    assert group.status(leader).term == 2
+    starve(world, group.nodes, 8)
+    assert group.leader() is not leader
