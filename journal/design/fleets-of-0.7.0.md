@@ -52,7 +52,8 @@ The model ran each kind by itself, on the same trace and the lab's own geography
 | `mixed` | 98 | 125 | 27 |
 | `bursty` | 67 | 146 | 79 |
 
-At 1,000 sites, with seed 7431, the model gave 81 and 126. There is no real figure. On 44 machines that lab was not ready in the 140 s that we allowed, and its first machine's `lab up` had ended with an error while it published the fleet map.
+At 1,000 sites, with seed 7431, the model gave 81 and 126. There is no real figure. On 44 machines that lab was not ready in the 140 s that we allowed.
+We first thought that `lab up` had failed while it published the fleet map. But that error came from our script's next command. On 43 machines `lab up` was still waiting for nodes that did not answer, and each named a region's. We do not know why.
 We ran neither kind at the whole peak.
 
 ## 300 sites under faults for ten minutes

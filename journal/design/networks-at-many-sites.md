@@ -19,7 +19,7 @@ Only the last of these was built. The others were weighed on paper.
 | The region gives out each address | Every launch would cross the WAN, and a cut site could launch nothing. |
 | A fixed slice for each site | A /24 has fewer addresses than the fleet has sites, and a `fixed_ip` would choose the site. |
 | Blocks as items of the plan | Each grant would write to the directory at every site of the fleet, and send the whole plan to each joined one. |
-| Blocks in the site's join | Deposits and recovery already cover that row, and a grant concerns one site. The directory is written only when a site joins or leaves a network while another holds blocks. |
+| Blocks in the site's join | Deposits and recovery already cover that row, and a grant concerns one site. |
 
 Allowances are totals that only rise, which makes repeats harmless. Sets of addresses have no such order, as one address can leave a site and return. A list of returns would be replayed from a backup, and free
 an address that the site had got back and used. So the region numbers each state of a site's blocks, and takes a return only against the state that it was made from. A restored site's first message has a later turn than any
@@ -74,7 +74,7 @@ Each change still sends a host all its filters, which is 1 MB at that size.
 
 ## Far ports and members
 
-The listing index already carries each server's ports. But its rows lack hosts' tunnel addresses, and two sites that reach each other would stop learning when their index nodes were lost. So sites read each other, in pages of one /24 with a digest each.
+The listing index already carries each server's ports. But its rows lack hosts' tunnel addresses, and two sites that reach each other would stop learning when their index nodes were lost. So sites read each other, in pages with a digest each.
 A lossy hint makes that prompt, and a reading every 5 to 10 s renews it. One reading covers all that two sites share, so an idle site makes at most one for each other site in that time.
 
 A stale way is harmless, as a VXLAN id never passes to another project at its site. A stale membership admits too much. So ways last through any silence, and memberships lapse after 30 s.
@@ -84,6 +84,25 @@ At first a lapse was only a write. But a site whose disks were full went on answ
 
 Members on sites' own networks still count at their own site only. Across a routed WAN nothing but the IP address identifies them, and that can pass to another project's server at once. Resting each freed address
 for longer than the lapse would mend that, but would add a row to every plain delete.
+
+## Many first uses at once
+
+The tools' load [stalled in its fill at 100 sites](fleets-of-0.7.0.md#100-sites-beside-060), with 503s from the regions. A site that joined a network made the region log the project's names again, only so that
+the other sites would learn of their new peer. Every site of the fleet stored that record. Each of the network's k sites then made a write at the region, which read all k joins and sent the whole plan.
+So one project could cost k writes at every site, and k² at its region, ahead of launches.
+
+| Option | Why not, or why |
+|---|---|
+| Log the names at most once a second for each project | Most projects are small and join their sites seconds apart, so the fleet would store nearly as much. |
+| A peer takes the newcomer's word | Any site could then read a network's ports and send into it. |
+| The region calls each peer | It would have to remember whom it has yet to tell, through cuts and restores. |
+| The newcomer tells its peers, and they check with the region. Chosen. | Two sites that disagree keep finding that out, so nothing is stored. The check is a read of two rows, and one call carries all of a site's doubts. But two sites now exchange ports only once each has reached the region after they met. |
+
+Far ports had costs of the same kind. One new port made every peer read all the projects that the two shared, check a whole /24 again, and commit by itself. Now a hint names its projects,
+a page has 32 addresses, only new ports are checked, and readings within 0.2 s are stored together. Projects with over eight peers share 16 hints a second at each site.
+
+Before these changes, the tools' load on 12 sites of 20 hosts filled four cores, with a launch p99 of 1,652 ms and some 429s. `tests/networks/test_first_uses.py` counts the work. The changes were not timed apart.
+Each site still holds every far port of its networks, so that state grows with a network's ports times its sites.
 
 ## What it cost
 

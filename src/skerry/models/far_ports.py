@@ -29,6 +29,16 @@ def ports_in(page: bytes) -> tuple[FarPort, ...]:
     return msgspec.msgpack.decode(page, type=tuple[FarPort, ...])
 
 
+def check_ports(page: bytes, checked: bytes) -> None:
+    """Only those that an earlier page lacks, as a page is sent whole when one port changes."""
+    new, old = (
+        {*map(bytes, msgspec.msgpack.decode(each, type=list[msgspec.Raw]))}
+        for each in (page, checked or msgspec.msgpack.encode([]))
+    )
+    for port in new - old:
+        msgspec.msgpack.decode(port, type=FarPort)
+
+
 @model("far_site", home="site", key=("project_id", "site"), indexes=[("site",)])
 class FarSite(Record, kw_only=True, frozen=True):
     """The project's region says that ports here can reach ports there."""
@@ -53,7 +63,7 @@ class FarPage(Record, kw_only=True, frozen=True):
 
     project_id: str
     site: str
-    # Its network's id, a space, and the first three bytes of its ports' addresses.
+    # Its network's id, a space, and which run of addresses its ports have.
     name: str
     digest: bytes
     # See `ports_in`.

@@ -32,6 +32,7 @@ from skerry.net.topology import Identity
 from skerry.networks import edits, ids, moves, protocol, remains
 from skerry.networks.allowances import allowance_of, highest, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
+from skerry.networks.peers import are_peers
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
 from skerry.networks.recovery import (
     PLANS,
@@ -69,6 +70,7 @@ class PlanHome:
         self._has_news = asyncio.Event()
         homes.rpc.serve(protocol.PLAN, self._read_plan, any_node)
         homes.serve_read(protocol.JOINS, self._read_joins, any_node)
+        homes.serve_read(protocol.PEERS, self._read_peers, lambda peer: peer.role == "site")
         deposits.serve_write(protocol.CHANGE, self._change, any_node)
         deposits.serve_write(protocol.REOPEN, self._reopen, any_node)
         deposits.serve_write(protocol.STATE, self._state, lambda peer: peer.role == "site")
@@ -93,6 +95,16 @@ class PlanHome:
         self._tokens.check(token).require("reader", project_id)
         self._require_home(reader, project_id)
         return self._joins(reader, project_id)
+
+    def _read_peers(
+        self, reader: Reader, asked: protocol.SitesByProject
+    ) -> protocol.SitesByProject:
+        found = {}
+        for key, sites in asked.items():
+            with suppress(SkerryError):
+                plan, own = self._plan(reader, key), reader.get(Join, key, reader.peer.site)
+                found[key] = [s for s in sites if are_peers(plan, own, reader.get(Join, key, s))]
+        return found
 
     def _change(self, tx: Transaction, change: Change) -> Changed | Awaited:
         project_id, proof = change.project_id, change.clearance
@@ -182,7 +194,7 @@ class PlanHome:
             for each in changed:
                 tx.put(each)
             has_ports = any(each.has_ports for each in joins.values())
-            all_must_ask = has_come_back or has_moves or grants.may_change_peers()
+            all_must_ask = has_come_back or has_moves
             if all_must_ask or has_ports != names_in(tx, project_id).has_ports:
                 plan = self._store(tx, project_id, plan)
         news = None if plan.version == statement.version else plan

@@ -10,6 +10,8 @@ from skerry.net.rpc import Method
 from skerry.networks.edits import Edit
 
 MAX_BLOCK_WANTS = 64
+# A few milliseconds of a region's work.
+MAX_DOUBTS = 256
 
 
 class Clearance(Struct, frozen=True):
@@ -159,6 +161,10 @@ STATE = Procedure[Statement, Standing]("networks.state", Statement, Standing)
 # These two take a token and a project.
 PLAN = Method[tuple[str, str], Plan]("networks.plan", tuple[str, str], Plan)
 JOINS = Procedure[tuple[str, str], list[Join]]("networks.joins", tuple[str, str], list[Join])
+# Those of the named sites whose ports the asking site's can reach. A project that the region cannot
+# speak for is left out.
+SitesByProject = dict[str, list[str]]
+PEERS = Procedure[SitesByProject, SitesByProject]("networks.peers", SitesByProject, SitesByProject)
 
 # At a site's leader. Each takes a token. The first says whom it could not reach, if anybody.
 PREPARE = Method[tuple[str, Readiness], str | None](

@@ -3,11 +3,12 @@
 from collections.abc import Callable
 
 from skerry.mapper import Transaction, replace
-from skerry.models.far_ports import FarPage, FarSite
+from skerry.models.far_ports import FarSite
 from skerry.models.plans import Blocks, Group, Network, Plan, PlanCopy, Use
 from skerry.networks import edits, shares
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
+from skerry.networks.peers import set_peer
 from skerry.networks.protocol import Standing, Statement
 
 # It stores and drops a project's moved ports, given the old copy and the new one.
@@ -25,7 +26,10 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
     before, old = shares.share_of(tx, project_id), tx.get(PlanCopy, project_id)
     seen = old.plan if old else Plan()
     has_left = before.turn == turn and not before.joined_at
-    _set_peers(tx, project_id, set() if has_left else set(standing.peers))
+    # Another leader may have stored later peers, which nobody would tell the site again.
+    is_latest = plan is not None or copy is None or copy.version == statement.version
+    if has_left or (is_latest and standing.join.blocks_version >= before.blocks_version):
+        _set_peers(tx, project_id, set() if has_left else set(standing.peers))
     if has_left:
         settle(tx, project_id, seen, Plan())
         tx.delete(before)
@@ -64,13 +68,9 @@ def _less_returns(granted: Blocks, said: Blocks, held: Blocks) -> Blocks:
 
 
 def _set_peers(tx: Transaction, project_id: str, peers: set[str]) -> None:
-    known = {far.site: far for far in tx.query(FarSite).where(project_id=project_id)}
-    for site in sorted(peers - known.keys()):
-        tx.add(FarSite(project_id=project_id, site=site))
-    for site in sorted(known.keys() - peers):
-        tx.delete(known[site])
-        for page in tx.query(FarPage).where(project_id=project_id, site=site).all():
-            tx.delete(page)
+    known = {far.site for far in tx.query(FarSite).where(project_id=project_id)}
+    for site in sorted(peers ^ known):
+        set_peer(tx, project_id, site, site in peers)
 
 
 def _changed(old: Plan, new: Plan) -> list[str]:

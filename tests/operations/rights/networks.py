@@ -16,6 +16,7 @@ RIGHTS = {
     "compute.count_ports": NODES | USER,
     # A site speaks only for itself. It can read any plan, as it can the directory.
     "networks.state": SITES,
+    "networks.peers": SITES,
     "networks.shares": REGIONS,
     # A site is shown a project's ports only if its region has named the two as peers.
     "compute.far_ports": SITES | PEER,

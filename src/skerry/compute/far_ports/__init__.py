@@ -7,5 +7,4 @@ from skerry.mapper import Homes
 
 def serve_far_ports(homes: Homes) -> None:
     if not homes.is_worker:
-        Publisher(homes)
-        Follower(homes)
+        Publisher(homes, Follower(homes).take_hint)

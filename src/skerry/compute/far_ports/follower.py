@@ -4,42 +4,57 @@ The way to a port is kept however long its site is silent. Its place in groups i
 """
 
 import asyncio
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
 
 from skerry.compute.far_ports import protocol
-from skerry.compute.far_ports.protocol import Digests, Interest, Pages
+from skerry.compute.far_ports.protocol import Digests, Hint, Interest, Pages
 from skerry.compute.filters.beats import BEAT_EVERY_S
 from skerry.mapper import Homes, Reader, RecordChange, Transaction
-from skerry.models.far_ports import FarBeat, FarPage, FarSite, ports_in
-from skerry.models.plans import PlanCopy
+from skerry.models.far_ports import FarBeat, FarPage, FarSite, check_ports
+from skerry.models.plans import PlanCopy, Share
 from skerry.net.channel import MALFORMED, PATIENCE_S
 from skerry.net.topology import Identity
 from skerry.networks import shares
 from skerry.networks.asking import STEP_S
+from skerry.networks.peers import Doubts
 from skerry.runtime.errors import SkerryError
 
 READ_EVERY_S = 10.0
 # A site that has confirmed nothing for so long has no members of groups.
 MEMBERS_LAST_S = 30.0
 LONGEST_RETRY_S = 4.0
+# What is read from many sites within this time is stored together, and so shares a sync.
+STORE_EVERY_S = 0.2
+
+
+@dataclass
+class _News:
+    """The projects in which a site may have something new."""
+
+    project_ids: set[str] = field(default_factory=set)
+    has_any: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Follower:
     def __init__(self, homes: Homes) -> None:
-        self._homes = homes
-        # For each site that is followed: whether it has something new.
-        self._news: dict[str, asyncio.Event] = {}
+        self._homes, self._doubts = homes, Doubts(homes)
+        # For each site that is followed.
+        self._news: dict[str, _News] = {}
+        self._next_store: asyncio.Event | None = None
         self._has_sites = asyncio.Event()
-        homes.rpc.receive(protocol.CHANGED, self._take_hint, protocol.sites)
+        homes.rpc.receive(protocol.CHANGED, self.take_hint, protocol.sites)
         homes.watch(FarSite, self._note_sites)
         homes.watch(PlanCopy, self._note_plans)
+        homes.watch(Share, self._note_shares)
         homes.while_leading(self._lead)
 
     async def _lead(self) -> None:
         site = ""
         while first := self._homes.local.query(FarSite).where(site__gt=site).first():
-            self._wake(site := first.site)
+            self._wake(site := first.site, first.project_id)
         while True:
             if not self._news:
                 self._has_sites.clear()
@@ -51,55 +66,78 @@ class Follower:
     def _beat(self, tx: Transaction) -> None:
         tx.put(FarBeat(site=self._homes.site, at_ms=tx.now_ms))
 
-    def _take_hint(self, peer: Identity, site: str) -> None:
+    def take_hint(self, peer: Identity, hint: Hint) -> None:
         homes = self._homes
-        if homes.is_leader and site in self._news:
-            self._wake(site)
-        elif homes.leader and not (homes.is_leader or homes.rpc.own_group(peer)):
-            homes.rpc.send(homes.leader, protocol.CHANGED, peer.site)
+        site = hint.site if (is_passed_on := homes.rpc.own_group(peer)) else peer.site
+        if homes.is_leader:
+            for project_id in hint.project_ids:
+                if homes.local.row(FarSite, project_id, site):
+                    self._wake(site, project_id)
+                else:
+                    self._doubts.add(site, [project_id])
+        elif homes.leader and not is_passed_on:
+            homes.rpc.send(homes.leader, protocol.CHANGED, Hint(site, hint.project_ids))
 
     def _note_sites(self, changes: list[RecordChange[FarSite]] | None) -> None:
         for change in changes or ():
             if change.stored.before is None and (far := change.after):
-                self._wake(far.site)
+                self._wake(far.site, far.project_id)
 
     def _note_plans(self, changes: list[RecordChange[PlanCopy]] | None) -> None:
         """A router may join other networks now."""
         for copy in filter(None, (change.after for change in (self._news and changes) or ())):
-            for far in self._homes.local.query(FarSite).where(project_id=copy.project_id):
-                self._wake(far.site)
+            self._wake_all(copy.project_id)
 
-    def _wake(self, site: str) -> None:
-        if site in self._news:
-            self._news[site].set()
-        elif self._homes.is_leader:
-            self._news[site] = asyncio.Event()
+    def _note_shares(self, changes: list[RecordChange[Share]] | None) -> None:
+        """The site may have joined another network of its peers'."""
+        for change in (self._news and changes) or ():
+            before, after = change.before, change.after
+            if before and after and before.blocks.keys() != after.blocks.keys():
+                self._wake_all(after.project_id)
+
+    def _wake_all(self, project_id: str) -> None:
+        for far in self._homes.local.query(FarSite).where(project_id=project_id):
+            self._wake(far.site, project_id)
+
+    def _wake(self, site: str, project_id: str) -> None:
+        if site not in self._news and self._homes.is_leader:
+            self._news[site] = _News()
             self._has_sites.set()
             self._homes.runtime.spawn(self._follow(site), "follow a site's ports")
+        if news := self._news.get(site):
+            news.project_ids.add(project_id)
+            news.has_any.set()
 
     async def _follow(self, site: str) -> None:
+        """Between readings of all that the two sites share, it reads only what may have changed."""
         homes, now, news = self._homes, self._homes.runtime.clock.monotonic, self._news[site]
         # It cannot know when an earlier leader last heard, so it allows itself only one retry.
         at_first, last_until = now() + 2 * STEP_S, dict[str, float]()
-        retry_s = protocol.LEAST_GAP_S
-        while homes.is_leader and (asked := _interests(homes.local, site)) is not None:
-            news.clear()
-            began_at, heard = now(), set[str]()
+        retry_s, whole_at = protocol.LEAST_GAP_S, now()
+        while homes.is_leader and (shared := homes.local.query(FarSite).where(site=site)).first():
+            news.has_any.clear()
+            due, news.project_ids, heard = sorted(news.project_ids), set(), set[str]()
+            if (began_at := now()) + protocol.LEAST_GAP_S >= whole_at:
+                due = [far.project_id for far in shared]
+                last_until = {key: last_until[key] for key in due if key in last_until}
+                whole_at = began_at + READ_EVERY_S * homes.runtime.random.uniform(0.6, 1)
+            asked = _interests(homes.local, site, due)
             with suppress(SkerryError, *MALFORMED):
                 heard = await self._copy(site, asked)
-            last_until = {key: last_until.get(key, at_first) for key in asked}
             last_until |= dict.fromkeys(heard, began_at + MEMBERS_LAST_S)
-            lasting = {key for key, until in last_until.items() if now() < until}
-            if _misjudged(homes.local, site, heard, lasting):
+            lasting = {key for key in asked if now() < last_until.get(key, at_first)}
+            if _misjudged(homes.local, site, due, heard, lasting):
                 with suppress(SkerryError):
-                    await homes.write_now(partial(_judge, site, heard, lasting))
+                    await self._write_soon(partial(_judge, site, due, heard, lasting))
             await asyncio.sleep(protocol.LEAST_GAP_S)
-            if heard == asked.keys():
-                wait_s, retry_s = READ_EVERY_S, protocol.LEAST_GAP_S
+            if unheard := asked.keys() - heard:
+                news.project_ids |= unheard
+                retry_s = min(2 * retry_s, LONGEST_RETRY_S)
+                wait_s = retry_s * homes.runtime.random.uniform(0.5, 1)
             else:
-                wait_s = retry_s = min(2 * retry_s, LONGEST_RETRY_S)
+                wait_s, retry_s = READ_EVERY_S, protocol.LEAST_GAP_S
             with suppress(TimeoutError):
-                await asyncio.wait_for(news.wait(), wait_s * homes.runtime.random.uniform(0.5, 1))
+                await asyncio.wait_for(news.has_any.wait(), min(wait_s, whole_at - now()))
         del self._news[site]
 
     async def _copy(self, site: str, asked: dict[str, Interest]) -> set[str]:
@@ -109,23 +147,30 @@ class Follower:
             return set()
         pages = await homes.rpc.call_group(site, protocol.READ, asked, STEP_S, PATIENCE_S)
         for page in pages.changed:
-            ports_in(page.ports)
+            stored = homes.local.get(FarPage, page.project_id, site, page.name)
+            check_ports(page.ports, stored.ports if stored else b"")
             await asyncio.sleep(0)
+        self._doubts.add(site, (key for key in asked if key not in pages.digests))
         told = {key: pages.digests[key] for key in asked if key in pages.digests}
-        if all(asked[key].known == digests for key, digests in told.items()):
-            return set(told)
-        await homes.write_now(partial(_store, site, Pages(told, pages.changed)))
-        return {key for key, digests in told.items() if _known(homes.local, key, site) == digests}
+        if new := {key: digests for key, digests in told.items() if asked[key].known != digests}:
+            await self._write_soon(partial(_store, site, Pages(new, pages.changed)))
+        return told.keys() - {key for key in new if _known(homes.local, key, site) != new[key]}
+
+    async def _write_soon(self, write: Callable[[Transaction], None]) -> None:
+        if self._next_store is None or self._next_store.is_set():
+            self._next_store = asyncio.Event()
+            asyncio.get_running_loop().call_later(STORE_EVERY_S, self._next_store.set)
+        await self._next_store.wait()
+        await self._homes.write_now(write)
 
 
-def _interests(reader: Reader, site: str) -> dict[str, Interest] | None:
-    """None if the two sites share nothing."""
-    shared, found = [far.project_id for far in reader.query(FarSite).where(site=site)], {}
-    for project_id in shared:
-        if plan := shares.copy_of(reader, project_id):
+def _interests(reader: Reader, site: str, project_ids: Iterable[str]) -> dict[str, Interest]:
+    found = {}
+    for project_id in project_ids:
+        if reader.row(FarSite, project_id, site) and (plan := shares.copy_of(reader, project_id)):
             reached = plan.reached_from(shares.share_of(reader, project_id).blocks)
             found[project_id] = Interest(tuple(sorted(reached)), _known(reader, project_id, site))
-    return found if shared else None
+    return found
 
 
 def _known(reader: Reader, project_id: str, site: str) -> Digests:
@@ -143,13 +188,16 @@ def _store(site: str, pages: Pages, tx: Transaction) -> None:
             tx.put(page)
 
 
-def _misjudged(reader: Reader, site: str, heard: set[str], lasting: set[str]) -> list[FarSite]:
+def _misjudged(
+    reader: Reader, site: str, due: list[str], heard: set[str], lasting: set[str]
+) -> list[FarSite]:
     def counts(far: FarSite) -> bool:
         return far.project_id in lasting and (far.is_heard or far.project_id in heard)
 
-    return [far for far in reader.query(FarSite).where(site=site) if far.is_heard != counts(far)]
+    rows = filter(None, (reader.get(FarSite, project_id, site) for project_id in due))
+    return [far for far in rows if far.is_heard != counts(far)]
 
 
-def _judge(site: str, heard: set[str], lasting: set[str], tx: Transaction) -> None:
-    for far in _misjudged(tx, site, heard, lasting):
+def _judge(site: str, due: list[str], heard: set[str], lasting: set[str], tx: Transaction) -> None:
+    for far in _misjudged(tx, site, due, heard, lasting):
         tx.put(far, is_heard=not far.is_heard)

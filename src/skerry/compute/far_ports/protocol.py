@@ -24,11 +24,18 @@ class Pages(Struct, frozen=True):
     changed: list[FarPage]
 
 
+class Hint(Struct, frozen=True):
+    """That site has something new in those projects, or has joined or left a network of theirs."""
+
+    site: str
+    project_ids: list[str]
+
+
 def sites(peer: Identity) -> bool:
     return peer.role == "site"
 
 
 # At any replica, by project.
 READ = Method[dict[str, Interest], Pages]("compute.far_ports", dict[str, Interest], Pages)
-# A hint that the named site has something new. It only saves time.
-CHANGED = Method[str, None]("compute.far_ports_changed", str, None)
+# Beside saving time, it lets a site know of a new peer. A reading does that too.
+CHANGED = Method[Hint, None]("compute.far_ports_changed", Hint, None)

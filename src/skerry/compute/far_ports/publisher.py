@@ -3,13 +3,15 @@
 import asyncio
 import hashlib
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import msgspec
 
 from skerry.compute.far_ports import protocol
-from skerry.compute.far_ports.protocol import Interest, Pages
+from skerry.compute.far_ports.protocol import Hint, Interest, Pages
 from skerry.compute.filters.machine import tunnel_end
 from skerry.compute.filters.project import tunnel_block, vni_of
 from skerry.compute.site.settings import require_all_known
@@ -27,6 +29,13 @@ from skerry.runtime.batches import until_full
 
 # Hosts' rows change at every launch, so a new tunnel address is found only by looking again.
 KEPT_S = 30.0
+# A page goes whole to every peer when one of its ports changes.
+ADDRESSES_A_PAGE = 32
+# Each hint causes a reading. Projects with more peers than this share a budget of hints, so a
+# site's work does not grow with the fleet, and they hold up no smaller project's news.
+FEW_PEERS, WIDE_HINTS_A_SECOND = 8, 16
+# The rest are found by the next full reading.
+MAX_HINTED = 256
 
 
 class _Edition(NamedTuple):
@@ -34,9 +43,21 @@ class _Edition(NamedTuple):
     pages: list[FarPage]
 
 
+class _Told(NamedTuple):
+    peers: frozenset[str]
+    digests: tuple[bytes, ...]
+
+    def unaware_after(self, before: "_Told") -> frozenset[str]:
+        is_same = self.digests == before.digests
+        return self.peers ^ before.peers if is_same else self.peers | before.peers
+
+
+_NOTHING_TOLD = _Told(frozenset(), ())
+
+
 class Publisher:
-    def __init__(self, homes: Homes) -> None:
-        self._homes = homes
+    def __init__(self, homes: Homes, take_hint: Callable[[Identity, Hint], None]) -> None:
+        self._homes, self._take_hint = homes, take_hint
         self._editions: dict[str, _Edition] = {}
         # Each published server's project by its stored key, so that no other server is decoded.
         self._owners: dict[bytes, str] = {}
@@ -48,31 +69,48 @@ class Publisher:
 
     async def _read(self, peer: Identity, asked: dict[str, Interest]) -> Pages:
         require_all_known(reader := await self._homes.sync(), self._homes.site)
-        digests, changed = {}, []
+        digests, changed, unshared = {}, [], []
         for project_id, interest in asked.items():
-            if reader.row(FarSite, project_id, peer.site) and shares.copy_of(reader, project_id):
+            if not reader.row(FarSite, project_id, peer.site):
+                unshared.append(project_id)
+            elif shares.copy_of(reader, project_id):
                 pages = [p for p in self._pages(project_id) if p.network_id in interest.network_ids]
                 digests[project_id] = {page.name: page.digest for page in pages}
                 changed += [page for page in pages if interest.known.get(page.name) != page.digest]
+        if unshared:
+            self._take_hint(peer, Hint(peer.site, unshared))
         return Pages(digests, list(until_full(changed, lambda page: len(page.ports))))
 
     async def _hint(self) -> None:
-        homes, told = self._homes, dict[str, object]()
+        homes, now = self._homes, self._homes.runtime.clock.monotonic
+        told, wide_at = dict[str, _Told](), now()
         self._changed = {each.project_id for each in homes.local.query(FarSite)}
         while True:
             self._has_news.clear()
-            changed, self._changed, due = self._changed, set(), set[str]()
+            changed, self._changed = self._changed, set()
+            due, wide, has_budget = defaultdict(list), set[str](), now() >= wide_at
             for project_id in sorted(changed):
-                peers = [e.site for e in homes.local.query(FarSite).where(project_id=project_id)]
-                before = told.pop(project_id, None)
-                if peers:
-                    told[project_id] = peers, [page.digest for page in self._pages(project_id)]
-                    due.update(peers if told[project_id] != before else ())
+                rows = homes.local.query(FarSite).where(project_id=project_id)
+                if (is_wide := rows.count() > FEW_PEERS) and not has_budget:
+                    self._changed.add(project_id)
+                    continue
+                before, latest = told.pop(project_id, _NOTHING_TOLD), _NOTHING_TOLD
+                if peers := frozenset(each.site for each in rows):
+                    digests = tuple(page.digest for page in self._pages(project_id))
+                    latest = told[project_id] = _Told(peers, digests)
                     await asyncio.sleep(0)
-            for site in sorted(due):
-                homes.rpc.post(site, protocol.CHANGED, homes.site, is_urgent=False)
+                unaware = latest.unaware_after(before)
+                wide.update(unaware if is_wide else ())
+                for site in unaware:
+                    due[site].append(project_id)
+            for site, project_ids in sorted(due.items()):
+                hint = Hint(homes.site, project_ids[:MAX_HINTED])
+                homes.rpc.post(site, protocol.CHANGED, hint, is_urgent=False)
+            if wide:
+                wide_at = now() + len(wide) / WIDE_HINTS_A_SECOND
             await asyncio.sleep(protocol.LEAST_GAP_S)
-            await self._has_news.wait()
+            if not self._changed:
+                await self._has_news.wait()
 
     def _pages(self, project_id: str) -> list[FarPage]:
         homes, now = self._homes, self._homes.runtime.clock.monotonic()
@@ -127,13 +165,18 @@ def _pages_of(
         if network and end and covers(share, port):
             with suppress(ValueError):  # Its host has an address that no tunnel can end at.
                 way = FarNic(Nic(port.address, port.mac), end, vni_of(block, network))
-                far = FarPort(way, port.groups, (f"{port.address}/32", *collapsed(port.pairs)))
-                listed[f"{network.id} {port.address.rpartition('.')[0]}"].append(far)
+                far = _far_port(way, port.groups, port.pairs)
+                listed[f"{network.id} {(row.number or 0) // ADDRESSES_A_PAGE}"].append(far)
     encoded = {name: msgspec.msgpack.encode(ports) for name, ports in listed.items()}
     return [
         FarPage(project_id=project_id, site=site, name=name, digest=_digest(ports), ports=ports)
         for name, ports in encoded.items()
     ]
+
+
+@lru_cache(maxsize=4096)
+def _far_port(way: FarNic, groups: tuple[str, ...], pairs: tuple[str, ...]) -> FarPort:
+    return FarPort(way, groups, (f"{way.nic.address}/32", *collapsed(pairs)))
 
 
 def _digest(ports: bytes) -> bytes:

@@ -63,12 +63,6 @@ class Grants:
         found = (name for name, join in self._joins.items() if not reached.isdisjoint(join.blocks))
         return tuple(name for name in found if name != site)
 
-    def may_change_peers(self) -> bool:
-        was, now = (
-            {j.site: {*j.blocks} for j in js.values()} for js in (self._before, self._joins)
-        )
-        return was != now and sum(bool(was.get(site) or now[site]) for site in now) > 1
-
     def _top_up(self, join: Join, subnet_id: str) -> int:
         if (subnet := self._plan.find(Subnet, subnet_id)) is None:
             return 0
