@@ -1,5 +1,10 @@
 # Where an index node's core goes at the peak
 
+**Decision.** An index node takes in changes before it makes pages, and its lateness adds little work for itself or its peers.
+
+**Result.** With a stall and a restart at 300 simulated sites, failed listings fell from 19% and 43% to 0.1% and 1.6%, in two seeds.
+Failed polls fell from 47% and 71% to 2.4% and 4.5%, which still misses the target of 0.1%. The aim of under 40% of a core was not attempted.
+
 ## The problem
 
 At 300 sites and the stated peak, on virtual machines, the index nodes filled their one core each.
@@ -35,7 +40,7 @@ with the stated workload's 400,000 rows and a thirtieth of its calls, three seed
 | Searching for polls, through all their pages | 33 to 42 |
 | Rendering polls | 16 to 21 |
 
-## What was changed
+## A first change
 
 A merge sorted both histories and noted every mark again, for each peer. It now begins at the first
 mark that lowers a floor. Merging twelve peers' histories of 100 sites took this long, in two runs:
@@ -46,11 +51,70 @@ mark that lowers a floor. Merging twelve peers' histories of 100 sites took this
 | 600 | 1,225 and 1,212 ms | 122 and 129 ms |
 | 600, of which each node lacks a tenth | 1,174 and 1,163 ms | 246 and 182 ms |
 
-This removes one part of the extra work, and is not known to prevent the collapse.
+That did not prevent the collapse.
+
+## The collapse on one machine
+
+`python -m benchmarks.index_peak --slowdown 2.5 --faults --periods 3` runs six index nodes in the simulator, each with all the rows and
+changes and with one node's share of the reads. Their work takes 2.5 times its real time, which gives about the 80% of a core that the
+virtual machines showed. In 60 s, one node stalls for 4 s, and another restarts and rebuilds its index.
+
+Each node there has five peers instead of 29, and collects five times as many sites. So takeovers count for more than in a fleet, and recalls for
+far less. **The index collapsed all the same, so the guess that recalls drove it was at best a part of the truth.** These were the steps:
+
+1. A node that was away sent its readers to its neighbour, which had no room for them.
+2. A page ends in one turn of the event loop, so it never waits in the node's admission. Pages queued in the loop instead, ahead of pushes.
+3. Sites then lagged, so other nodes took them over, pulled their rows and gave notice of them. Notices named 185 of the 300 sites.
+4. Every poll listed those sites whole, and read every row of its project to find them. A refused poll came back for a longer time.
+
+Polls got 429 with no fault because their searches were long work. That runs for 1 ms and then waits for several turns of the loop, and one
+project's searches run one after another. So searches passed their 4 s, or a project had 16 under way. Some were also refused by the pacing of a dear project.
+
+## What each change gained
+
+Each row adds to the one above, and is one run at 300 sites with seed 1. They ran side by side under a sampling profiler, on a shared machine.
+
+| | Listings failed | Polls failed | Pages that named a sound site | Core in the last 10 s |
+|---|---|---|---|---|
+| Before | 19% | 47% | 1,407 | 97% |
+| Intake first, later notices and short recalls | 1.1% | 15% | 0 | 93% |
+| A site that is back makes polls read only its own rows | 1.6% | 16% | 0 | 94% |
+| Polls' searches take turns with pages | 5.4% | 9.1% | 0 | 94% |
+| An overloaded node leaves rendering to the endpoints | 0.1% | 2.4% | 0 | 79% |
+
+The third row shows no gain, as the second had ended the false notices. It is kept for real cuts: in its test a poll reads 100 rows instead of 2,000.
+The fourth only moves refusals from polls to pages while the core is full. A node now also counts as overloaded for 5 s after it has paced a project, which was not measured alone.
+
+These are the old and the final code on new seeds, with one run each.
+
+| | Listings failed | Polls failed | Core before the faults; in the last 10 s | A whole poll's p99 in the last 10 s |
+|---|---|---|---|---|
+| 300 sites, seed 53, before | 43% | 71% | 87%; 99% | 21 s, with refused polls counted |
+| After | 1.6% | 4.5% | 51%; 83% | **32 s** |
+| One part of 1,000 sites, seed 52, before | 0 | 7.4% | 70%; 94% | 44 s |
+| After | 0 | 0 | 57%; 48% | 2.9 s |
+
+So the benchmark does not reproduce the refused listings of 1,000 real sites. At 300 sites the longest polls were still growing when the run ended,
+probably because a poll that takes longer makes its client's next one cover more time.
+
+The parts of the first step were not timed apart. `tests/listing/test_falling_behind.py` has a test for each of the first three that fails without them.
+
+| Part | Rule |
+|---|---|
+| Intake first | One read begins in each turn of the loop. One that waits too long is refused in the node's name, so its endpoint asks another. |
+| Later notices | A site is named at 2.8 s instead of 2, by when a takeover has usually ended. An empty notice still goes out at 2 s, so a silent node is marked no later. |
+| Short recalls | A node asks a dozen peers only how much they know. It takes the notices from one, and only those given since it last had them all. A site's history has about 128 marks at most, instead of 1,024. |
+| Its own lateness | A late node waits longer before it gives notice of a site, takes one over or compares its copies. |
+| Waiting cheaply | A request for kept rows looks once a round while a site lags, instead of every 30 ms. A page looks only at the offers for old copies. |
+
+A recall counts back in seconds of the peer's monotonic clock. A stamp would have been simpler, but would miss a notice that was given while the clocks were set back.
+`verification/polls` holds with the short recall in two sizes, of 2.1 and 3.5 million states, both with two index nodes. It breaks without each of the three new rules.
+
+## What went wrong
+
+The benchmark's first runs made every page twice, as its stand-in for the store never said that it had reached a quorum. No figure above is from those runs.
 
 ## What was not tried
 
-- A node that was only marked could recall the notices since it last had them all. Serving a recall
-  would then cost as much as the absence, and not the whole history. That changes the rules that
-  `verification/polls` checks.
-- The pages of a poll after its first are rendered anew for every poll, and could be kept.
+- Making the work itself cheaper. After the first step, intake was 28% of a node's samples, searching 23% and rendering 24%.
+- Keeping the renderings of a poll's later pages, or giving an index node more cores.
