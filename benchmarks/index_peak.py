@@ -35,7 +35,7 @@ from skerry.net.mesh import Mesh
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import INDEX_PARTS, Identity, Topology
 from skerry.node.install.index_places import MOST_SITES_UNSPLIT
-from skerry.runtime.charges import Ticket, ticket
+from skerry.runtime.charges import Ticket, stop_sampling, ticket
 from skerry.runtime.errors import SkerryError
 
 CALLS_PER_S, NODES_OF_A_PART = 2000, 30
@@ -218,6 +218,7 @@ def main():
         peak.report("a restart")
     for _ in range(options.periods):
         peak.report("no fault")
+    stop_sampling()
 
 
 if __name__ == "__main__":
