@@ -127,3 +127,9 @@ or a kill must find every timer and callback of one process inside the libraries
 a pause stops draining one queue and a kill drops it. The one trap is that a dead process's `finally`
 blocks would run whenever the garbage collector chose, inside some other process. They are run at the
 kill, after its links, disk and boot memory have been taken away.
+
+## A false 403 while a region retired
+
+In `homes` seed 944008, a tenant's change to a key pair got 403. Its site had joined another region, whose door had not yet heard of any move and so forbade the call.
+A door gave the milder 503 only once it knew of some move, which misses a fleet's first. It cannot tell a misplaced node from one with a newer map, so it now turns both away with 503.
+The test is `test_a_door_that_has_not_heard_of_a_sites_move_turns_it_away_for_now`.

@@ -5,10 +5,10 @@ from msgspec import Raw
 
 from skerry.net import mesh
 from skerry.net.channel import encode
-from skerry.net.routes import FROM_AFAR, Relayed
+from skerry.net.routes import FROM_AFAR, SEND_FAR, Relayed
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
-from skerry.runtime.errors import Forbidden
+from skerry.runtime.errors import Forbidden, Unavailable
 from tests.net.test_routes import WHO
 
 # By a site, its region. Each region's door to the other is its first.
@@ -78,8 +78,15 @@ def test_a_call_goes_around_a_lost_door(world, nodes, door, fault, caller, targe
 @pytest.mark.parametrize("origin", [Identity("site", "b", "b/1"), Identity("operator", "", "a/1")])
 def test_a_door_speaks_only_for_its_own_region(nodes, origin):
     call = origin, Relayed("s/1", WHO.name, Raw(encode(None)), 1)
-    with pytest.raises(Forbidden):
+    refusal = Forbidden if origin.role == "operator" else Unavailable
+    with pytest.raises(refusal, match="may speak only for nodes of that region"):
         nodes["r/1"].run(nodes["r/1"].program.call("s/1", FROM_AFAR, call, 1))
+
+
+def test_a_door_that_has_not_heard_of_a_sites_move_turns_it_away_for_now(nodes):
+    call = Relayed("s/1", WHO.name, Raw(encode(None)), 1)
+    with pytest.raises(Unavailable, match="b/1 is not in r"):
+        nodes["b/1"].run(nodes["b/1"].program.call("r/1", SEND_FAR, call, 4))
 
 
 def test_a_fleet_launches_and_lists_across_far_regions(make_fleet):

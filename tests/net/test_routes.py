@@ -189,7 +189,9 @@ def test_a_target_that_the_region_cannot_reach_is_a_refusal(nodes):
 )
 def test_only_a_region_speaks_for_others_and_only_for_other_sites(nodes, sender, origin):
     delivery = Delivered(origin, WHO.name, Raw(encode(None)))
-    with pytest.raises(Forbidden):
+    # A node that seems misplaced may only have a newer map.
+    refusal = Unavailable if sender == "r/1" and origin.role != "operator" else Forbidden
+    with pytest.raises(refusal, match=r"does not allow deliver|may only pass on"):
         nodes[sender].run(nodes[sender].program.call("b/1", DELIVER, delivery, 8))
 
 

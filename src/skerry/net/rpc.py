@@ -124,7 +124,7 @@ class Rpc(Server):
             self.serve(DELIVER, self._deliver, self._own_region)
         elif self.identity.role == "region":
             self.serve(RELAY, self._relay, lambda peer: peer.role == "site")
-            self.serve(SEND_FAR, self._send_far, self._may_be_in_region)
+            self.serve(SEND_FAR, self._send_far, any_node)
             self.serve(DELIVER_IN_REGION, self._deliver, self.own_group)
             self.serve(FROM_AFAR, self._take_from_afar, regions)
 
@@ -422,14 +422,9 @@ class Rpc(Server):
         group = self.topology.find(group_of(member))
         return group.region if group else ""
 
-    def _may_be_in_region(self, peer: Identity) -> bool:
-        is_known_to_be = self._region_of(peer.name) == self.group
-        return any_node(peer) and (is_known_to_be or bool(self.topology.slots.moves))
-
     def _misplaced(self, origin: Identity, problem: str) -> SkerryError:
         """When a region retires, its sites join others, and not every node hears that at once."""
-        may_have_moved = any_node(origin) and self.topology.slots.moves
-        return Unavailable(problem) if may_have_moved else Forbidden(problem)
+        return Unavailable(problem) if any_node(origin) else Forbidden(problem)
 
     def _pass_on(self, neighbour: Identity, call: Relayed) -> asyncio.Future[Raw]:
         """Only over a link of this node's own, so that no call can go in circles."""
