@@ -19,7 +19,7 @@ def failed_seeds():
     for findings in tomllib.loads((HERE / "failed_seeds.toml").read_text()).values():
         for finding, scenarios in findings.items():
             for scenario, numbers in scenarios.items():
-                marks = [pytest.mark.slow] if scenario in ("fleet", "quota") else []
+                marks = [pytest.mark.slow] if scenario in ("fleet", "homes", "quota") else []
                 for number in numbers:
                     yield pytest.param(
                         Seed(scenario, number), id=f"{finding}-{number}", marks=marks
