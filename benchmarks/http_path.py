@@ -62,7 +62,7 @@ async def measure(name, request, reply):
 
     written = []
     connection = _Connection(handle, "", HttpServer(handle, "")._connections)
-    connection.connection_made(Mock(write=written.append, is_closing=bool))
+    connection.connection_made(Mock(write=written.append, is_closing=bool, get_extra_info={}.get))
     best_s = float("inf")
     for tracer in (*[None] * 10, trace):
         requests = [request() for _ in range(REPEATS)]

@@ -12,6 +12,7 @@ from simulation.world import Pending, Process, TimedOut
 from skerry.api.messages import Request
 from skerry.api.request_reader import IMAGE_FILE
 from skerry.api.streams import Inflow, Outflow
+from skerry.api.unread_time import counted_s
 from skerry.runtime.errors import SkerryError
 
 if TYPE_CHECKING:
@@ -122,7 +123,7 @@ class Client:
         crew = self.fleet.crews.get(process.name)
         process = self.connected_to or (crew.any_process() if crew else process)
         request = Request(method, path, query, sent, body, base_url)
-        return process.begin(_handle(self.fleet, process, request))
+        return process.begin(_handle(self.fleet, process, request, self.fleet.world.now))
 
     def request(
         self, method: str, url: str, body: Any = None, headers: dict[str, str] | None = None
@@ -212,9 +213,11 @@ class Client:
             world.run_for(POLL_S)
 
 
-async def _handle(fleet: "Fleet", process: Process, request: Request) -> Reply:
+async def _handle(fleet: "Fleet", process: Process, request: Request, came_at: float) -> Reply:
     if process.program is None:
         raise ConnectionRefusedError(f"{process.name} is still starting")
+    # A pause stops the whole machine, so its kernel takes the request only when it wakes.
+    request.waited_s = counted_s(fleet.world.now - max(came_at, process.resumed_at))
     answered = asyncio.get_running_loop().create_future()
     if request.method == "PUT" and IMAGE_FILE.match(request.path):
         request.inflow = inflow = Inflow()

@@ -29,7 +29,7 @@ class Node:
         self.far, self.handled, self.clients = [], 0, ExitStack()
         self.http = server.HttpServer(self.handle, "", contexts[0], self.project_of)
         self.http.listen("127.0.0.1:0")
-        self._client_tls = contexts[1]
+        self.client_tls = contexts[1]
 
     @staticmethod
     def project_of(headers):
@@ -46,9 +46,9 @@ class Node:
         plain = socket.socket()
         plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 10)
         plain.connect(self.http.sockets[0].getsockname())
-        name = "127.0.0.1" if self._client_tls else None
+        name = "127.0.0.1" if self.client_tls else None
         reader, writer = await asyncio.open_connection(
-            sock=plain, ssl=self._client_tls, server_hostname=name
+            sock=plain, ssl=self.client_tls, server_hostname=name
         )
         self.clients.callback(lambda: writer.transport.abort())
         return reader, writer

@@ -36,6 +36,8 @@ from skerry.runtime.workers import Workers
 # A handler that is still running this long after its deadline is cancelled.
 GRACE_S = 1.0
 DEADLINE_STEP_S = 0.05
+# A request that has waited this long before it begins needs a timer of its own.
+OUT_OF_ORDER_S = 0.25
 # Clients that came back every second would double the calls that a starved node has to refuse.
 LONGEST_RETRY_AFTER_S = 5
 _SHORT_OF_CPU = "This node is overloaded. Nothing was done. Try again shortly, or at another node."
@@ -181,7 +183,11 @@ class Gateway:
         request, route, task = visit.request, visit.route, asyncio.current_task()
         assert task is not None and route is not None
         errand.set(Errand(visit.began_at + TIMEOUT_S, request.id, visit.began_at))
-        self._deadlines[task] = self._now() + TIMEOUT_S + GRACE_S
+        now, own_timer = self._now(), None
+        self._deadlines[task] = now + TIMEOUT_S + GRACE_S
+        if now - visit.began_at > OUT_OF_ORDER_S:
+            left_s = visit.began_at + TIMEOUT_S + GRACE_S - now
+            own_timer = task.get_loop().call_later(left_s, self._cancel, task)
         try:
             if not self._is_watching:
                 self._cancel_late_requests()
@@ -217,6 +223,8 @@ class Gateway:
             response = self._response_to(error, request)
         finally:
             self._deadlines.pop(task, None)
+            if own_timer:
+                own_timer.cancel()
         if visit.turn:
             self._admission.leave(visit.turn)
         if type(response) is Unhurried:
@@ -281,7 +289,7 @@ class Gateway:
             self._runtime.report_bug(error, f"answering {visit.request.id}")
 
     def _cancel_late_requests(self) -> None:
-        """One timer serves all requests, as their deadlines come in the order of their arrival."""
+        """One timer serves the requests whose deadlines come in the order in which they began."""
         now = self._now()
         self._is_watching = False
         for task, deadline in list(self._deadlines.items()):
@@ -290,7 +298,10 @@ class Gateway:
                 wait_s = max(deadline - now, DEADLINE_STEP_S)
                 task.get_loop().call_later(wait_s, self._cancel_late_requests)
                 return
-            del self._deadlines[task]
+            self._cancel(task)
+
+    def _cancel(self, task: asyncio.Task[Any]) -> None:
+        if self._deadlines.pop(task, None) is not None:
             task.cancel()
 
 

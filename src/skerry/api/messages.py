@@ -37,7 +37,7 @@ class Request(msgspec.Struct, dict=True):
     authenticated: Caller | None = None
     # Sent with the response, whether that is the handler's or an error.
     reply_headers: dict[str, str] = {}
-    # Behind earlier requests on its connection. That counts against its deadline.
+    # Unread, or behind earlier requests on its connection. That counts against its deadline.
     waited_s: float = 0.0
     # An upload's data comes here, and not in `body`.
     inflow: AsyncIterator[bytes] | None = None

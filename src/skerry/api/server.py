@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import socket
 import ssl
 import time
@@ -28,6 +29,7 @@ from skerry.api.request_reader import (
     RequestReader,
 )
 from skerry.api.streams import Inflow, Outflow
+from skerry.api.unread_time import UnreadTime
 from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue
 from skerry.net.listener import Listener, Lobby, share_of_files
@@ -60,10 +62,11 @@ _HOLDS_TOO_MUCH = (
     "This node holds too many unread replies or unanswered requests for this project. "
     "Nothing was done. Try again shortly."
 )
-# With less, a pipelined change would likely end with its outcome unknown.
+# With less, a change that has waited would likely end with its outcome unknown.
 LEAST_TIME_LEFT_S = 1.0
 _WAITED_TOO_LONG = (
-    "This request waited too long behind others on its connection. Nothing was done. Try again."
+    "This request waited too long for the node, or behind others on its connection. "
+    "Nothing was done. Try again."
 )
 _STATUS_LINES = {int(s): f"HTTP/1.1 {int(s)} {s.phrase}\r\n" for s in HTTPStatus}
 
@@ -161,6 +164,7 @@ class _Connections:
         self.open: set[_Connection] = set()
         self.holdings, self.project_of = Holdings(), project_of
         self.known_heads: KnownHeads = {}
+        self.unread_time = UnreadTime()
         self.is_draining = False
         self.told_at = self.to_shed = 0.0
         self.active = self.counts_made = 0
@@ -201,6 +205,8 @@ class _Connection(asyncio.Protocol):
         self._sending: Arrival | None = None
         self._reply, self._sent = b"", 0
         self._is_writable, self._is_paused, self._has_hung_up = True, False, False
+        # Since when it has wanted to read. What lay unread before that was held up on purpose.
+        self._reading_since = -math.inf
         self._caller: Caller | None = None
         self._holder, self._held = "", 0
         self._counted_in = -1
@@ -288,6 +294,8 @@ class _Connection(asyncio.Protocol):
             reader.arrivals.clear()
             reader.refuse(HttpRefusal(429, _HOLDS_TOO_MUCH))
             self._hold()
+        if unread_s := self._connections.unread_time.of(self._transport):
+            self._date(max(self._connections.loop.time() - unread_s, self._reading_since))
         if is_answering or len(reader.arrivals) > 1:
             self._queue()
         if not is_answering:
@@ -299,10 +307,13 @@ class _Connection(asyncio.Protocol):
             self._is_paused = True
             self._transport.pause_reading()
 
+    def _date(self, came_at: float) -> None:
+        for arrival in self._reader.arrivals:
+            arrival.queued_at = arrival.queued_at or came_at
+
     def _queue(self) -> None:
-        reader, now = self._reader, self._connections.loop.time()
-        for arrival in reader.arrivals:
-            arrival.queued_at = arrival.queued_at or now
+        reader = self._reader
+        self._date(self._connections.loop.time())
         size = reader.size + sum(arrival.size for arrival in reader.arrivals)
         if size > UNCOUNTED_BYTES or len(reader.arrivals) >= MAX_PIPELINED // 2:
             self._is_paused = True
@@ -346,6 +357,7 @@ class _Connection(asyncio.Protocol):
     def _read_again(self) -> None:
         if self._is_paused:
             self._is_paused, self._waiting_since = False, self._connections.loop.time()
+            self._reading_since = self._waiting_since
             self._transport.resume_reading()
 
     def _respond(self, response: Response) -> None:
