@@ -270,7 +270,7 @@ Two of 267 new seeds of the simulator failed after these fixes. Neither had a wr
 | Seed | Cause |
 |---|---|
 | `homes` 88212 | That world copies two entries a batch. One site was still catching up when the copies were compared, and had answered changes with 503 meanwhile. With batches that small, the audit now waits while each wait leaves fewer rows that differ. The seed fails at `0d1e2f69` without that change, and passes there with it. |
-| `fleet` 88100 | A rename was refused after 13.4 s, at a node that shared one core with the whole fleet and had a slowed worker. By its deadline, it lay unread for 5.4 s, and the check excuses such waits only in the first 2 s. The seed did not fail again on nine commits of that hour. Its core charges for each Python call, and the nearest replay first differed by 3 ms, at 50 s. We do not know why. The check is unchanged, so another seed can fail in this way. |
+| `fleet` 88100 | A rename was refused after 13.4 s, at a node that shared one core with the whole fleet and had a slowed worker. By its deadline, it lay unread for 5.4 s, and the check excuses such waits only in the first 2 s. The fault was the node's, and is [mended](deadlines.md#a-request-that-lay-unread). |
 
 ## The last runs
 

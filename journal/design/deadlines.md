@@ -89,6 +89,24 @@ before it was sent. The fault `strand_calls` holds calls in a frozen follower an
 one is acknowledged. A slow test runs it on real processes twice: as shipped it is clean, and with the
 first bug above loaded into the nodes the checker reports a history that cannot be linearized.
 
+## A request that lay unread
+
+In `fleet` seed 88100 a rename was refused after 13.4 s. Its node shared a slow core, and one turn of its loop kept the request unread for 5.4 s. The deadline of 8 s began only then.
+
+At first the seed seemed not to replay, and we blamed a core that charges for each Python call. That was wrong, as the storm's core counts callbacks. The seed fails every time at `7b1162c7`
+and `721c2f90`, and takes another course at the commits that we had tried.
+
+| Option | Verdict |
+|---|---|
+| Let the check excuse a longer wait for the core | The client still waits, and a starved node still works for callers that have left. |
+| Count from the loop's last look at its sockets | That is too early for a request that came at the end of a stall, which would be refused for nothing. |
+| Ask the kernel when the connection last got data (`TCP_INFO`) | Chosen. It never overstates the wait by more than a tick. |
+
+The kernel is asked once in 50 ms while requests are read on time, and for each read while they are not. The first half second is not counted, so an ordinary wait changes nothing.
+With this change alone on `721c2f90`, the same rename is sent at the same moment, and is refused after 9.1 s. The check is unchanged. The simulated client now tells the gateway of the wait, as the kernel does.
+
+The test for it showed a second gap. The gateway's one timer cancels a stuck handler 9 s after it began, whatever the request had waited before. A request that has waited now gets a timer of its own.
+
 ## Mixed versions
 
 The deadline is an extra field of a call's envelope, and the clock a new kind of frame. 0.3.0 ignores
