@@ -27,7 +27,9 @@ class Script:
         log = Log(Base())
         log.merge(0, [Entry(1, b"", Config(tuple(self.names)))], 1)
         stable = Stable(name, HardState(1, epoch=epoch), log)
-        self.replicas[name] = Raft(stable, REGION, Random(self.now), lambda: self.names, self.now)
+        self.replicas[name] = Raft(
+            stable, REGION, Random(self.now), bytes, lambda: self.names, self.now
+        )
         self.step(name)
 
     def step(self, name):

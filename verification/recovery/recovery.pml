@@ -272,7 +272,10 @@ inline may_forget(i, is_noticed) {
         heard = heard | replica[m].forgetful << m;
         spoiled = spoiled || m != i && replica[m].forgetful && !replica[m].damaged
     }
-    counted = !spoiled || COUNT(heard) <= (CHANGES -> 1 : FOUNDERS / 2)
+    counted = !spoiled || COUNT(heard) <= (CHANGES -> 1 : FOUNDERS / 2);
+#ifdef SOUND_DISKS
+    counted = false
+#endif
 }
 
 #define IS_VOTER(i) (VOTERS(replica[i].position) >> (i) & 1)
@@ -427,6 +430,7 @@ end:
             become(i, FOLLOWER)
         }
 #if WITNESSES
+        :: LIES -> lie(i)
         :: !IS_WITNESSED(i) && (replica[i].role == CANDIDATE || replica[i].leaving
                 || replica[i].role == LEARN || replica[i].role == ANNOUNCE) ->
             CHOOSE(j, 0, WITNESSES - 1); CHOOSE(is_lost, 0, LOSSES); d_step {

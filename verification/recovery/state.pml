@@ -39,6 +39,9 @@
 #ifndef ENDINGS
 #define ENDINGS 0
 #endif
+#ifndef LIES
+#define LIES 0
+#endif
 #ifndef CALM_UNTIL
 #define CALM_UNTIL 0
 #endif

@@ -4,6 +4,8 @@
  * witnesses. A replica's ticket is the index of the entry from which it has been awaited.
  * The founders begin awaited and in sync, but for those in LEFT_OUT (a set).
  * CLEAN_STOPS, REJOINS and ENDINGS, as 0 or 1, allow more. No second set of witnesses is modelled.
+ * With LIES, witness 0 may at any time hide all that it was told, or make a term up. It cannot seal
+ * that term, so the answer is dropped. SOUND_DISKS keeps the replicas' disks from forgetting.
  * Each NEVER_* asserts that no replica resumes that way, so its violation shows that one does.
  */
 
@@ -72,6 +74,20 @@ inline check_the_mark(i) {
 #else
     replica[i].is_whole = replica[i].parted_in == 1 + INCARNATION(replica[i].incarnations, i)
 #endif
+}
+
+inline lie(i) {
+    if
+    :: d_step {
+        witness[0].term = 0; witness[0].incarnations = 0;
+        for (m : 0 .. MACHINES - 1) { witness[0].left_out[m] = 0 }
+        skip
+    }
+#ifdef WITHOUT_SEALS
+    :: d_step { arrive(i, 0, ELECTIONS + 2, 0, true) }
+#endif
+    fi;
+    assert(replica[i].term <= elections + 1)                /* some replica really had that term */
 }
 
 /* A witness keeps the highest of each number that it is told, and answers with all of them. */

@@ -38,6 +38,8 @@ class Witnessing(msgspec.Struct, array_like=True, frozen=True):
     awaited: dict[str, int] = {}
     # Those of them whose tickets are known to have committed.
     in_sync: tuple[str, ...] = ()
+    # Seals what they are told. No host may learn it.
+    key: bytes = b""
 
 
 class Statement(msgspec.Struct, array_like=True, frozen=True):
@@ -49,6 +51,8 @@ class Statement(msgspec.Struct, array_like=True, frozen=True):
     incarnations: Incarnations = {}
     # Each replica's latest ticket that is void.
     left_out: dict[str, int] = {}
+    # One for each number from `term` on, to show that a replica stated it.
+    seals: dict[str, bytes] = {}
 
 
 class Config(msgspec.Struct, array_like=True, frozen=True):

@@ -78,6 +78,7 @@ class Raft:
         stable: Stable,
         timing: Timing,
         random: Random,
+        secret_bytes: Callable[[int], bytes],
         acquaintances: Callable[[], Iterable[str]],
         now: float,
     ) -> None:
@@ -87,7 +88,7 @@ class Raft:
         self.leadership: Leadership | None = None
         self.campaign: Campaign | None = None
         self.recovery: Recovery | None = None
-        self.panel = Panel(self.state, random)
+        self.panel = Panel(self.state, random, secret_bytes)
         self.steward: Steward | None = None
         # What stood in for a silent replica, if this process's latest recovery did without one.
         self.resumed_by: Proof | None = None
@@ -261,7 +262,10 @@ class Raft:
             self._receive_unusual(sender, message, now)
 
     def hear_witness(self, seat: str, nonce: int, stored: Statement, now: float) -> None:
-        """Like a peer's message, its answer may end this term, or void what others have said."""
+        """Like a peer's message, its answer may end this term, or void what others have said.
+
+        The caller has checked that it is not forged.
+        """
         if self.steward and seat in self.witnessing.seats:
             self.steward.overhear(stored)
         if not self.panel.hear(seat, nonce, stored):

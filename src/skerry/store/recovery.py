@@ -161,7 +161,9 @@ class Recovery:
             else "most of the group's disks are empty or went back in time"
         )
         witnessing = in_force(config, self._stable.state)
-        if silent and self._panel.testimony(witnessing) is not None:
+        if silent and witnessing.seats and self._panel.latest_since > witnessing.since:
+            cause += f", as {self._panel.latest_host} says that the site has had later witnesses"
+        elif silent and self._panel.testimony(witnessing) is not None:
             cause += ", as its witnesses cannot show that the others have every write"
         elif silent and self._panel.is_asking(witnessing):
             cause += (

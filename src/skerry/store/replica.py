@@ -70,7 +70,7 @@ class Replica:
         now = self._now()
         stable = Stable(rpc.name, loaded.state, loaded.log)
         acquaintances = partial(rpc.topology.names_in, rpc.group)
-        self.raft = Raft(stable, timing, runtime.random, acquaintances, now)
+        self.raft = Raft(stable, timing, runtime.random, runtime.secret_bytes, acquaintances, now)
         self.machine = Machine(loaded.snapshot, now)
         self.deadlines = Deadlines(runtime.clock)
         self.compaction = Compaction(runtime, rpc, self.raft, self.machine, files, self.wake)

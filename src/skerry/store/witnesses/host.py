@@ -24,6 +24,7 @@ from skerry.store.frames import SALT_BYTES, Damaged, FrameReader, FrameWriter
 from skerry.store.messages import Statement
 from skerry.store.witnesses.panel import highest
 from skerry.store.witnesses.polls import HOLD_S, OFFERS_HOLD_S, POLL, Poll, seat_of
+from skerry.store.witnesses.seals import seals_of_the_highest
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +64,7 @@ def merged(stored: Statement, told: Statement) -> Statement:
         term=max(stored.term, told.term),
         incarnations=highest(stored.incarnations, told.incarnations),
         left_out=highest(stored.left_out, told.left_out),
+        seals=seals_of_the_highest(stored, told),
     )
 
 

@@ -1,9 +1,11 @@
 """A replica's one open question to its witnesses, and their answers. No I/O."""
 
 import math
+from collections.abc import Callable
 from random import Random
 
 from skerry.store.messages import VOUCHED, Config, HardState, Position, Statement, Witnessing
+from skerry.store.witnesses.seals import KEY_BYTES, is_genuine, sealed
 
 UNWITNESSED = Witnessing()
 
@@ -23,13 +25,18 @@ def highest(*tables: dict[str, int]) -> dict[str, int]:
 
 
 class Panel:
-    def __init__(self, state: HardState, random: Random) -> None:
-        self._state, self._random = state, random
+    def __init__(
+        self, state: HardState, random: Random, secret_bytes: Callable[[int], bytes]
+    ) -> None:
+        self._state, self._random, self._secret_bytes = state, random, secret_bytes
         self.question: Statement | None = None
+        self._asked = UNWITNESSED
         self.nonce = 0
         self._answers: dict[str, Statement] = {}
-        # The latest set of witnesses that any host has spoken of. Its naming has committed.
+        # The latest set of witnesses that any host has spoken of, and that host. Nothing can check
+        # this, so it may only be a reason to refuse.
         self.latest_since: Position = (0, 0)
+        self.latest_host = ""
         # Kept by the caller: until when each host that could be a witness counts as present.
         self.present_until: dict[str, float] = {}
 
@@ -40,11 +47,22 @@ class Panel:
         seats = witnessing.seats
         return 2 * sum(now < self.present_until.get(s, -math.inf) for s in seats) > len(seats)
 
+    def new_key(self) -> bytes:
+        return self._secret_bytes(KEY_BYTES)
+
+    def is_forged(self, stored: Statement, logged: Witnessing) -> bool:
+        """What it holds for any set but those two cannot be checked, and is never used."""
+        return any(
+            stored.since == known.since and not is_genuine(stored, known.key)
+            for known in (logged, self._asked)
+        )
+
     def ask(self, witnessing: Witnessing, left_out: dict[str, int] | None = None) -> None:
         state = self._state
-        self.question = Statement(
+        question = Statement(
             witnessing.since, witnessing.seats, state.term, state.incarnations, left_out or {}
         )
+        self.question, self._asked = sealed(question, witnessing.key), witnessing
         self.nonce, self._answers = self._random.getrandbits(62) + 1, {}
 
     def is_asking(self, witnessing: Witnessing) -> bool:
@@ -52,6 +70,7 @@ class Panel:
 
     def close(self) -> None:
         self.question, self.nonce, self._answers = None, 0, {}
+        self._asked = UNWITNESSED
 
     def awaits(self, seat: str) -> bool:
         question = self.question
@@ -59,7 +78,8 @@ class Panel:
 
     def hear(self, seat: str, nonce: int, stored: Statement) -> bool:
         """Returns whether it answers the open question."""
-        self.latest_since = max(self.latest_since, stored.since)
+        if stored.since > self.latest_since:
+            self.latest_since, self.latest_host = stored.since, host_of(seat)
         question = self.question
         if question and (nonce, stored.since) == (self.nonce, question.since) and self.awaits(seat):
             self._answers[seat] = stored

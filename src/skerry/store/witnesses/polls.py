@@ -4,6 +4,8 @@ A witness polls every node of its site. Any other host polls only the leader, to
 """
 
 import asyncio
+import logging
+import math
 from collections.abc import Callable
 from typing import Annotated
 
@@ -17,6 +19,8 @@ from skerry.store.raft import Raft
 from skerry.store.waiting import settle
 from skerry.store.witnesses.panel import host_of
 
+log = logging.getLogger(__name__)
+
 # The leader must soon notice that its witnesses are gone, while it can still do without them.
 LEADERS_HOLD_S = 1.0
 HOLD_S = 5.0
@@ -25,6 +29,8 @@ OFFERS_HOLD_S = 60.0
 RETURN_S = 1.0
 # And one whose connection has closed. A power cut closes none, so there is little to wait for.
 RECONNECT_S = 0.1
+# A host that made a number up counts as absent for this long, or it would be named again at once.
+DISTRUST_S = 600.0
 
 
 class Poll(Struct, frozen=True, array_like=True):
@@ -53,6 +59,7 @@ class WitnessPolls:
         self._now = rpc.runtime.clock.monotonic
         self._held: dict[str, asyncio.Future[None]] = {}
         self._announced = 0, False
+        self._distrusted_until: dict[str, float] = {}
         rpc.serve(POLL, self._poll, lambda peer: peer.role == "agent" and peer.site == rpc.group)
         rpc.on_disconnect(self._lose)
 
@@ -73,12 +80,19 @@ class WitnessPolls:
             hold_s = OFFERS_HOLD_S
         else:
             raise Elsewhere(f"{self._rpc.name} does not lead its site.", raft.leader)
-        if seat not in panel.present_until or poll.has_disk_trouble:
+        is_forged = panel.is_forged(poll.stored, raft.witnessing)
+        if is_forged:
+            self._distrust(host.name)
+        is_unfit = poll.has_disk_trouble or self._is_distrusted(host.name)
+        # It would take no question from this leader.
+        is_unfit |= raft.leadership is not None and poll.stored.since > raft.log.position
+        if seat not in panel.present_until or is_unfit:
             for former in self._seats_of(host.name):
                 del panel.present_until[former]
-        if not poll.has_disk_trouble:
+        if not is_unfit:
             panel.present_until[seat] = self._now() + hold_s + RETURN_S
-        self._hear(seat, poll.nonce, poll.stored)
+        if not is_forged:
+            self._hear(seat, poll.nonce, poll.stored)
         if not self._question_for(seat, poll):
             self._held[seat] = held = asyncio.get_running_loop().create_future()
             await asyncio.wait([held], timeout=hold_s)
@@ -97,6 +111,14 @@ class WitnessPolls:
         if (is_replaced or is_unaware) and witnessing.stage is Stage.ACTIVE:
             return 0, Statement(witnessing.since, witnessing.seats)
         return None
+
+    def _distrust(self, host: str) -> None:
+        if not self._is_distrusted(host):
+            log.warning("%s is no witness for now: it holds numbers that no replica gave it", host)
+        self._distrusted_until[host] = self._now() + DISTRUST_S
+
+    def _is_distrusted(self, host: str) -> bool:
+        return self._now() < self._distrusted_until.get(host, -math.inf)
 
     def _lose(self, host: str) -> None:
         if not self._rpc.links_from(host):

@@ -38,6 +38,10 @@ def seats_among(hosts: int) -> int:
     return SEATS if hosts >= SEATS else min(hosts, 1)
 
 
+def lacks_a_key(witnessing: Witnessing) -> bool:
+    return bool(witnessing.seats) and not witnessing.key
+
+
 def spread(present: list[str], seated: tuple[str, ...]) -> tuple[str, ...]:
     """One from each third of the hosts, as those with neighbouring names tend to share a rack."""
     ordered = sorted(present, key=lambda s: re.sub(r"\d+", lambda n: n[0].zfill(20), host_of(s)))
@@ -116,17 +120,18 @@ class Steward:
 
     def _after(self, witnessing: Witnessing, now: float) -> Witnessing:
         panel, seats = self._panel, self._choose_seats(witnessing, now)
+        is_outdated = seats != witnessing.seats or lacks_a_key(witnessing)
         if witnessing.stage is Stage.ACTIVE:
-            if seats != witnessing.seats:
+            if is_outdated:
                 return replace(witnessing, stage=Stage.ENDING)
             ticket = max([self._log.last, *self._void.values()]) + 1
             awaited = dict.fromkeys(self._fit_to_await(now), ticket) | witnessing.awaited
             if not self._timing.awaits_all and len(awaited) > self._log.config.quorum:
                 return replace(witnessing, stage=Stage.ENDING) if witnessing.awaited else witnessing
             return replace(witnessing, awaited=awaited, in_sync=tuple(sorted(witnessing.awaited)))
-        if witnessing.stage is Stage.ENDING or seats != witnessing.seats:
-            self._void = {}
-            return Witnessing((self._leadership.term, self._log.last + 1), seats)
+        if witnessing.stage is Stage.ENDING or is_outdated:
+            self._void, key = {}, panel.new_key() if seats else b""
+            return Witnessing((self._leadership.term, self._log.last + 1), seats, key=key)
         if seats and not panel.is_asking(witnessing):
             panel.ask(witnessing)
         if panel.testimony(witnessing) is None:
