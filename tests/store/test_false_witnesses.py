@@ -118,6 +118,32 @@ def test_a_witness_that_hides_who_was_left_out_is_outweighed(world, falsify):
     assert site.add_within(5) == 3
 
 
+@pytest.mark.parametrize("silent", [0, 1, 2])
+def test_of_six_witnesses_one_cannot_hide_that_though_two_more_missed_it(world, falsify, silent):
+    site = WitnessedSite(world, hosts=6)
+    leader, forgetful, behind = site.roles()
+    liar, *others = (each for each in site.hosts if each.name in site.account().witnesses)
+    unaware, aware = others[: len(others) // 2], others[len(others) // 2 :]
+    image = forgetful.drive.image()
+    for machine in (behind, *unaware):
+        machine.power_off()
+    assert site.do("add") == b"2"
+    falsify(liar, left_out={})
+    site.lose_power(leader, forgetful, *aware[:silent])
+    forgetful.drive.restore(image)
+    for machine in (forgetful, behind, *unaware):
+        machine.start()
+    assert site.add_within(20) is None
+    leader.start()
+    assert site.add_within(5) == 3
+
+
+def test_four_of_six_witnesses_let_a_site_resume(world):
+    site = WitnessedSite(world, hosts=6)
+    site.lose_power(site.leader(), *site.hosts[:2])
+    assert site.add_within(5) == 2
+
+
 def test_witnesses_that_a_vouch_dismissed_are_not_taken_for_false_ones(world):
     site = WitnessedSite(world)
     site.lose_power(site.leader(), *site.hosts)

@@ -348,7 +348,7 @@ class Replica:
                 " the other replicas back; if that cannot be mended, run `skerry group vouch`"
             )
         return (
-            f"it has lost a replica and most of its witnesses ({', '.join(map(host_of, seats))}) at"
+            f"it has lost a replica and half of its witnesses ({', '.join(map(host_of, seats))}) at"
             " once, and needs either back; if that cannot be mended, run `skerry group vouch`"
         )
 

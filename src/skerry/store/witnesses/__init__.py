@@ -4,7 +4,7 @@ A few of its hosts are witnesses. The log names them, and the replicas that are 
 commit, election and recovery involves all the awaited replicas, or else a majority of the
 witnesses. So whatever a disk has forgotten, any other awaited replica or those hosts still know it.
 
-A host is trusted to remember, and for nothing else: replicas take only numbers that they sealed.
+Replicas take from a host only the numbers that they sealed, so the worst that it can do is forget.
 
 verification/recovery/witnesses.pml is the model of these rules.
 """

@@ -19,7 +19,10 @@ from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.witnesses.panel import Panel, highest, host_of, in_force
 
-SEATS = 3
+# Any two majorities of six share two hosts, so one that hides what it was told is found out. Four
+# would do that too, but could not spare the third of them that share a rack. A majority of two is
+# both, which is less likely to be there than one.
+SEATS = (6, 3, 1, 0)
 MIN_VOTERS = 3
 NEXT_STEP_S = 0.02
 # While most of the witnesses are there, one that is away is given this long to come back.
@@ -34,8 +37,7 @@ LONG_OUT_S = 2 * LONGEST_REJOIN_S
 
 
 def seats_among(hosts: int) -> int:
-    """A majority of two is both, which is less likely to be there than one."""
-    return SEATS if hosts >= SEATS else min(hosts, 1)
+    return next(count for count in SEATS if count <= hosts)
 
 
 def lacks_a_key(witnessing: Witnessing) -> bool:
@@ -43,7 +45,7 @@ def lacks_a_key(witnessing: Witnessing) -> bool:
 
 
 def spread(present: list[str], seated: tuple[str, ...]) -> tuple[str, ...]:
-    """One from each third of the hosts, as those with neighbouring names tend to share a rack."""
+    """Evenly spaced among the hosts, as those with neighbouring names tend to share a rack."""
     ordered = sorted(present, key=lambda s: re.sub(r"\d+", lambda n: n[0].zfill(20), host_of(s)))
     count, chosen = seats_among(len(ordered)), []
     for n in range(count):
