@@ -196,6 +196,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [Mixed versions passed quotas, and only the changelog warned](mixed-versions.md)
 - [On a full disk, a stop started the guest again](stop-on-a-full-disk.md)
 - [One broken link, or a deaf leader, refused calls](one-broken-link-refused-calls.md)
+- [One host could stop its site for good](false-witness.md)
 - [One site that lost its large packets stopped every listing](narrow-path-stopped-listings.md)
 - [One slow page named a healthy site](slow-page-named-a-site.md)
 - [One tenant's logins got other tenants' logins refused](login-storm.md)

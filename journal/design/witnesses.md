@@ -1,7 +1,7 @@
 # Hosts as witnesses
 
 **Decision.** Every commit, election and recovery at a site involves all the replicas that are not left out, or a
-majority of three hosts. A clean stop marks its disk as well. Awaiting every replica is on by default, and
+majority of three hosts, [since raised to six](../bugs/false-witness.md). A clean stop marks its disk as well. Awaiting every replica is on by default, and
 `await_every_replica = false` keeps the cheaper design.
 
 **Result.** After a power cut under load that killed one node of three, a site launched again 1.0 to 1.8 s after its

@@ -6,6 +6,7 @@
  * CLEAN_STOPS, REJOINS and ENDINGS, as 0 or 1, allow more. No second set of witnesses is modelled.
  * With LIES, witness 0 may at any time hide all that it was told, or make a term up. It cannot seal
  * that term, so the answer is dropped. SOUND_DISKS keeps the replicas' disks from forgetting.
+ * If they may forget, safety needs majorities that share two witnesses, as those of four or six do.
  * Each NEVER_* asserts that no replica resumes that way, so its violation shows that one does.
  */
 
