@@ -14,7 +14,7 @@ RIGHTS = {
     "come_around": PEER,
     "deliver": OWN_REGION,
     "deliver_in_region": PEER,
-    # And the nodes of the region's own sites.
-    "send_far": PEER,
+    # A site may have just joined the region, so the handler is the one to turn others away.
+    "send_far": NODES,
     "from_afar": REGIONS,
 }
