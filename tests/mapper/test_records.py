@@ -109,6 +109,8 @@ def test_no_call_keeps_or_drops_a_reference(new_home):
                 attempt()
         crate = tx.add(NewerCrate(shelf="b" * 300, number=2**40, label="new"))
         tx.put(replace(tx.get(Crate, crate.shelf, crate.number), label=None))
+        # Or the cache would keep a reference to None for each place that it happens to fill.
+        tx.put(replace(tx.get(Crate, crate.shelf, crate.number), label="old"))
         tx.delete(crate), tx.delete(crate), tx.row(Crate, "c"), Reader(keys, PEER).revision
 
     def counts(rounds):
