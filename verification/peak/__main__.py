@@ -13,6 +13,7 @@ from verification.peak.digest import Digest, digest_history
 from verification.peak.inflict import inflict, load_logs
 from verification.peak.judge import judge
 from verification.peak.tables import refusal_lines, timeline_lines
+from verification.peak.usage import record_usage
 
 _lab_option = click.option("--dir", "directory", type=Path, required=True, help="The running lab.")
 _logs_option = click.option("--logs", type=Path, required=True, help="Holds every faults-K.json.")
@@ -55,6 +56,14 @@ def attend(directory: Path, out: Path, logs: Path, machine: int) -> None:
 
 
 @peak.command()
+@_lab_option
+@_out_option
+def usage(directory: Path, out: Path) -> None:
+    """Append this machine's idle CPU, and each process's cores, to a file until it is ended."""
+    record_usage(Lab(directory), out)
+
+
+@peak.command()
 @click.option("--history", type=Path, required=True)
 @_logs_option
 @_out_option
@@ -72,7 +81,8 @@ def judge_all(digests: Path, records: Path, logs: Path, parts: int | None) -> No
     """Judge the whole run. The exit status is 1 if a promise was broken."""
     all_digests, all_logs = list(map(Digest.load, digests.glob("digest-*.zst"))), load_logs(logs)
     verdict = judge(all_digests, all_logs, records, parts or all_logs[0].machines)
-    click.echo("\n".join([*timeline_lines(all_digests), *refusal_lines(all_digests), str(verdict)]))
+    tables = [*timeline_lines(all_digests), *refusal_lines(all_digests, all_logs)]
+    click.echo("\n".join([*tables, str(verdict)]))
     sys.exit(0 if verdict.is_clean else 1)
 
 

@@ -32,6 +32,7 @@ C = TypeVar("C", bound=Call)
 SKEW_S = 0.05
 # Writes that are sent this long after a leader's end say nothing more about it.
 WATCH_WRITES_S = 10.0
+COMPLETE = "complete listings"
 FRESH_AFTER_HEAL = "listings sent 10 to 30 s after the heal"
 
 
@@ -189,7 +190,9 @@ class _Watch:
 
 def _kind(call: Call) -> str:
     if isinstance(call, Read):
-        return "shows" if call.server else "listings"
+        if call.server:
+            return "shows"
+        return "polls" if call.poller else COMPLETE if call.wants_complete else "listings"
     if isinstance(call, Change) and call.action == "delete":
         return "deletes"
     return "launches" if isinstance(call, Launch) else "other"

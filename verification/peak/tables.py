@@ -1,13 +1,16 @@
-"""What the judge prints beside its verdict: the run by time, and its refusals by their words."""
+"""What the judge prints beside its verdict: the run by time, and its refusals by cause."""
 
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from verification.peak.digest import Digest
+from verification.peak.causes import Causes
+from verification.peak.digest import Digest, Refusal, knowing_faults
+from verification.peak.inflict import Log
 
 STEP_S = 10
-COLUMNS = ("launches", "deletes", "shows", "listings", "partial", "429", "503", "504", "no answer")
+CALLS = ("launches", "deletes", "shows", "listings", "polls")
+COLUMNS = (*CALLS, "partial", "429", "503", "504", "no answer")
 # A word with a digit in it, or a list of such words.
 _NAMES = re.compile(r"[\w/-]*\d[\w/-]*((,| and) [\w/-]*\d[\w/-]*)*")
 
@@ -27,9 +30,19 @@ def timeline_lines(digests: list[Digest]) -> Iterator[str]:
         yield f"{step:>6}{rates}{ms[len(ms) * 99 // 100]:>11,}{ms[-1]:>11,}"
 
 
-def refusal_lines(digests: list[Digest]) -> Iterator[str]:
+def refusal_lines(digests: list[Digest], logs: list[Log]) -> Iterator[str]:
+    causes = Causes(knowing_faults(digests[0].run, logs))
+    by_cause = defaultdict[str, list[Refusal]](list)
+    for refusal in (refusal for digest in digests for refusal in digest.refusals):
+        by_cause[causes.of(refusal)].append(refusal)
+    for cause, refusals in sorted(by_cause.items(), key=lambda group: -len(group[1])):
+        yield f"{len(refusals):>9,} {cause}"
+        yield from _by_words(refusals)
+
+
+def _by_words(refusals: list[Refusal]) -> Iterator[str]:
     sent = defaultdict[str, list[float]](list)
-    for each in (refusal for digest in digests for refusal in digest.refusals):
+    for each in refusals:
         sent[f"{each.status} to {each.kind}: {_NAMES.sub('_', each.message)}"].append(each.sent)
     for words, times in sorted(sent.items(), key=lambda group: -len(group[1])):
-        yield f"{len(times):>9,} from {min(times):.0f} to {max(times):.0f} s, {words}"
+        yield f"{len(times):>18,} from {min(times):.0f} to {max(times):.0f} s, {words}"

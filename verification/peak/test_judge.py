@@ -18,7 +18,8 @@ from skerry.lab.chaos.history import (
     Run,
     Site,
 )
-from verification.peak.digest import Digest, digest_part
+from verification.peak.causes import Causes
+from verification.peak.digest import Digest, digest_part, knowing_faults
 from verification.peak.inflict import Log, load_logs
 from verification.peak.judge import judge
 
@@ -83,6 +84,27 @@ def test_only_a_power_loss_that_takes_a_majority_excuses_a_503(tmp_path, nodes, 
     story.reads.append(call(Read, 401, 503, home=0))
     story.log.power_losses = [Outage(f"site-1/node-{n}", "kill", *when) for n in nodes]
     assert story.judge(tmp_path).broken == broken
+
+
+@pytest.mark.parametrize(
+    ("refused", "cause"),
+    [
+        (call(Read, -1, 429), "429 in the fill"),
+        (call(Read, 21, 429, node=0), "The node at which it entered"),
+        (call(Read, 21, 429, poller="p"), "429 to polls under the load"),
+        (call(Read, 50, 503, home=1), "The call's own site, or its server's, was cut"),
+        (call(Read, 50, 503, message="site-2 is silent."), "It named another site that was cut"),
+        (call(Read, 111, 503, message="site-2 is silent."), "Other"),
+        (call(Read, 21, 503, home=0), "Other"),
+    ],
+)
+def test_a_refusal_is_put_down_only_to_a_fault_that_touched_it(tmp_path, refused, cause):
+    story = Story()
+    story.reads = [refused]
+    story.judge(tmp_path)
+    digest = Digest.load(tmp_path / "digest")
+    causes = Causes(knowing_faults(digest.run, [story.log]))
+    assert causes.of(digest.refusals[0]).startswith(cause)
 
 
 DOCTORED = {

@@ -46,6 +46,11 @@ _directory = click.Path(file_okay=False, path_type=Path)
 @cut_option
 @click.option("--processes", type=click.IntRange(1, 256), help="Processes that send the load.")
 @click.option(
+    "--rivals",
+    type=click.IntRange(0),
+    help="How many of those also race for quota and room.  [default: all]",
+)
+@click.option(
     "--fault",
     "faults",
     type=click.Choice(KINDS),

@@ -83,8 +83,10 @@ class Driver:
         lowers_limits: bool,
         reserves: dict[int, Amount],
         keys: Keys,
+        has_rivals: bool,
     ) -> None:
         """It has a tenant with those reserves, if there are any."""
+        self._has_rivals = has_rivals
         self._keyed = {t.number for t in tenants if sends_keys(keys, t.number, seed)}
         self._reserves, self._is_stated = reserves, workload.kind == STATED
         self._low_limits = RIVAL_LOW_LIMITS if lowers_limits else RIVAL_LIMITS
@@ -172,7 +174,7 @@ class Driver:
         """Open loop, until told to stop. Returns its lateness, and how many calls it skipped."""
         now, figures = self._recorder.now, Figures()
         sites = range(len(self._fleet.sites))
-        for rival in (self._steady, self._squeezed):
+        for rival in (self._steady, self._squeezed) if self._has_rivals else ():
             self._running.start(self._rival(rival, sites, RIVAL_LAUNCHES_PER_S))
         if self._reserves:
             rival, rate = (
@@ -182,9 +184,10 @@ class Driver:
             self._running.start(self._rival(rival, sites, rate))
             self._running.start(self._rival(rival, sites[:GREEDY_SITES], 2 * RIVAL_LAUNCHES_PER_S))
         self._running.start(self._end_passing())
-        self._running.start(self._squeeze(self._squeezed))
-        self._running.start(self._crowd_sites(self._crowd))
-        self._running.start(self._seek_room())
+        if self._has_rivals:
+            self._running.start(self._squeeze(self._squeezed))
+            self._running.start(self._crowd_sites(self._crowd))
+            self._running.start(self._seek_room())
         if self._networks:
             self._running.start(self._networks.run())
         kinds = (self._status, self._listing, self._resize)

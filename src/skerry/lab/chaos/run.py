@@ -65,6 +65,8 @@ class Plan:
     load: float = 1.0
     fullness: float = FULLNESS
     processes: int | None = None
+    # How many of them also race for quota, crowd sites and search for room, if not all.
+    rivals: int | None = None
     # A kind of the family, whose tenants are sent and checked beside the stated load's.
     kind: str | None = None
     sites_a_deck: int = SITES_A_LOCAL_DECK
@@ -154,6 +156,7 @@ class _Recording:
                     plan.lowers_limits,
                     self._run.reserves.get(RESERVING_TENANT, {}) if n == 0 else {},
                     plan.keys,
+                    plan.rivals is None or n < plan.rivals,
                 )
                 for n, (workload, own) in enumerate(shares)
             ]
