@@ -189,6 +189,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [The check of 0.5.0: aimed schedules, power cuts and new seeds](design/check-of-0.5.0.md)
 - [The check of 0.7.0: restores, cuts and dead hosts, judged from outside](design/check-of-0.7.0.md)
 - [0.7.0 on 100, 300 and 1,000 real sites](design/fleets-of-0.7.0.md)
+- [300 sites under faults, after the index's fixes](design/peak-after-the-index-fixes.md)
 - [What became of each bug of 0.5.0](design/verdicts-on-0.5.0.md)
 - [Five doubts that 0.5.0's records left](design/leads-left-by-0.5.0.md)
 - [The final check: faults under the full peak](design/final-check.md)

@@ -53,8 +53,21 @@ The model ran each kind by itself, on the same trace and the lab's own geography
 | `bursty` | 67 | 146 | 79 |
 
 At 1,000 sites, with seed 7431, the model gave 81 and 126. There is no real figure. On 44 machines that lab was not ready in the 140 s that we allowed.
-We first thought that `lab up` had failed while it published the fleet map. But that error came from our script's next command. On 43 machines `lab up` was still waiting for nodes that did not answer, and each named a region's. We do not know why.
+We first thought that `lab up` had failed while it published the fleet map. But that error came from our script's next command. On 43 machines `lab up` was still waiting for nodes that did not answer, and each named a region's. [They were probably index nodes](#why-the-lab-of-1000-sites-was-not-ready).
 We ran neither kind at the whole peak.
+
+### Why the lab of 1,000 sites was not ready
+
+The run's logs are gone. We later made the same lab again without starting it, with 1,001 whole sites, 44 machines and seed 7431, and counted from its map.
+
+| Guess | What we found |
+|---|---|
+| The relays ran out of descriptors. | No. With every kept link open, the fullest needs about 8,900 of 20,000. |
+| Region nodes could not shake so many hands. | Unlikely. The busiest takes 1,982 kept links, which is a few seconds of CPU. We did not count retries. |
+| Index nodes were too busy to answer within the 2 s that `lab up` allows. | **Exactly 43 of the 44 machines have an index node**, and 43 were still waiting. All 44 have some region's node. |
+
+That points at the storm of recalls which [the other lab of 1,000 sites](#1000-sites-a-million-vms-and-50000-projects) showed at its start. We do not know that they were the same 43.
+[Recalls are now short](index-at-the-peak.md#what-each-change-gained), but no lab of this size has been started since.
 
 ## 300 sites under faults for ten minutes
 

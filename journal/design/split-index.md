@@ -58,6 +58,24 @@ running servers. `skerry fleet import` now asks every node's version first. It p
 
 I expected `listing/` to shrink. The split replaces no rule, and added about 300 lines.
 
+## The split can come before a part's first region runs
+
+The index splits once each part has an enrolled region. If that region has yet to start, the older regions drop its part, and a third of the projects' listings get 503 until it does.
+No answer is wrong. `test_lists_go_on_until_a_parts_only_region_has_started` shows it, and is expected to fail.
+
+We first took it for a fault of one large import into a fleet with fewer than three index regions. By the code, a fleet that is imported whole and then built a region at a time passes through the same state. We did not run that case.
+
+These fixes were weighed by reading, and none was built.
+
+| Fix | Why not |
+|---|---|
+| Refuse such an import. | It does nothing for the fleet that is imported whole. |
+| Let the region mark its own entry in the map once it runs. | The operator's register overwrites that entry whenever it publishes, and would take the mark away. |
+| Let the region write a record in the directory, as a site does when it opens. | A node that starts has the map before it has the directory, so it would see the split come and go. |
+
+The last two would let a split be undone, and an index node that had dropped two parts would then list one as the whole. That trades a refusal for a wrong answer.
+A sound fix needs a mark that only rises, in both the map and the register.
+
 ## A site's messages miss their target
 
 A site's node may have 1.25 times as many WAN messages at 1,000 sites as at 300. The scale check measures about 1.26, and its earlier passes were luck.
