@@ -26,6 +26,11 @@ window.fetch = async (url, options) => {
   return Response.json(body, { status });
 };
 """
+REVOKE_THE_TOKEN = """
+const { token } = JSON.parse(sessionStorage["skerry-session"]);
+const headers = { "X-Auth-Token": token, "X-Subject-Token": token };
+return fetch("/identity/v3/auth/tokens", { method: "DELETE", headers }).then(() => token);
+"""
 
 
 def replace_next_answer(console, status=None, body=None):
@@ -182,3 +187,33 @@ def test_a_set_rolls_out_on_the_map_and_a_cut_site_is_unknown_but_launches(real,
     open_launch(console, tenant)
     console.type(name="local\n")
     console.wait_for(".live .panel", "ACTIVE", SITE)
+
+
+def test_going_back_after_a_logout_does_not_bring_back_the_page(real, console):
+    tenant = real.new_tenant("leaver")
+    launch(tenant, SITE, "secret")
+    console.log_in(SITE, **tenant.account)
+    console.click('td a[href^="#server?"]')
+    console.wait_for("h1", "secret")
+    console.browser.get(f"{real.api(SITE)}/console?again")
+    press(console, "Log out")
+    console.find(".login")
+    console.browser.back()
+    (shown,) = console.texts("body")
+    assert "secret" not in shown and "leaver" not in shown
+
+
+def test_a_login_that_ends_at_the_launch_form_is_asked_for_and_the_launch_is_kept(real, console):
+    tenant = real.new_tenant("lapsed")
+    open_launch(console, tenant)
+    replace_next_answer(console)
+    console.type(name="db\n")
+    console.wait_for("#outcome .warning", "not known whether db was launched")
+    token = console.browser.execute_script(REVOKE_THE_TOKEN)
+    eventually(lambda: tenant.at(SITE)._replace(token=token).get(SERVERS).status == 401)
+    press(console, "Try again")
+    console.find(".login")
+    console.type(user="demo", project="lapsed", password=tenant.account["password"] + "\n")
+    press(console, "Try again")
+    console.wait_for(".badge", "ACTIVE")
+    assert len(servers_of(tenant)) == 1

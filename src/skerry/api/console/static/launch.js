@@ -15,7 +15,7 @@ const named = (items) => items.toSorted(byName).map(({ id, name }) => option(id,
 const select = (label, name, options, required = true) =>
   field(label, { name, required }, "select", options);
 
-export async function launchPage() {
+export async function launchPage(_, refresh) {
   const { isMember, project } = session();
   if (!isMember) throw new Error(`Only a member of ${project.name} may launch a server.`);
   const { sites, flavors, images, keys, networks, groups, gaps } = await choices();
@@ -39,7 +39,7 @@ export async function launchPage() {
     ]),
     el("fieldset", { className: "boxes" }, el("legend", {}, "Security groups"), groups.map(group)),
   );
-  return { fixed: [...gaps.map((gap) => banner("warning", gap)), launchForm(fields)] };
+  return { fixed: [...gaps.map((gap) => banner("warning", gap)), launchForm(fields, refresh)] };
 }
 
 // A cut site may be unable to list some things, and can still launch without them.
@@ -63,7 +63,7 @@ async function choices() {
   return { sites, flavors, images, keys, networks, groups, gaps };
 }
 
-function launchForm(fields) {
+function launchForm(fields, refresh) {
   const outcome = el("div", { id: "outcome", role: "status" });
   const submit = el("button", {});
   const giveUp = button("Start a different launch", () => settle(null), "second");
@@ -99,6 +99,7 @@ function launchForm(fields) {
       // The refusal of a repeat says nothing about the attempt before it.
       if (isRepeat || error.isUnknown) settle(launch, unknown(launch, error.message));
       else settle(null, banner("critical", `The launch was refused. ${error.message}`));
+      if (error.status === 401) refresh();
     }
   }
 

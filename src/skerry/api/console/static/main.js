@@ -38,7 +38,7 @@ const [main, nav, account, failure, fetched, localLogin] = [
 let visit = 0;
 // When what is on the page was fetched, and when it becomes stale. Null while nothing is.
 let drawn = null;
-// Ends the pause between two loads.
+// Ends the pause between two loads. On a page with nothing to load, it checks the login.
 let wake = () => {};
 
 function complain(message) {
@@ -70,7 +70,10 @@ async function show() {
         if (!isCurrent()) return;
         main.replaceChildren(...(view.fixed ?? []), live, ...(view.below ?? []));
       }
-      if (!view.load) return live.remove();
+      if (!view.load) {
+        wake = () => checkLogin(isCurrent);
+        return live.remove();
+      }
       const content = await view.load();
       if (!isCurrent()) return;
       redraw(live, content.filter(Boolean));
@@ -184,4 +187,6 @@ document.addEventListener("visibilitychange", () => {
 });
 setInterval(() => showAge(), TICK_MS);
 addEventListener("hashchange", show);
+// The Back button can bring back a page as it was left, after its user has logged out in another.
+addEventListener("pageshow", ({ persisted }) => persisted && show());
 show();
