@@ -80,6 +80,13 @@ def test_a_cut_site_replaces_its_servers_and_catches_up_afterwards(fleet):
     assert [server.flavor.id for server in web.members(THIRD)] == ["c2"] * 3
 
 
+def test_a_site_that_was_just_cut_has_a_plain_reason(fleet):
+    web = OwnedSet(fleet.tenant).whole()
+    fleet.cut(THIRD)
+    web.change(per_site=3)
+    assert web.status(THIRD)["reason"].startswith("The site did not answer in time.")
+
+
 def test_a_set_stays_within_its_quota_says_why_and_fills_up_later(fleet):
     tenant = fleet.new_tenant("small", instances=4)
     web = OwnedSet(tenant)

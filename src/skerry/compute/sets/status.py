@@ -27,12 +27,13 @@ from skerry.net.rpc import Method
 from skerry.net.topology import Identity
 from skerry.networks.asking import serve_at_leader
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
+from skerry.runtime.errors import Elsewhere, OutcomeUnknown, SkerryError, Unavailable
 
 MOST_ASKED, ASK_TIMEOUT_S = 32, 2.0
 
 _BEHIND = "The site has yet to hear of the set's latest change."
 _OUT_OF_REACH = "Nothing recent is known of the site. If it is only cut off, it keeps its count."
+_SILENT = "The site did not answer in time. If it is only cut off, it keeps its count."
 _RETIRED = "The site is retired."
 _NOT_ASKED = f"Only {MOST_ASKED} sites are asked why at a time. Add ?site= and this one's name."
 
@@ -116,6 +117,8 @@ async def statuses(
         try:
             told = await homes.rpc.call_group(name, STATUS, question, within_s, PATIENCE_S)
             found[name] = replace(told, site=name, wanted=found[name].wanted)
+        except OutcomeUnknown:
+            found[name] = replace(found[name], reason=_SILENT)
         except SkerryError as error:
             reason = f"The site cannot say why: {as_reason(error.message)}"
             found[name] = replace(found[name], reason=reason)
