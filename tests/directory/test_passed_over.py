@@ -5,6 +5,7 @@ from contextlib import contextmanager
 import pytest
 
 from simulation.fleet import PASSWORD
+from simulation.fleet.client import COMPUTE
 from skerry.directory import copied, log, passed_over, rules, ticks
 from skerry.directory.placement import home_of
 from skerry.mapper import replace
@@ -12,7 +13,7 @@ from skerry.models.directory import LogEntry, QuotaClass, Tick
 from skerry.net.rpc import Method
 from tests.directory.test_login_keys import restart, upgrading  # noqa: F401
 from tests.directory.test_trust import FLAVORS
-from tests.quota.test_default_class import set_class
+from tests.quota.test_default_class import limits, new_project, set_class
 
 LATE = "site-004"
 
@@ -109,3 +110,18 @@ def test_sites_of_the_last_release_confirm_no_quota_class(fleet, monkeypatch, ol
     with passing_over(fleet, monkeypatch, *fleet.sites):
         fleet.admin.post("/identity/v3/projects", {"project": {"name": "new"}}).expect(201)
         set_class(fleet.admin, cores=7).expect(504)
+
+
+def test_a_site_that_passed_the_class_over_still_gives_it(make_fleet, monkeypatch):
+    fleet = make_fleet(sites=10, regions=2, replicas=1, hosts=2, host_vcpus=32, index_nodes=1)
+    site = "site-003"
+    with passing_over(fleet, monkeypatch, site, kinds=[QuotaClass]):
+        set_class(fleet.admin, instances=3, cores=5).expect(200)
+    assert fleet.leader(site).program.homes.local.get(QuotaClass, "default") is None
+    admin = fleet.admin.at(site)
+    project_id = new_project(admin, "new")
+    assert limits(admin, project_id) == (3, 5)
+    admin.delete(f"{COMPUTE}/os-quota-sets/{fleet.tenant.project_id}").expect(202)
+    assert limits(admin, fleet.tenant.project_id) == (3, 5)
+    restart(fleet, *fleet.nodes(site))  # Its upgrade.
+    assert limits(admin, project_id, "/defaults") == (3, 5)

@@ -3,11 +3,9 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.directory import log, project_region
+from skerry.directory import project_region
 from skerry.directory.placement import home_of
-from skerry.models.directory import QuotaClass
 from skerry.models.quota import DEFAULT_LIMIT
-from tests.directory.test_login_keys import restart
 
 CLASS = f"{COMPUTE}/os-quota-class-sets/default"
 
@@ -82,29 +80,6 @@ def test_projects_are_made_with_the_class_while_its_region_is_down(make_fleet):
         node.kill()
     set_class(fleet.admin, cores=6).expect(503)
     assert limits(fleet.admin, new_project(fleet.admin, name)) == (3, 5)
-
-
-def test_a_site_that_passed_the_class_over_still_gives_it(fleet, monkeypatch):
-    """As a site does that runs 0.6.0 when the class comes."""
-    store = log._store
-
-    def store_unless_at_a_site(tx, kind, key, body):
-        if kind is not QuotaClass or tx.peer.role != "site" or not tx.peer.name.startswith(site):
-            store(tx, kind, key, body)
-
-    site = "site-003"
-    with monkeypatch.context() as patch:
-        patch.setattr(log, "_store", store_unless_at_a_site)
-        set_class(fleet.admin, instances=3, cores=5).expect(200)
-        fleet.world.run_for(5)
-    assert fleet.leader(site).program.homes.local.get(QuotaClass, "default") is None
-    admin = fleet.admin.at(site)
-    project_id = new_project(admin, "new")
-    assert limits(admin, project_id) == (3, 5)
-    admin.delete(f"{COMPUTE}/os-quota-sets/{fleet.tenant.project_id}").expect(202)
-    assert limits(admin, fleet.tenant.project_id) == (3, 5)
-    restart(fleet, *fleet.nodes(site))  # Its upgrade.
-    assert limits(admin, project_id, "/defaults") == (3, 5)
 
 
 def test_a_cut_site_shows_the_defaults_that_it_last_heard_of(make_fleet):
