@@ -61,6 +61,23 @@ it can refuse, which is three round trips. A winner could report unasked, to sav
 Quick rounds had a cost. Two in a row that found room and no rights made the centre ask every site, though the rights were only in
 flight. On 1,000 real sites that stalled a centre for 0.3 s. The second such round now counts only half a second after the first.
 
+## A budget of censuses, which was left out
+
+Each project at its limit can send 1,000 counts a second, and about ninety of them [filled a fleet of 300 sites](fleets-of-0.7.0.md#why-they-failed).
+In `experiments/census-budget.patch` they share about 50 counts a second at each site. After a census that found no room, a centre rests for its share, and at most 2 s.
+In one run of the first version, nine tenants on 30 simulated sites and a budget of 5 made 31 censuses in place of 545, and a 403's median rose from 0.4 s to 1.3 s.
+
+It was left out because **it delays a launch that has room.** Three full projects ran on ten simulated sites with a budget of 1, so that rests were at their longest.
+Ten times, one project was refused, deleted one or two servers, and at once launched as many cores. All launches got 202.
+
+| | Median | Slowest |
+|---|---|---|
+| No budget | 0.29 s | 0.49 s |
+| The budget | 1.47 s | 1.73 s |
+| The budget, with a rest that ends once the centre hears of room, as in the patch | 0.48 s | 0.79 s |
+
+A site reports freed rights only after `high_patience_s`, which is 0.5 s and probably explains the rest. A site whose centre believes that it has none could report them at once. That was not tried.
+
 ## How it is checked
 
 The search `403: room goes to others` lets a census find room, and the short site answer counts, so it reaches tickets in answers,

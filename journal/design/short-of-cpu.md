@@ -156,6 +156,19 @@ Two ideas were dropped. On two cores, a profile of 1,767 samples of user time wa
 So **a cheaper refusal** has little to gain. The listing feed and the check of links took 2.5% each, so **stretching those** has little too.
 Rests of 150 ms served 27% on two cores, against 23% with 75 ms, which is within the noise.
 
+## Beside other programs
+
+A lab of three sites shared one core of a busy machine with loops that only spin, each in a session of its own. It got 6 calls a second, for 15 s with 3 and 5 loops and for 30 s with 7.
+Each row is one run, with and without `7f37b4ce`.
+
+| | Refused with 3 or 5 loops | With 7 | The last 429 after the loops ended, at 40 calls a second |
+|---|---|---|---|
+| Without | 0 | 63 of 178 | 4.4 s |
+| With | 0 | 55 of 177 | 0.9 s |
+
+With 8 loops, a frozen, a killed and a cut leader were each replaced. No launch that got 429 or 503 left a server. But once that lab had been overloaded, it still refused
+nine launches in ten 45 s after its load had fallen to 6 calls a second, though its median answer took 0.11 s. Whether it could have served them is not known.
+
 ## What remains
 
 Launches get far less than their share, as each costs many status calls. A refused one also comes back and competes with first tries.
