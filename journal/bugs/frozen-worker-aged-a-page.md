@@ -11,3 +11,9 @@
 **Cost.** A worker that is short of CPU can ask its node several times, but only while it passes on every request.
 
 **Test.** `tests/listing/test_held_pages.py`.
+
+## The ages of named sites
+
+`fleet` seed 501097 showed that the fix was too narrow. The worker looked only at `Skerry-Age-Ms`, which is 0 when every other site is named as unavailable.
+Such a page still gives each of their rows an age, and one said 5,341 ms for a row that had been deleted 6,027 ms before. `Skerry-Last-Known-Age-Ms` and
+the ages in some replies under `/fleet` had the same gap. The worker now asks again if a reply states an age anywhere, in a header or in its body.

@@ -1,5 +1,6 @@
 """Answers that are worked out from servers at many sites, and give their age as a listing does."""
 
+import re
 from collections.abc import Callable
 from operator import methodcaller
 from typing import Any
@@ -16,6 +17,7 @@ from skerry.mapper.fleet import FleetReader
 # A first guess at how long a small reply takes to render.
 RENDER_S = 0.0009
 AGE_PARAMETERS = ("freshness", "complete")
+_AGE_IN_A_BODY = re.compile(rb'age_ms":[1-9]')
 
 
 def wants_ages(request: Request) -> bool:
@@ -52,6 +54,12 @@ def dated_reply(
         if now() <= whole_by:
             return response
         allowed_s = min(2 * (now() - began_at), 16 * allowed_s)
+
+
+def states_an_age(response: Response) -> bool:
+    """Whether waiting makes it untrue. A page's own age can be 0 while it has a named site's rows."""
+    in_headers = (age for name, age in response.headers.items() if name.endswith("-Age-Ms"))
+    return any(age != "0" for age in in_headers) or bool(_AGE_IN_A_BODY.search(response.body))
 
 
 def aged_response(

@@ -14,6 +14,7 @@ from typing import Protocol
 
 import msgspec
 
+from skerry.api.compute.ages import states_an_age
 from skerry.api.errors import error_response
 from skerry.api.gateway import GRACE_S, out_of_time
 from skerry.api.messages import Request, Respond, Response
@@ -176,8 +177,8 @@ class Worker:
         made_at: float,
     ) -> None:
         """An answer that has waited here is older than it says, so it is asked for again."""
-        now, is_aged = self._now(), response.headers.get("Skerry-Age-Ms", "0") != "0"
-        if not (is_aged and request.method in ("GET", "HEAD") and now - made_at > MAX_HELD_S):
+        now, is_read = self._now(), request.method in ("GET", "HEAD")
+        if not (is_read and now - made_at > MAX_HELD_S and states_an_age(response)):
             respond(response)
         elif now < deadline - TIMEOUT_S / 2:
             self._pass_on(request, respond, deadline - TIMEOUT_S - GRACE_S)
