@@ -133,3 +133,9 @@ kill, after its links, disk and boot memory have been taken away.
 In `homes` seed 944008, a tenant's change to a key pair got 403. Its site had joined another region, whose door had not yet heard of any move and so forbade the call.
 A door gave the milder 503 only once it knew of some move, which misses a fleet's first. It cannot tell a misplaced node from one with a newer map, so it now turns both away with 503.
 The test is `test_a_door_that_has_not_heard_of_a_sites_move_turns_it_away_for_now`.
+
+## A download that was timed to its end
+
+In `fleet` seed 501105, an image's download began after 0.2 s. The call for its second block was lost, so the endpoint waited 10 s and then read that block again. The data was right, and whole after 10.4 s.
+The check was wrong to hold the end of a download to the 10 s, as no such bound can hold for a file of up to 1 TiB. It now holds the status and the first piece to the 10 s, and the rest to the 30 s after which a silent download is broken off.
+A shorter wait for a block was not tried, as a thin link needs seconds for each.

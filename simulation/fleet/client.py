@@ -36,6 +36,8 @@ class Reply:
     headers: dict[str, str] = field(repr=False)
     # When the node sent it. On a starved core its client, which shares that core, gets it later.
     sent_at: float = field(default=math.inf, repr=False, compare=False)
+    # How long the rest of a download took, after its status and its first piece.
+    streamed_s: float = field(default=0.0, repr=False, compare=False)
 
     @cached_property
     def json(self) -> Any:
@@ -227,10 +229,12 @@ async def _handle(fleet: "Fleet", process: Process, request: Request, came_at: f
     door = process if process.parent else fleet.crews[process.name].pool
     door.handle(request, lambda r: answered.done() or answered.set_result((r, fleet.world.now)))
     response, sent_at = await answered
+    streamed_s = 0.0
     if isinstance(response, Outflow):
         try:
             response.body += b"".join([piece async for piece in response.rest])
         except SkerryError as error:
             raise ConnectionResetError(f"the download was broken off: {error}") from None
+        streamed_s = fleet.world.now - sent_at
     headers = {name.lower(): value for name, value in response.headers.items()}
-    return Reply(response.status, response.body, headers, sent_at)
+    return Reply(response.status, response.body, headers, sent_at, streamed_s)

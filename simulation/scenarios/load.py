@@ -11,6 +11,8 @@ from simulation.world import Pending
 log = logging.getLogger(__name__)
 
 LONGEST_ANSWER_S = 10.0
+# A download is broken off after this long with no data, and the images here have one further piece.
+LONGEST_STREAM_S = 30.0
 # A request's deadline runs through these times, so waits for a core then cannot make it late.
 UNEXCUSED_S = (2.0, 8.0)
 NOT_SERVED = (429, 503, 504)
@@ -92,7 +94,8 @@ class Load:
             # The promise is for a node that has a core. Its waits for one count as a pause does.
             if len(midway) == len(UNEXCUSED_S):
                 waited_s -= midway[0] - lacked_s + loop.core_time.waited_s - midway[1]
-            if waited_s > LONGEST_ANSWER_S:
+            streamed_s = min(reply.streamed_s, max(waited_s, 0.0))
+            if waited_s - streamed_s > LONGEST_ANSWER_S or streamed_s > LONGEST_STREAM_S:
                 raise Violation("every request is answered in time", f"{what}: {waited_s:.1f} s")
             judge(pending.began_at, reply)
 

@@ -57,7 +57,7 @@ def dated_reply(
 
 
 def states_an_age(response: Response) -> bool:
-    """Whether waiting makes it untrue. A page's own age can be 0 while it has a named site's rows."""
+    """Whether waiting makes it untrue. A page's own age can be 0 while its rows' are not."""
     in_headers = (age for name, age in response.headers.items() if name.endswith("-Age-Ms"))
     return any(age != "0" for age in in_headers) or bool(_AGE_IN_A_BODY.search(response.body))
 
