@@ -69,6 +69,10 @@ _SHARE = Procedure[int, Share]("directory.share", int, Share)
 _TAKE_BACK = Procedure[list[Cursor], list[LogBatch]](
     "directory.take_back", list[Cursor], list[LogBatch]
 )
+# A site's, under a name that 0.6.0 lacks, whose nodes would show every new kind as deleted.
+_TAKE_COPY = Procedure[list[Cursor], list[LogBatch]](
+    "directory.take_copy", list[Cursor], list[LogBatch]
+)
 _TAKE_EARLY = Procedure[Cursor, list[EarlyEntry]]("directory.take_early", Cursor, list[EarlyEntry])
 
 
@@ -110,7 +114,9 @@ def serve_taking_back(homes: Homes) -> None:
         homes.serve_read(_TAKE_BACK, partial(sweeping.give_log_back, homes.topology), regions)
         homes.serve_write(GIVE_WORD, _give_word, operators)
     else:
-        homes.serve_read(_TAKE_BACK, CopyAsLog(homes).read, regions)
+        copy = CopyAsLog(homes)
+        homes.serve_read(_TAKE_COPY, copy.read, regions)
+        homes.serve_read(_TAKE_BACK, copy.read, regions)  # For a region of 0.6.0.
         homes.serve_read(_SHARE, _share, regions)
 
 
@@ -275,7 +281,7 @@ class Search:
     async def _new_kinds_at(self, site: str, after: int) -> AsyncIterator[LogBatch]:
         cursor = Cursor(self._region.number, after, 0, swept_to=b"")
         while True:
-            (batch,) = await self._homes.read(site, _TAKE_BACK, [cursor], STEP_TIMEOUT_S)
+            (batch,) = await self._homes.read(site, _TAKE_COPY, [cursor], STEP_TIMEOUT_S)
             yield new_kinds.only(batch, self._shares[site].position.whole_to)
             if batch.settled is not None:
                 return
@@ -338,7 +344,8 @@ class Search:
                 return
 
     async def _take_some(self, group: str, cursors: list[Cursor]) -> list[LogBatch]:
-        if batches := await self._homes.read(group, _TAKE_BACK, cursors, STEP_TIMEOUT_S):
+        take = _TAKE_COPY if group in self._shares else _TAKE_BACK
+        if batches := await self._homes.read(group, take, cursors, STEP_TIMEOUT_S):
             is_merged = self._whole_to is not None and group in self._shares
             await self._copy.store(
                 list(map(new_kinds.without, batches)) if is_merged else batches,

@@ -1,14 +1,19 @@
 """A group that the last release led gets the sets, room and networks that it passed over."""
 
+import asyncio
 from functools import partial
 
 import pytest
+from msgspec import msgpack
 
 from simulation.fleet.sets import SETS, begin_new_set
-from skerry.directory import log, rereading, trimming
+from skerry.directory import log, new_kinds, rereading, sweeping, taking_back, trimming
+from skerry.directory.giving_back import CopyAsLog
 from skerry.directory.placement import home_of
+from skerry.mapper import replace
 from skerry.models.directory import LogEntry
 from skerry.models.kept_room import RoomReserve
+from skerry.net.rpc import regions
 from tests.compute.sets.owner import OwnedSet
 from tests.compute.test_kept_room import others_take, reserve, url_of
 from tests.directory.conftest import wide  # noqa: F401
@@ -139,3 +144,59 @@ def test_a_restore_keeps_what_the_furthest_site_passed_over(
     assert [each.show()["per_site"] for each in (new, grown)] == [1, 2]
     assert [r.site for r in fleet.leader(REGION).program.homes.local.query(RoomReserve)] == rest[1:]
     assert tenant.get(f"{GROUPS}/{group['security_group']['id']}").expect(200).json == group
+
+
+def answer_as_the_last_release(node):
+    """It lacks the newer procedures, and speaks as if the kinds that it knows were all."""
+    homes, unknown = node.program.homes, {kind.schema.name for kind in new_kinds.KINDS}
+
+    def read_copy(reader, cursors):
+        origin, after = cursors[0].origin, cursors[0].sequence
+        held = log.position(reader, origin)
+        span = replace(sweeping.everything(), kinds=list(log.KINDS.keys() - unknown))
+        records = sorted(sweeping.records_in(reader, span), key=lambda each: each.sequence)
+        entries = [
+            LogEntry(
+                kind=each.schema.name,
+                key=msgpack.encode(log.key_of(each)),
+                origin=origin,
+                sequence=each.sequence,
+                body=reader.row(type(each), *log.key_of(each)),
+            )
+            for each in records
+            if each.sequence > after
+        ]
+        survivors = list(map(sweeping._tag_of, records))
+        return [log.LogBatch(origin, after, entries, held.settled, held.settled, survivors)]
+
+    reads, known = homes._store._reads, ("directory.position", "directory.take_early")
+    for name in [name for name in reads if name.startswith("directory.") and name not in known]:
+        del reads[name]
+    homes.serve_read(taking_back._TAKE_BACK, read_copy, regions)
+
+
+@pytest.mark.parametrize("is_led_by_it", [False, True])
+def test_a_restore_reads_no_copy_through_a_node_of_the_last_release(
+    make_office,  # noqa: F811
+    old_leader,
+    monkeypatch,
+    is_led_by_it,
+):
+    """An upgraded node is slow to put a large copy in order, so another node is asked too."""
+
+    async def sort_slowly(*arguments):
+        await asyncio.sleep(1.5)
+        return await sort(*arguments)
+
+    office, sort = make_office(), CopyAsLog._sort
+    fleet, older = office.fleet, OwnedSet(office.fleet.tenant, name="older", per_site=1)
+    lose, newer = by_restore(office, REGION), OwnedSet(fleet.tenant, name="newer", per_site=1)
+    with old_leader(fleet, *fleet.sites * is_led_by_it):
+        make_project(office)
+    monkeypatch.setattr(CopyAsLog, "_sort", sort_slowly)
+    for site in fleet.sites:
+        for node in fleet.nodes(site)[1:]:
+            answer_as_the_last_release(node)
+    office.run(lose())
+    office.world.run_for(10)
+    assert [each.show()["per_site"] for each in (older, newer)] == [1, 1]

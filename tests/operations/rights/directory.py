@@ -37,6 +37,7 @@ RIGHTS = {
     "directory.position": NODES | OPERATOR,
     "directory.unheard": REGIONS,
     "directory.take_back": REGIONS,
+    "directory.take_copy": REGIONS,
     "directory.take_early": REGIONS,
     "directory.share": REGIONS,
     "directory.new_kinds_after": NODES | OPERATOR,
