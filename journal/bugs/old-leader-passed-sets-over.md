@@ -46,5 +46,15 @@ That rule had a hole too: it trusted any upgraded node's answer, though the site
 **Cost.** With no other region, and old leaders at most of the sites where the region's nodes stand, a change of a set gets 504. So does each later
 change, as a log is confirmed in order. All take effect. No machine but the region's has that set, so a 201 would be untrue.
 
+**An old node could still speak for its site.** Only an upgraded node can say how far a copy is whole, but any node could then send the
+copy. One of 0.6.0 listed only the kinds that it knew, so the region dropped all the others, even those in its backup. It did not have to
+lead, as a slow answer sends the call to another node. The tests had missed this because they imitated only an old leader's writes. A site now
+sends its copy under a name that 0.6.0 lacks, so the call passes over such a node. Rejecting its answer at the region was not built, as the
+next call would go to the same node.
+
+**Data from before the mark.** No release has stored these kinds without it, but builds up to `b1fd8ea6` did. Such a copy counts as never
+whole, until its site is upgraded and hears from a region. If the only region is lost first, a restore loses nothing, but keeps
+room that was freed since the backup. A set's deletion is itself a record, and holds.
+
 **A wrong guess.** The test that was expected to fail asked for a set to survive when its only site had stored nothing and its region's
 disks were wiped. Nothing can do that. The fault there was the 201, and `tests/compute/sets/test_upgrade.py` now says so.

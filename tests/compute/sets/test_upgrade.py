@@ -11,7 +11,7 @@ from skerry.directory import log, new_kinds, rereading, sweeping, taking_back, t
 from skerry.directory.giving_back import CopyAsLog
 from skerry.directory.placement import home_of
 from skerry.mapper import replace
-from skerry.models.directory import LogEntry
+from skerry.models.directory import LogEntry, LogPosition
 from skerry.models.kept_room import RoomReserve
 from skerry.net.rpc import regions
 from tests.compute.sets.owner import OwnedSet
@@ -20,7 +20,7 @@ from tests.directory.conftest import wide  # noqa: F401
 from tests.directory.test_passed_over import passing_over, upgrade
 from tests.operations.conftest import make_office  # noqa: F401
 from tests.operations.simulated import by_restore
-from tests.operations.test_going_back import HOUSING, REGION, make_project
+from tests.operations.test_going_back import HOUSING, REGION, SITE, make_project
 
 GROUPS = "/network/v2.0/security-groups"
 ROOM = {"reserve": {"instances": 1, "cores": 1, "ram": 4096, "room": {"c1": 1}}}
@@ -144,6 +144,36 @@ def test_a_restore_keeps_what_the_furthest_site_passed_over(
     assert [each.show()["per_site"] for each in (new, grown)] == [1, 2]
     assert [r.site for r in fleet.leader(REGION).program.homes.local.query(RoomReserve)] == rest[1:]
     assert tenant.get(f"{GROUPS}/{group['security_group']['id']}").expect(200).json == group
+
+
+@pytest.mark.parametrize("has_mark", [True, False])
+def test_a_restore_while_every_site_is_catching_up_loses_nothing(make_office, old_leader, has_mark):  # noqa: F811
+    """Data from before the mark shows no deletion, as a site may have passed that record over."""
+
+    def unmark(tx):
+        tx.put(tx.query(LogPosition).first(), whole_at=(0, 0, 0))
+
+    office = make_office()
+    fleet, room = office.fleet, f"/fleet/v1/quotas/{office.fleet.tenant.project_id}/reserves/{SITE}"
+    fleet.admin.put(room, ROOM).expect(200)
+    deleted, lose = OwnedSet(fleet.tenant, name="deleted"), by_restore(office, REGION)
+    fleet.tenant.delete(deleted.url).expect(204)
+    fleet.admin.delete(room).expect(204)
+    with old_leader(fleet, SITE):
+        new = OwnedSet(fleet.tenant, name="new", per_site=1)
+    with old_leader(fleet, *fleet.sites):
+        make_project(office)
+    repair = lose()
+    for site in fleet.sites:
+        if not has_mark:
+            fleet.leader(site).call(fleet.leader(site).program.homes.write_now, unmark)
+        upgrade(fleet, site)
+    office.run(repair)
+    office.world.run_for(40)
+    fleet.tenant.get(deleted.url).expect(404)
+    assert [len(new.active(site)) for site in fleet.sites] == [1] * len(fleet.sites)
+    kept = fleet.leader(REGION).program.homes.local.query(RoomReserve).count()
+    assert kept == (0 if has_mark else 1)
 
 
 def answer_as_the_last_release(node):
