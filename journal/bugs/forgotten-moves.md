@@ -27,8 +27,11 @@ Only the chosen ones were built. The others were weighed on paper.
 | The latest copy wins | Chosen. It replaces separate rules in the merge, in both salvages of an outdated plan, and in every statement. A stolen site can show a false copy, but in this recovery it could already remove a port by claiming its address. |
 
 The directory still serves one purpose. A site drops its copy an hour or two after its last port has gone, so an older copy may be the
-latest that is left. The directory then shows that the site has no moved port. That alone would lose a port whose second move only the
-directory heard of, so it also records the version of the last move.
+latest that is left. So the directory has a mark of 8 bytes for each moved port, and the version of the last move. A port whose move is no
+later than that, and which has no mark, has been deleted.
+
+At first the directory only named the sites that had moved ports. A deleted port then came back if its site had another, and had been
+restored together with the region. That was written down as a limit, but it was none, as the directory had heard of the deletion.
 
 ## A backup of the first site
 
@@ -40,3 +43,7 @@ recovery. Dating every grant of an address would need no ids, but a wrong date w
 
 A cut site deletes a moved port, and is restored before the heal. Every disk is then as if the delete had never been sent, so the port
 stays. Refusing the delete would stop a cut site from serving. `tests/networks/test_forgotten_moves.py` checks that default.
+
+It checks two more. A deletion that neither the directory nor any copy of the plan has heard of is undone in the same way. And once 4,000
+later deletions have pushed a port's id out, its first site's backup brings it back if the address is at that site again. Nothing that is
+stored then tells it from a port that never moved. Dropping all such ports would delete live ones.

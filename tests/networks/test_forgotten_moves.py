@@ -1,11 +1,12 @@
 """A moved port is at one site, or stays deleted, whatever its region and sites have forgotten."""
 
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
 
 from skerry.models.ports import PortRow
-from skerry.networks import copier
+from skerry.networks import copier, moves
 from skerry.runtime.errors import Unavailable
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
@@ -111,3 +112,46 @@ def test_a_deletion_that_no_machine_remembers_leaves_it_whole(fleet, neutron, ne
     fleet.heal()
     fleet.world.run_for(30)
     assert_is_at(fleet, neutron, network, port, [NEXT])
+
+
+@pytest.mark.parametrize("restored", [FIRST, NEXT])
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_a_deletion_past_those_kept_counts_unless_it_looks_like_a_port_that_never_moved(
+    fleet, neutron, network, monkeypatch, restored, has_returned
+):
+    """Its first site then has its address again, and a backup from before its move."""
+    monkeypatch.setattr(moves, "MAX_DELETED", 1)
+    site, ports = Site(fleet, restored), [neutron.port(network) for _ in range(2)]
+    backup = back_up(site)
+    neutron.destroy(fleet.tenant.boot(site=NEXT, **on(*ports)))
+    backup = backup if restored == FIRST else back_up(site)
+    for port in ports:
+        neutron.delete("port", port).expect(204)
+        if has_returned:
+            neutron.delete("port", make(neutron, network, restored, address_of(port))).expect(204)
+        fleet.world.run_for(2)
+    go_back(site, backup)
+    neutron.get("port", ports[1]).expect(404)
+    assert_is_at(fleet, neutron, network, ports[0], [FIRST] * (has_returned and restored == FIRST))
+
+
+@pytest.mark.parametrize("in_directory", [True, False])
+def test_a_deletion_that_no_copy_of_the_plan_shows_counts_if_the_directory_does(
+    fleet, neutron, network, lose_every_deposit, in_directory
+):
+    """Otherwise every disk is as if nobody had deleted it."""
+    gone, kept = ports = [neutron.port(network) for _ in range(2)]
+    neutron.destroy(fleet.tenant.boot(site=NEXT, **on(*ports)))
+    fleet.world.run_for(5)
+    site = Site(fleet, NEXT)
+    backup, regions = back_up(site), back_up(region_of(fleet))
+    unread = patch("skerry.directory.sweeping.read_log", return_value=[])
+    with deafened(*fleet.sites):
+        with nullcontext() if in_directory else unread:
+            neutron.at(NEXT).delete("port", gone).expect(204)
+            fleet.world.run_for(3)
+            go_back(site, backup)
+        lose_every_deposit(regions)
+    fleet.world.run_for(20)
+    assert_has_it(fleet, neutron, "", kept)
+    assert_is_at(fleet, neutron, network, gone, [] if in_directory else [NEXT])

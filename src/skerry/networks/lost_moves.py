@@ -10,7 +10,7 @@ site surely has that, and only otherwise does the address go to where that copy 
 
 from msgspec.structs import replace
 
-from skerry.models.plans import Join, MovedPort, NetworkNames, Plan
+from skerry.models.plans import Join, MovedPort, Plan
 from skerry.net.topology import Topology
 from skerry.networks import moves
 from skerry.networks.blocks.grants import apart_from
@@ -21,20 +21,6 @@ def latest(*copies: Plan) -> Plan:
     in_turn = sorted(copies, key=lambda each: each.version)
     last = Plan(version=in_turn[-1].version, moved=in_turn[-1].moved)
     return moves.with_deleted(last, (port for each in in_turn for port in each.deleted))
-
-
-def without_unnamed(topology: Topology, found: Plan, names: NetworkNames) -> Plan:
-    """A site that has deleted a port drops its copy only once the directory no longer names it."""
-
-    def is_deleted(move: MovedPort) -> bool:
-        if move.version > names.last_move:
-            return False  # The directory has yet to hear of it.
-        may_have_moved_on = names.last_move > found.version
-        is_named = move.site in names.port_sites or may_have_moved_on
-        return not (is_named and moves.first_site(topology, move.port.id) in names.port_sites)
-
-    gone = (moves.packed(key) for key, move in found.moved.items() if is_deleted(move))
-    return moves.with_deleted(found, gone)
 
 
 def placed(

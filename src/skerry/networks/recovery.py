@@ -84,7 +84,7 @@ def with_ports_placed(
     stored, names = _row(tx, project_id), names_in(tx, project_id)
     if (found := _found_moves(tx, homes.group, stored)) is None:
         return None
-    found = lost_moves.without_unnamed(homes.topology, found, names)
+    found = moves.with_deleted(found, map(moves.packed, remains.deleted_ports(found, names)))
     plan = replace(_vouched(tx, homes.group, stored), moved=found.moved, deleted=found.deleted)
     by_site = {join.site: join for join in joins}
     plan = lost_moves.placed(homes.topology, project_id, plan, by_site, version)

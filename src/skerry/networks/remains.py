@@ -1,7 +1,7 @@
 """Making the best of outdated copies of a plan, by what the directory says of its latest version.
 
-The directory has a mark for each item, and for each switch that is on. That cannot bring an item
-back, but it shows what has been removed or switched off. Nothing here does any I/O.
+The directory has a mark for each item and moved port, and for each switch that is on. That cannot
+bring one back, but it shows what has been removed or switched off. Nothing here does any I/O.
 """
 
 import hashlib
@@ -27,12 +27,20 @@ _FIXED = ("router_id", "subnet_id", "network_id", "cidr", "number", "mtu", "hint
 
 
 def marks_of(plan: Plan) -> bytes:
-    return b"".join(
+    of_items = (
         _mark(item, switch)
         for item in plan.items.values()
         for switch in ("", *_SWITCHES)
         if not switch or getattr(item, switch, False)
     )
+    return b"".join((*of_items, *map(_mark_of, plan.moved)))
+
+
+def deleted_ports(old: Plan, names: NetworkNames) -> list[str]:
+    """Of its moved ports. The directory has yet to hear of a move that is later than its last."""
+    marks = _marks_in(names)
+    heard = (key for key, move in old.moved.items() if move.version <= names.last_move)
+    return [key for key in heard if _mark_of(key) not in marks]
 
 
 def trimmed(old: Plan, names: NetworkNames) -> Plan:
@@ -65,6 +73,10 @@ def _mark(item: AnyItem, switch: str = "") -> bytes:
     """A rule never changes, so its mark covers all of it, and no site can forge one."""
     fixed = [getattr(item, name, None) for name in _FIXED]
     said = item if isinstance(item, GroupRule) else (item.kind(), item.id, *fixed, switch)
+    return _mark_of(said)
+
+
+def _mark_of(said: object) -> bytes:
     return hashlib.sha256(msgspec.msgpack.encode(said)).digest()[:MARK_BYTES]
 
 
