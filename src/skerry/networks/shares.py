@@ -1,13 +1,13 @@
 """What a site's transactions may do with a project's plan, and the rows that say what they use."""
 
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Iterator, Set
 from contextlib import contextmanager
 
 import msgspec
 
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.plans import Allowed, ChangedItem, Join, NetworkNames, Plan, PlanCopy, Share, Use
-from skerry.models.ports import PortRow, Trail
+from skerry.models.ports import PortRow
 from skerry.networks.allowances import has_room, with_more
 from skerry.networks.protocol import Readiness
 from skerry.runtime.errors import Refused, Unavailable
@@ -99,14 +99,6 @@ def deleted_at(reader: Reader, site: str, copy: Plan | None) -> dict[str, int]:
     """The ports that have moved to the site and are gone, each with the version that brought it."""
     own = (each for each in (copy.moved.values() if copy else ()) if each.site == site)
     return {each.port.id: each.version for each in own if not reader.row(PortRow, each.port.id)}
-
-
-def require_not_moved(reader: Reader, port_id: str, may_see: Callable[[str], bool]) -> None:
-    """Before saying that a port does not exist. Its endpoint then looks for it again."""
-    trail = reader.get(Trail, port_id)
-    if trail and not trail.is_here and may_see(trail.project_id):
-        message = f"Port {port_id} has moved to another site. Nothing was done. Try again."
-        raise Unavailable(message, moved_port_of=trail.project_id)
 
 
 def hold(tx: Transaction, project_id: str, holder_id: str, old: Set[str], new: Set[str]) -> None:

@@ -1,7 +1,7 @@
 """Reading the sites that store a project's ports and floating addresses."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import TypeVar
 
@@ -41,7 +41,6 @@ async def following_trails(
     ask: Callable[[dict[str, Scan]], Awaitable[dict[str, Found]]],
     leads: Leads,
     scan: Scan,
-    network_ids: Collection[str] = (),
 ) -> dict[str, Found]:
     """A site is asked again if it may have answered before a port came that another had dropped.
 
@@ -57,7 +56,7 @@ async def following_trails(
         for site, found in new.items():
             leads[site] = leads[site] | found.versions
         trails = (trail for found in new.values() for trail in found.trails)
-        meant = (each for each in trails if not network_ids or each.network_id in network_ids)
+        meant = (t for t in trails if not scan.network_ids or t.network_id in scan.network_ids)
         due = sorted({*frozen, *(trail.site for trail in meant if leads.follow(topology, trail))})
     return answers
 
@@ -105,15 +104,9 @@ class Canvass:
     ) -> list[Answer]:
         return list((await self._ask_each(question, dict.fromkeys(sites, asked))).values())
 
-    async def scan(
-        self,
-        leads: Leads,
-        question: Procedure[Scan, Found],
-        scan: Scan,
-        network_ids: Collection[str] = (),
-    ) -> list[Found]:
+    async def scan(self, leads: Leads, question: Procedure[Scan, Found], scan: Scan) -> list[Found]:
         topology, ask = self._homes.topology, partial(self._ask_each, question)
-        return list((await following_trails(topology, ask, leads, scan, network_ids)).values())
+        return list((await following_trails(topology, ask, leads, scan)).values())
 
     async def _ask_each(
         self, question: Procedure[Asked, Answer], asked: dict[str, Asked]

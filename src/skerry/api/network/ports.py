@@ -158,6 +158,7 @@ class _Search:
             after=self._marker,
             is_descending=self._is_descending,
             limit=self._limit + 1,
+            network_ids=tuple(filters.get("network_id", ())),
         )
         runs = []
         for project_id in [None] if scan.ids else sites.projects_listed(self._request):
@@ -166,7 +167,7 @@ class _Search:
                 leads = await whereabouts.leads_to(self._services, self._request, scan.ids)
             else:
                 leads = Leads({site: {} for site in await self._sites(project_id)})
-            answers = await self._canvass.scan(leads, PORTS, asked, filters.get("network_id", ()))
+            answers = await self._canvass.scan(leads, PORTS, asked)
             owner, steps = self._request.caller.project_id, self._first_matches(answers)
             runs.append(Run(await homes.runtime.long_work.collect(owner, steps)))
             runs += [Run([], found.reached) for found in answers]

@@ -17,9 +17,9 @@ from skerry.models.hosts import Guest
 from skerry.models.plans import Network, Plan, Subnet
 from skerry.models.ports import KnownNames, NicSetup, Port, PortRow
 from skerry.models.servers import Server, ServerFlavor
-from skerry.networks import shares
+from skerry.networks import doubts, shares
 from skerry.networks.blocks import spans
-from skerry.networks.blocks.holding import covers, fitting
+from skerry.networks.blocks.holding import fitting
 from skerry.networks.blocks.seeking import was_just_sought
 from skerry.networks.protocol import Lack, Readiness
 from skerry.networks.subnets import parse_address
@@ -65,7 +65,7 @@ def _ports_for(
     nics_on = Counter(nic.network_id for nic in order.nics)
     for nic in order.nics:
         if nic.port_id:
-            columns.append([free_port(tx, project_id, nic.port_id).port])
+            columns.append([free_port(tx, site, project_id, nic.port_id).port])
             continue
         drafts = making.draft_ports(
             tx, site, project_id, plan, nic, count * nics_on[nic.network_id]
@@ -95,22 +95,17 @@ def _lack(order: LaunchOrder, plan: Plan, network_id: str, count: int) -> Lack:
     return Lack(network_id, least=order.min_count * each + named, most=count * each + named)
 
 
-def free_port(reader: Reader, project_id: str, port_id: str) -> PortRow:
+def free_port(reader: Reader, site: SiteFacts, project_id: str, port_id: str) -> PortRow:
     """One that a server can be given."""
     row = reader.get(PortRow, port_id)
     if row is None or row.project_id != project_id:
-        shares.require_not_moved(reader, port_id, project_id.__eq__)
+        doubts.require_not_moved(reader, site.settings.site, port_id, project_id)
         raise Invalid(f"Port {port_id} could not be found. Nothing was done.")
+    doubts.require_still_here(reader, row)
     if row.server_id:
         raise Conflict(f"Port {port_id} is still in use. Nothing was done.")
     if not row.port.address:
         raise Invalid(f"Port {port_id} requires a FixedIP in order to be used.")
-    share = shares.share_of(reader, project_id)
-    if port_id in share.leaving or not (
-        row.port.is_on_site_network
-        or (shares.is_confirmed(reader, share) and covers(share, row.port))
-    ):
-        raise shares.unready(Readiness(project_id, for_ports=True))
     return row
 
 

@@ -42,11 +42,13 @@ def serve_changes(homes: Homes, tokens: Tokens) -> None:
             case orders.MakePort():
                 return _make(tx, site, caller, order)
             case orders.MovePort():
-                owner = own_row(tx, caller, PortRow, order.port_id).project_id
-                moving.freeze(tx, ports.free_port(tx, owner, order.port_id), homes.site, order.site)
+                owner = own_row(tx, site, caller, PortRow, order.port_id).project_id
+                row = ports.free_port(tx, site, owner, order.port_id)
+                moving.freeze(tx, row, homes.site, order.site)
                 return Done()
             case orders.EditPort():
-                return _edit(tx, site, own_row(tx, caller, PortRow, order.port_id), order.fields)
+                row = own_row(tx, site, caller, PortRow, order.port_id)
+                return _edit(tx, site, row, order.fields)
             case orders.MakeFloating():
                 return floating.make(tx, site, caller, order)
             case orders.EditFloating():
@@ -157,7 +159,7 @@ def _attach(tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder) -> 
     if len(server.ports) + bool(server.address) >= MAX_NICS:
         raise Invalid(f"A server has at most {MAX_NICS} NICs. Nothing was done.")
     if nic.port_id:
-        port = ports.free_port(tx, server.project_id, nic.port_id).port
+        port = ports.free_port(tx, site, server.project_id, nic.port_id).port
     elif not (port := _draft(tx, site, server.project_id, nic)).address:
         message = f"Network {nic.network_id} has no subnet. Nothing was done."
         raise shares.unready(Readiness(server.project_id), message, Invalid, tries=1)

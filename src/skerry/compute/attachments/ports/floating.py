@@ -31,7 +31,7 @@ def make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakeFlo
 
 
 def edit(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.EditFloating) -> Done:
-    row = own_row(tx, caller, FloatingRow, order.floating_id)
+    row = own_row(tx, site, caller, FloatingRow, order.floating_id)
     if at := tx.get(PortRow, row.port_id):
         stays = order.fields is not None and order.fields.port_id in (UNSET, row.port_id)
         require_changeable(tx, at.server_id, is_enforced=not stays)
@@ -46,7 +46,7 @@ def _with_fields(
 ) -> Done:
     floating = replace(labelled(row.floating, fields), updated_at=tx.now_ms, changed_at=tx.revision)
     port_id, servers = row.port_id if fields.port_id is UNSET else fields.port_id, []
-    at = own_row(tx, caller, PortRow, port_id) if port_id else None
+    at = own_row(tx, site, caller, PortRow, port_id) if port_id else None
     if fields.fixed_address not in ("", at and at.port.address):
         raise Invalid(f"Name a port that has the address {fields.fixed_address}.")
     if port_id != row.port_id:

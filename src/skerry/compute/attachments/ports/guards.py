@@ -1,10 +1,10 @@
 """What is checked before any change to a stored port or floating address."""
 
-from functools import partial
 from typing import TypeVar
 
 from msgspec import UNSET
 
+from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.ports.orders import Labels
 from skerry.compute.servers.edits import require_enforcing_host
 from skerry.compute.site.settings import require_labels_known
@@ -12,25 +12,27 @@ from skerry.directory import Caller
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.ports import Floating, FloatingRow, Port, PortRow
 from skerry.models.servers import Server
-from skerry.networks import edits, shares
-from skerry.networks.protocol import Readiness
+from skerry.networks import doubts, edits
 
 R = TypeVar("R", PortRow, FloatingRow)
 T = TypeVar("T", Port, Floating)
 
 
-def own_row(reader: Reader, caller: Caller, kind: type[R], row_id: str) -> R:
+def own_row(reader: Reader, site: SiteFacts, caller: Caller, kind: type[R], row_id: str) -> R:
     row = reader.get(kind, row_id)
     if row is None or not caller.has("reader", row.project_id):
-        shares.require_not_moved(reader, row_id, partial(caller.has, "reader"))
+        if kind is PortRow:
+            doubts.require_not_moved(reader, site.settings.site, row_id, project_seen_by(caller))
         raise edits.not_found(kind.schema.name.replace("_", " "), row_id)
     caller.require("member", row.project_id)
-    if isinstance(row, PortRow) and row.port.can_follow and not row.server_id:
-        # Only the region knows if a frozen port has left, or one that a restore has brought back.
-        share = shares.share_of(reader, row.project_id)
-        if row_id in share.leaving or not shares.is_confirmed(reader, share):
-            raise shares.unready(Readiness(row.project_id, for_ports=True))
+    if isinstance(row, PortRow):
+        doubts.require_still_here(reader, row)
     return row
+
+
+def project_seen_by(caller: Caller) -> str | None:
+    """None for every project."""
+    return None if caller.is_admin else caller.project_id
 
 
 def require_changeable(tx: Transaction, server_id: str, is_enforced: bool = True) -> None:

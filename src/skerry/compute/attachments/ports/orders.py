@@ -140,6 +140,8 @@ class Scan(Struct, frozen=True, omit_defaults=True):
     versions: dict[str, int] = {}
     # It is answered only once none of these ports is frozen.
     awaited: Annotated[tuple[str, ...], Meta(max_length=1001)] = ()
+    # If there are any, the asker wants only these networks' ports.
+    network_ids: tuple[str, ...] = ()
 
 
 class Found(Struct, frozen=True):

@@ -1,10 +1,12 @@
 """Reads of a site's stored ports and floating addresses."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
 from skerry.compute.attachments.ports import orders
+from skerry.compute.attachments.ports.guards import project_seen_by
 from skerry.compute.attachments.ports.orders import Bound, Found, Scan
 from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
@@ -13,6 +15,7 @@ from skerry.models.plans import Counts, PlanCopy
 from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import Server
 from skerry.net.rpc import any_node
+from skerry.networks import doubts, ids
 from skerry.networks.asking import PAUSE_S
 from skerry.networks.shares import share_of
 
@@ -20,29 +23,43 @@ R = TypeVar("R", PortRow, FloatingRow, Trail)
 
 # About ten milliseconds of work.
 MAX_ROWS_READ = 2000
-# A read waits so long for the region's word about a port that is moving.
+# A read waits so long for the region's word about a port that may have moved.
 MOVE_WAIT_S = 2.0
 
 
 def serve_reads(homes: Homes, tokens: Tokens) -> None:
     scan = partial(_scan, homes.site, tokens)
+    own_network = ids.site_network_id(homes.topology.group(homes.site).number)
 
-    async def until_settled(asked: Scan) -> None:
-        for _ in range(int(MOVE_WAIT_S / PAUSE_S)):
-            if _awaits_move(homes.local, asked):
-                await asyncio.sleep(PAUSE_S)
+    def require_settled(reader: Reader, awaits: Callable[[Reader], bool]) -> None:
+        async def until_settled() -> None:
+            for _ in range(int(MOVE_WAIT_S / PAUSE_S)):
+                if awaits(homes.local):
+                    await asyncio.sleep(PAUSE_S)
+
+        if awaits(reader):
+            raise Lagging(doubts.not_heard(homes.site), until_settled)
+
+    def may_miss_a_port(asked: Scan, reader: Reader) -> bool:
+        if not reader.restored_at or set(asked.network_ids) == {own_network}:
+            return False
+        if not asked.ids:
+            return doubts.may_have_missed_moves(reader, homes.site, asked.project_id)
+        caller, rows = tokens.check(asked.token), (reader.get(PortRow, each) for each in asked.ids)
+        has_all = all(row and caller.has("reader", row.project_id) for row in rows)
+        seen = project_seen_by(caller)
+        return not has_all and doubts.may_have_missed_moves(reader, homes.site, seen)
 
     def trails(reader: Reader, asked: Scan) -> tuple[list[Trail], str | None]:
         """Of each network, the latest that leads to each other site."""
         found, reached = scan(reader, Trail, replace(asked, needles=(), limit=MAX_ROWS_READ))
-        if _awaits_move(reader, asked):
-            message = f"A port is moving, and {homes.site} has yet to hear where it is. Try again."
-            raise Lagging(message, partial(until_settled, asked))
+        require_settled(reader, lambda now: _awaits_move(now, asked) or may_miss_a_port(asked, now))
         away = sorted((each for each in found if not each.is_here), key=lambda each: each.version)
         return list({(each.network_id, each.site): each for each in away}.values()), reached
 
     def ports(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, PortRow, asked)
+        require_settled(reader, partial(_may_any_be_gone, [row.id for row in rows]))
         moved, last_trail = trails(reader, asked)
         ends = sorted(filter(None, (reached, last_trail)), reverse=asked.is_descending)
         shown = [(row, is_active(reader, row)) for row in rows]
@@ -53,6 +70,7 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
 
     def floating(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, FloatingRow, asked)
+        require_settled(reader, partial(_may_any_be_gone, [row.port_id for row in rows]))
         moved = trails(reader, replace(asked, ids=asked.port_ids))[0] if asked.port_ids else []
         return Found(floating=[bound(reader, row) for row in rows], reached=reached, trails=moved)
 
@@ -82,6 +100,13 @@ def _awaits_move(reader: Reader, scan: Scan) -> bool:
             return True
     named = (reader.get(PortRow, each) for each in scan.ids + scan.awaited)
     return bool(_frozen(reader, list(filter(None, named))))
+
+
+def _may_any_be_gone(port_ids: list[str], reader: Reader) -> bool:
+    rows = (reader.get(PortRow, each) for each in port_ids if reader.restored_at)
+    return any(
+        doubts.may_be_gone(reader, share_of(reader, row.project_id), row) for row in rows if row
+    )
 
 
 def _frozen(reader: Reader, rows: list[PortRow]) -> tuple[str, ...]:

@@ -11,6 +11,7 @@ from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
 from skerry.mapper import Homes
 from skerry.networks.copier import Copier, Holders
+from skerry.networks.doubts import await_moved_ports
 from skerry.networks.recovery import serve_shares
 
 
@@ -25,4 +26,5 @@ def serve_ports(homes: Homes, tokens: Tokens) -> None:
     )
     serve_shares(homes, holders.require_all_known)
     Copier(homes, tokens, holders)
+    await_moved_ports(homes)
     serve_far_ports(homes)
