@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.runtime.errors import OutcomeUnknown
+from skerry.store.messages import VoteRequest
 from skerry.store.operations import VOUCH, Vouch
 from skerry.store.replica import Replica
 from skerry.store.timing import SITE
@@ -218,8 +219,7 @@ def speak_as_the_last_release(old, monkeypatch):
     monkeypatch.setattr(Replica, "_send", send_as_before)
 
 
-@pytest.fixture
-def behind_an_old_replica(site, monkeypatch):
+def start_behind_an_old_replica(site, monkeypatch, *also_dead):
     leader, behind, old = site.roles()
     old.kill()
     site.world.run_for(3)
@@ -227,21 +227,51 @@ def behind_an_old_replica(site, monkeypatch):
     behind.kill()
     old.start()
     assert site.add_within(10) == 2
-    leader.kill()
+    for machine in (leader, *also_dead):
+        machine.kill()
     behind.start()
     site.world.run_for(5)
     return behind
 
 
-@pytest.mark.xfail(strict=True, reason="It cannot tell that the witnesses have been given up.")
-def test_a_replica_behind_one_of_the_last_release_makes_a_majority(site, behind_an_old_replica):
+def test_a_replica_behind_one_of_the_last_release_makes_a_majority(site, monkeypatch):
+    start_behind_an_old_replica(site, monkeypatch)
     assert site.add_within(10) == 3
 
 
-def test_a_replica_behind_one_of_the_last_release_asks_for_a_vouch(site, behind_an_old_replica):
-    assert "0.6.0" in site.status(behind_an_old_replica).held_up
-    site.ask(VOUCH, Vouch(), behind_an_old_replica)
+def test_with_its_witnesses_gone_too_it_asks_for_a_vouch(site, monkeypatch):
+    behind = start_behind_an_old_replica(site, monkeypatch, *site.hosts[:2])
+    assert "0.6.0" in site.status(behind).held_up
+    site.ask(VOUCH, Vouch(), behind)
     assert site.add_within(10) == 3
+
+
+def ask_for_a_vote_as_the_last_release(site, voter, rival):
+    raft = site.replica(voter).raft
+    request = VoteRequest(raft.state.term, raft.state.incarnations, (raft.state.term, 2**60), True)
+
+    async def deliver():
+        raft.receive(rival.name, request, voter.runtime.clock.monotonic())
+        site.replica(voter).wake()
+
+    voter.run(deliver())
+
+
+def test_witnesses_that_gave_way_to_the_last_release_are_no_evidence(site):
+    old, voter, other = site.roles()
+    old.power_off()
+    other.power_off()
+    site.world.run_for(3)
+    ask_for_a_vote_as_the_last_release(site, voter, old)
+    site.world.run_for(1)
+    site.lose_power()
+    other.start()
+    assert site.add_within(20) is None
+    old.start()
+    assert site.add_within(5) == 2
+    site.world.run_for(5)
+    site.lose_power(site.leader())
+    assert site.add_within(5) == 3
 
 
 def test_a_replica_of_the_last_release_is_no_evidence_and_ends_the_witnessing(site, monkeypatch):

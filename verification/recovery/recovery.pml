@@ -79,6 +79,9 @@ inline send(from, to, is_survey) {
 
 #if WITNESSES
 #include "witnesses.pml"
+#define MAY_BACK(j, i) (!replica[i].is_old || MAY_BACK_AN_OLD_NODE(j))
+#else
+#define MAY_BACK(j, i) true
 #endif
 
 /* Log.merge: only a conflict shortens a log. */
@@ -201,7 +204,7 @@ inline conclude(i) {
 #endif
     counted = x && (COUNT(ready & x) >= QUORUM(x) || (heard & x) == x && COUNT(spoiled & x) < QUORUM(x));
 #if WITNESSES
-    counted = counted && (!(AWAITED(best) & ~heard) || IS_WITNESSED(i));
+    counted = counted && (!(AWAITED(best) & ~heard) || replica[i].is_old || IS_WITNESSED(i));
     if :: replica[i].role == LEARN -> check_the_mark(i) :: else fi;
     weigh_evidence(i);
 #ifdef NEVER_RESUMING
@@ -319,6 +322,7 @@ active proctype group() {
         logs[1].last = 1; logs[1].term[1] = 1; logs[1].voters[1] = BIT(FOUNDERS) - 1;
 #if WITNESSES
         logs[1].awaited[1] = BIT(FOUNDERS) - 1 - LEFT_OUT; logs[1].in_sync[1] = logs[1].awaited[1];
+        replica[0].is_old = OLD_NODE;
 #endif
         for (n : 0 .. MACHINES - 1) { replica[n].term = 1; replica[n].position = POSITION(1, 1) }
         skip
@@ -341,7 +345,7 @@ end:
             :: j != i && VOTERS(MINE) & BIT(j) ->
                 send(i, j, false);
                 if
-                :: MAY_VOTE(j, BIT(i), replica[i].term, MINE) ->
+                :: MAY_VOTE(j, BIT(i), replica[i].term, MINE) && MAY_BACK(j, i) ->
                     replica[j].voted = BIT(i);
                     if :: !is_lost -> count_vote(i, j) :: else fi
                 :: !is_lost && replica[j].term > replica[i].term -> send(j, i, false)
@@ -431,7 +435,11 @@ end:
         }
 #if WITNESSES
         :: LIES -> lie(i)
-        :: !IS_WITNESSED(i) && (replica[i].role == CANDIDATE || replica[i].leaving
+        :: OLD_NODE && i == 0 -> CHOOSE(j, 0, WITNESSES - 1); d_step {  /* retire a witness */
+            for (n : 0 .. MACHINES - 1) { witness[j].left_out[n] = RETIRED }
+            skip
+        }
+        :: !replica[i].is_old && !IS_WITNESSED(i) && (replica[i].role == CANDIDATE || replica[i].leaving
                 || replica[i].role == LEARN || replica[i].role == ANNOUNCE) ->
             CHOOSE(j, 0, WITNESSES - 1); CHOOSE(is_lost, 0, LOSSES); d_step {
             ask_witness(i, j, is_lost);
@@ -441,11 +449,11 @@ end:
             :: else
             fi
         }
-        :: replica[i].role == LEADER && HAS_ROOM(i) && !replica[i].leaving ->
+        :: replica[i].role == LEADER && !replica[i].is_old && HAS_ROOM(i) && !replica[i].leaving ->
             CHOOSE(j, 0, MACHINES - 1); d_step {
             if
             :: AWAITED(MINE) & BIT(j) -> replica[i].leaving = BIT(j)    /* begin to leave j out */
-            :: REJOINS && !(AWAITED(MINE) & BIT(j)) && !IS_ENDING(MINE) && OF_MY_TERM.commit ->
+            :: REJOINS && !replica[j].is_old && !(AWAITED(MINE) & BIT(j)) && !IS_ENDING(MINE) && OF_MY_TERM.commit ->
                 append(i, VOTERS(MINE));
                 AWAITED(MINE) = AWAITED(MINE) | BIT(j)
             :: else
@@ -464,7 +472,7 @@ end:
             for (n : 2 .. INDEX_OF(MINE)) { commit_if_acknowledged(i, n) }
             skip
         }
-        :: ENDINGS && replica[i].role == LEADER && HAS_ROOM(i) && AWAITED(MINE) -> d_step {
+        :: ENDINGS && replica[i].role == LEADER && !replica[i].is_old && HAS_ROOM(i) && AWAITED(MINE) -> d_step {
             append(i, VOTERS(MINE));                                    /* give the witnesses up */
 #ifndef WITHOUT_COMMITTING_THE_END
             if :: OF_MY_TERM.is_ending[OF_MY_TERM.commit] -> AWAITED(MINE) = 0 :: else fi;
@@ -473,7 +481,7 @@ end:
 #endif
             IS_ENDING(MINE) = true
         }
-        :: CLEAN_STOPS && crashes < CRASHES && !RECOVERING(i) -> d_step {
+        :: CLEAN_STOPS && !replica[i].is_old && crashes < CRASHES && !RECOVERING(i) -> d_step {
             crashes++;
             crash(i, false);
             replica[i].parted_in = 1 + INCARNATION(replica[i].incarnations, i);

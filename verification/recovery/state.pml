@@ -39,6 +39,9 @@
 #ifndef ENDINGS
 #define ENDINGS 0
 #endif
+#ifndef OLD_NODE
+#define OLD_NODE 0
+#endif
 #ifndef LIES
 #define LIES 0
 #endif
@@ -85,6 +88,7 @@ typedef Replica {
     byte leaving;       /* whom this leader is leaving out */
     byte parted_in;     /* one more than the incarnation that its disk says it ended cleanly */
     bool is_whole;      /* that mark stood when it last learned its incarnation */
+    bool is_old;        /* it runs 0.6.0, which knows nothing of witnesses */
     byte left_out[MACHINES];
 #endif
     byte said[MACHINES] /* by each other: a vote, an acknowledged index, or a survey's reply */
@@ -154,6 +158,7 @@ inline exchange_with_next(a) {
     EXCHANGE(replica[a].witnessed, replica[a + 1].witnessed);
     EXCHANGE(replica[a].leaving, replica[a + 1].leaving);
     EXCHANGE(replica[a].parted_in, replica[a + 1].parted_in);
+    EXCHANGE(replica[a].is_old, replica[a + 1].is_old);
     EXCHANGE(replica[a].is_whole, replica[a + 1].is_whole);
     for (m : 0 .. MACHINES - 1) { EXCHANGE(replica[a].left_out[m], replica[a + 1].left_out[m]) }
     for (m : 0 .. MACHINES - 1) {

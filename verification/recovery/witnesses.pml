@@ -7,6 +7,8 @@
  * With LIES, witness 0 may at any time hide all that it was told, or make a term up. It cannot seal
  * that term, so the answer is dropped. SOUND_DISKS keeps the replicas' disks from forgetting.
  * If they may forget, safety needs majorities that share two witnesses, as those of four or six do.
+ * With OLD_NODE, the first founder runs 0.6.0 and must be in LEFT_OUT. It awaits nobody, asks no
+ * witness and is no evidence. Others vote for it only once the witnesses are given up or retired.
  * Each NEVER_* asserts that no replica resumes that way, so its violation shows that one does.
  */
 
@@ -18,6 +20,16 @@
 #define IS_WITNESSED(i) (replica[i].witnessed != 0)
 #else
 #define IS_WITNESSED(i) (COUNT(replica[i].witnessed) > WITNESSES / 2)
+#endif
+
+/* Past every ticket. */
+#define RETIRED 7
+#define IS_RETIRED(w) ((w) < WITNESSES && witness[(w) % WITNESSES].left_out[0] == RETIRED)
+#ifdef WITHOUT_RETIRING_THE_WITNESSES
+#define MAY_BACK_AN_OLD_NODE(j) true
+#else
+#define MAY_BACK_AN_OLD_NODE(j) (IS_ENDING(replica[j].position) && !AWAITED(replica[j].position) \
+    || IS_RETIRED(0) + IS_RETIRED(1) + IS_RETIRED(2) + IS_RETIRED(3) > WITNESSES / 2)
 #endif
 
 hidden int ticket, sound, is_proven;
@@ -33,7 +45,7 @@ inline find_ticket(its_log, who) {
 /* Leaves `counted` true only if each awaited replica has said at least `least`. */
 inline await_all(i, least) {
     for (m : 0 .. MACHINES - 1) {
-        counted = counted && (m == i || !(AWAITED(replica[i].position) & BIT(m)) || replica[i].said[m] >= least)
+        counted = counted && (m == i || replica[i].is_old || !(AWAITED(replica[i].position) & BIT(m)) || replica[i].said[m] >= least)
     }
 }
 
@@ -48,6 +60,7 @@ inline carry_over(t) {
 
 /* evidence.py. It reads `best`, `heard`, `ready` and `spoiled` as `conclude` has left them. */
 inline weigh_evidence(i) {
+    for (m : 0 .. MACHINES - 1) { heard = heard & ~(replica[m].is_old << m) }
     is_proven = best && IS_WITNESSED(i) && COUNT(heard & VOTERS(best)) >= QUORUM(VOTERS(best));
 #ifndef WITHOUT_HEEDING_THE_END
     is_proven = is_proven && !IS_ENDING(best);

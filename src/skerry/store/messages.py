@@ -17,6 +17,8 @@ VOUCHED, LOSS_ACCEPTED = "vouched", "loss accepted"
 LOSS_SHOWN = "loss shown"
 # And a count that rises whenever a replica finds most of the group recovering.
 BLACKOUTS = "blackouts"
+# Left out in place of a replica, this voids every ticket that those witnesses stand for, for good.
+EVERYBODY = "every replica"
 
 
 class Stage(IntEnum):

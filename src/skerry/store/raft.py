@@ -594,9 +594,10 @@ class Raft:
             return
         if request.last < self.log.position:
             self._has_refused_a_worse_log = True
-        elif not request.heeds_witnesses and self.witnessing.stage is not Stage.NAMED:
+        elif not (request.heeds_witnesses or self._can_do_without_witnesses()):
             if request.last > self.log.position and not self.leader:
-                # Nor will it vote for this replica.
+                # Nor will it vote for this replica, so only the witnesses can give way.
+                self.panel.retire(self.witnessing)
                 self._unconfirmed_since = min(self._unconfirmed_since, now)
                 self.old_rival = candidate
             return  # It would leave replicas out, and not tell them.
@@ -611,6 +612,9 @@ class Raft:
             self.stable.is_dirty = True
             self._timer.restart(now)
             self.stable.promise(candidate, Vote(state.term, state.incarnations, False))
+
+    def _can_do_without_witnesses(self) -> bool:
+        return self.witnessing.stage is Stage.NAMED or self.panel.has_retired(self.witnessing)
 
     def _offer_to_carry_votes(self) -> None:
         config = self.log.config

@@ -6,7 +6,7 @@ As everywhere in the store, any minority of the disks may have gone back unnotic
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
-from skerry.store.messages import Config, Stage, Witnessing
+from skerry.store.messages import EVERYBODY, Config, Stage, Witnessing
 
 # Up to here, a recovery with no witness hears every other replica, so all know a mark is spent.
 MAX_VOTERS_FOR_MARKS = 4
@@ -28,7 +28,11 @@ def proof_in(
 ) -> Proof | None:
     """`has_mark`: this disk ends with a clean stop, and nobody knows of a later incarnation."""
     heard = survivors.keys() & config.voters
-    if witnessing.stage is not Stage.ACTIVE or len(heard) < config.quorum:
+    if (
+        witnessing.stage is not Stage.ACTIVE
+        or len(heard) < config.quorum
+        or left_out.get(EVERYBODY)
+    ):
         return None
     sound = [name for name in heard if not survivors[name].is_damaged]
     if has_mark and config.quorum <= len(sound) and len(config.voters) <= MAX_VOTERS_FOR_MARKS:

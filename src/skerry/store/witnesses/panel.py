@@ -4,7 +4,15 @@ import math
 from collections.abc import Callable
 from random import Random
 
-from skerry.store.messages import VOUCHED, Config, HardState, Position, Statement, Witnessing
+from skerry.store.messages import (
+    EVERYBODY,
+    VOUCHED,
+    Config,
+    HardState,
+    Position,
+    Statement,
+    Witnessing,
+)
 from skerry.store.witnesses.seals import KEY_BYTES, is_genuine, sealed
 
 UNWITNESSED = Witnessing()
@@ -37,6 +45,7 @@ class Panel:
         # this, so it may only be a reason to refuse.
         self.latest_since: Position = (0, 0)
         self.latest_host = ""
+        self._retired_since: Position | None = None
         # Kept by the caller: until when each host that could be a witness counts as present.
         self.present_until: dict[str, float] = {}
 
@@ -65,6 +74,15 @@ class Panel:
         self.question, self._asked = sealed(question, witnessing.key), witnessing
         self.nonce, self._answers = self._random.getrandbits(62) + 1, {}
 
+    def retire(self, witnessing: Witnessing) -> None:
+        question = self.question
+        if not (question and self.is_asking(witnessing) and EVERYBODY in question.left_out):
+            self.ask(witnessing, {EVERYBODY: 1})
+
+    def has_retired(self, witnessing: Witnessing) -> bool:
+        """Whether those witnesses, and any that this replica has heard of, are no longer proof."""
+        return self._retired_since == witnessing.since >= self.latest_since
+
     def is_asking(self, witnessing: Witnessing) -> bool:
         return self.question is not None and self.question.since == witnessing.since
 
@@ -83,6 +101,8 @@ class Panel:
         question = self.question
         if question and (nonce, stored.since) == (self.nonce, question.since) and self.awaits(seat):
             self._answers[seat] = stored
+            if EVERYBODY in question.left_out and self.testimony(self._asked) is not None:
+                self._retired_since = question.since
             return True
         return False
 

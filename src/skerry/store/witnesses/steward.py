@@ -14,7 +14,7 @@ import re
 from msgspec.structs import replace
 
 from skerry.store.leadership import MAX_LAZY_ENTRIES, Leadership
-from skerry.store.messages import Stage, Statement, Witnessing
+from skerry.store.messages import EVERYBODY, Stage, Statement, Witnessing
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.witnesses.panel import Panel, highest, host_of, in_force
@@ -123,6 +123,7 @@ class Steward:
     def _after(self, witnessing: Witnessing, now: float) -> Witnessing:
         panel, seats = self._panel, self._choose_seats(witnessing, now)
         is_outdated = seats != witnessing.seats or lacks_a_key(witnessing)
+        is_outdated |= EVERYBODY in self._void
         if witnessing.stage is Stage.ACTIVE:
             if is_outdated:
                 return replace(witnessing, stage=Stage.ENDING)
