@@ -35,6 +35,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A guest that panics without saying so stays ACTIVE](unreported-panic.md)
 - [A guest was started on a disk that had gone half of the way back](half-reverted-disk.md)
 - [A guest whose record was lost was erased, and one whose directory was lost ran on](lost-record-erased-its-disk.md)
+- [A half-upgraded site with a dead node elected no leader](half-upgraded-site-had-no-leader.md)
 - [A hand-over under load often lost its election](hand-over-loses-its-election.md)
 - [A hard reboot grew a disk past its flavor](disk-grown-to-an-outdated-record.md)
 - [A hard reboot left a disk smaller than its flavor's](hard-reboot-leaves-disk-small.md)

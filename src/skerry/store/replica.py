@@ -345,7 +345,8 @@ class Replica:
         if rival := self.raft.old_rival:
             return (
                 f"it may not vote for {rival}, whose later writes were stored by 0.6.0, and needs"
-                " its witnesses or the other replicas back; if that cannot be mended, run `skerry group vouch`"
+                " its witnesses or the other replicas back; if that cannot be mended, run"
+                " `skerry group vouch`"
             )
         return (
             f"it has lost a replica and half of its witnesses ({', '.join(map(host_of, seats))}) at"
