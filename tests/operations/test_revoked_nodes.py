@@ -87,6 +87,24 @@ def test_nodes_that_reach_no_host_and_no_region_only_read(make_fleet, has_restar
     tenant.destroy(server).expect(204)
 
 
+@pytest.mark.parametrize("was_leader", [False, True], ids=["follower", "leader"])
+def test_a_node_that_restarts_is_accepted_for_as_long_as_its_group_is(make_fleet, was_leader):
+    fleet = make_fleet(sites=4)
+    fleet.world.run_for(5)
+    fleet.agent(SITE).kill()
+    fleet.cut(SITE)
+    cut_at = fleet.world.now
+    fleet.world.run_for(5)
+    node = next(n for n in fleet.nodes(SITE) if (n is fleet.leader(SITE)) == was_leader)
+    node.kill()
+    node.start()
+    fleet.world.run_for(1)
+    fleet.anonymous.at(node).try_login("demo", PASSWORD, "demo").expect(201)
+    fleet.world.run_for(cut_at + LASTS_S - fleet.world.now)
+    for node in fleet.nodes(SITE):
+        fleet.anonymous.at(node).try_login("demo", PASSWORD, "demo").expect(503)
+
+
 def test_a_site_with_no_agent_takes_writes_while_a_region_answers(make_fleet):
     fleet = make_fleet(sites=4)
     server = fleet.tenant.at(SITE).boot(1, SITE)

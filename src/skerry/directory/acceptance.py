@@ -59,23 +59,28 @@ class Acceptance:
             await asyncio.sleep(POLL_S)
 
     async def _host_heard_ago(self, _peer: Identity, _: None) -> float:
+        """Or the leader's own acceptance if that is later, as a restarted node has lost its own."""
         homes = self._homes
         if not homes.is_leader:
             raise Elsewhere(f"{homes.rpc.name} does not lead its site.", homes.leader)
-        return self._now() - self._host_heard_at
+        return self._now() - max(self._host_heard_at, self._lasts_until - LASTS_S)
 
     async def _keep_asking(self) -> None:
         while True:
             asked_at = self._now()
             with suppress(SkerryError):
                 ago_s = await first_answer([self._ask_leader, self._ask_regions], LOOK_TIMEOUT_S)
-                self._lasts_until = max(self._lasts_until, asked_at - ago_s + LASTS_S)
+                self._note_accepted(asked_at - ago_s)
                 await asyncio.sleep(RENEW_S - RETRY_S)
             await asyncio.sleep(RETRY_S)
+
+    def _note_accepted(self, at: float) -> None:
+        self._lasts_until = max(self._lasts_until, at + LASTS_S)
 
     async def _ask_leader(self) -> float:
         rpc = self._homes.rpc
         while True:
+            asked_at = self._now()
             try:
                 ago_s = await rpc.call_group(
                     rpc.group, _HOST_HEARD_AGO, None, LOOK_TIMEOUT_S, HEDGE_AFTER_S
@@ -86,6 +91,7 @@ class Acceptance:
                 raise
             if ago_s < RENEW_S:
                 return ago_s
+            self._note_accepted(asked_at - ago_s)
             await asyncio.sleep(RETRY_S / 2)
 
     async def _ask_regions(self) -> float:

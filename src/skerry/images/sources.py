@@ -76,6 +76,11 @@ class Sources:
                 raise Unavailable(f"{node} lacks it.")
             return node
 
+        if not sites:
+            raise Unavailable(
+                f"{rpc.site} knows of no site that keeps the image's data. If all of its keepers "
+                "have been retired, the data is lost, and must be uploaded as a new image."
+            )
         nodes = [node for site in sites for node in rpc.topology.names_in(site) if node != rpc.name]
         try:
             return await first_answer([partial(ask, node) for node in nodes], SEARCH_TIMEOUT_S)
