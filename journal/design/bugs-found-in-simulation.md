@@ -139,3 +139,18 @@ The test is `test_a_door_that_has_not_heard_of_a_sites_move_turns_it_away_for_no
 In `fleet` seed 501105, an image's download began after 0.2 s. The call for its second block was lost, so the endpoint waited 10 s and then read that block again. The data was right, and whole after 10.4 s.
 The check was wrong to hold the end of a download to the 10 s, as no such bound can hold for a file of up to 1 TiB. It now holds the status and the first piece to the 10 s, and the rest to the 30 s after which a silent download is broken off.
 A shorter wait for a block was not tried, as a thin link needs seconds for each.
+
+## A restarted node refused what its peers took
+
+In `fleet` seed 501270 a site had just lost touch with its agent and its region, so its nodes would take writes for up to 15 s more. One node restarted, and refused writes at once.
+The leader told it only of a host that it had itself heard within 4 s. It now passes on its own acceptance too, with that acceptance's age, so the 15 s do not grow.
+The test is `test_a_node_that_restarts_is_accepted_for_as_long_as_its_group_is`.
+
+## Two limits that the checks did not know
+
+| Seed | What happened | What the check now excuses |
+|---|---|---|
+| `fleet` 501294 | A site's only witness was parted from it, and 0.9 s later a node lost its power. The site was [held up](../../docs/internals/store.md#witnesses), as it must be, for over 3 s. | Only a refusal that gives that cause, at a site whose two faults began within 2 s, while the node may still be away. |
+| `fleet` 13, on a branch | Both keepers of an image were lost for good. The second was cut 0.3 s after the first was retired, so no third site had a copy. | An image that two sites held when it was confirmed, once all of those are lost. |
+
+The second also showed a broken message, "The image's data is kept at , from where". It now says that the data is lost if every keeper was retired.

@@ -20,6 +20,8 @@ UNDONE = (401,)
 class _Stored:
     sha256: bytes
     made_at: float
+    # The sites that had its file when it was confirmed.
+    held_at: set[str]
     may_be_deleted: bool = False
 
 
@@ -40,7 +42,7 @@ class ImageOwner:
         return [
             f"{image_id} at {site}: {reply.status} {reply.body[:200]!r}"
             for image_id, stored in self._stored.items()
-            if not self._may_be_gone(stored)
+            if not (self._may_be_gone(stored) or self._has_lost_two_keepers(stored))
             for site in self._load.fleet.sites
             if not _is_right(reply := self._client.at(site).get(_file(image_id)), stored)
         ]
@@ -48,8 +50,7 @@ class ImageOwner:
     def leftovers(self) -> list[str]:
         """Files of images that are gone."""
         fleet = self._load.fleet
-        nodes = (node for site in fleet.sites for node in fleet.nodes(site))
-        ids = {name.split(".")[1] for n in nodes for name in n.drive.files if name[:6] == "image."}
+        ids = {image_id for site in fleet.sites for image_id in self._files_at(site)}
         return [each for each in sorted(ids) if fleet.admin.get(f"{IMAGES}/{each}").status == 404]
 
     def _make(self) -> None:
@@ -72,7 +73,8 @@ class ImageOwner:
                 return
             if (reply := pending.result()).status == 204:
                 load.tally["images stored"] += 1
-                self._stored[image_id] = _Stored(hashlib.sha256(data).digest(), made_at)
+                held_at = {site for site in load.fleet.sites if image_id in self._files_at(site)}
+                self._stored[image_id] = _Stored(hashlib.sha256(data).digest(), made_at, held_at)
             elif reply.status not in (404, 409, *UNDONE, *NOT_SERVED):
                 raise Violation("only documented answers", f"an upload got {reply}")
 
@@ -123,6 +125,14 @@ class ImageOwner:
         pending, statuses = client.begin(method, url), statuses + UNDONE
         load.follow(f"{method} {url}", client, pending, statuses, lambda _, r: judge(image_id, r))
         return image_id
+
+    def _files_at(self, site: str) -> set[str]:
+        names = (name for node in self._load.fleet.nodes(site) for name in node.drive.files)
+        return {name.split(".")[1] for name in names if name.startswith("image.")}
+
+    def _has_lost_two_keepers(self, stored: _Stored) -> bool:
+        """An image is promised to survive the loss of one."""
+        return len(stored.held_at) >= 2 and stored.held_at.isdisjoint(self._load.fleet.sites)
 
     def _may_be_gone(self, stored: _Stored) -> bool:
         went_back = (self._records.went_back_at.get(name, -1) for name in self._load.fleet.regions)
