@@ -160,13 +160,14 @@ class _Racers:
                 if reply.status not in (202, *NOT_SERVED) or fleet.world.now > deadline:
                     raise Violation("progress: every project can use its quota", str(reply))
         fleet.world.run_for(STRAGGLERS_S)
+        homes = [fleet.leader(site).program.homes for site in fleet.sites]
+        self._check_servers([server for each in homes for server in each.local.query(Server)])
         # Batches of two can take a minute to copy a moved home, but every wait must gain rows.
         most_left = math.inf if is_shrunk("directory.log.MAX_BATCH_ENTRIES") else 0
         while 0 < (left := len(_odd_rows(*self._copies(regions)))) < most_left:
             most_left = left
             fleet.world.run_for(STRAGGLERS_S)
         nodes, copies = self._copies(regions)
-        self._check_servers([s for n in nodes[: len(fleet.sites)] for s in n.local.query(Server)])
         if len({(*map(n.topology.slots.home, range(n.topology.slots.count)),) for n in nodes}) > 1:
             raise Violation("every group knows each slot's home", "their tables differ")
         if odd := _odd_rows(nodes, copies):

@@ -1,6 +1,6 @@
 """An index node that is late makes no more work, for itself or for its peers."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 import pytest
@@ -19,20 +19,20 @@ OLD_NOTICES = 1000
 
 @pytest.fixture
 def recalled(monkeypatch):
-    """How many marks each node has been sent."""
-    sent, serve = Counter(), notices.NoticeBoard._serve_recall
+    """By node, how many marks each reply has brought it."""
+    sent, serve = defaultdict(list), notices.NoticeBoard._serve_recall
 
     async def counted(board, peer, request):
         reply = await serve(board, peer, request)
-        sent[peer.name] += sum(map(len, reply.notices.values()))
+        sent[peer.name].append(sum(map(len, reply.notices.values())))
         return reply
 
     monkeypatch.setattr(notices.NoticeBoard, "_serve_recall", counted)
     return sent
 
 
-@pytest.mark.parametrize(("fault", "most_marks"), [("frozen", 10), ("restarted", 300)])
-def test_a_recall_costs_what_was_missed(make_fleet, recalled, fault, most_marks):
+@pytest.mark.parametrize(("fault", "histories"), [("frozen", 0), ("restarted", 2)])
+def test_a_recall_costs_what_was_missed(make_fleet, recalled, fault, histories):
     fleet = make_fleet(sites=6, regions=2, replicas=1)
     index, giver = fleet["region-01/node-1"], fleet["region-02/node-1"]
     rpc, now = giver.program.homes.rpc, int(giver.runtime.clock.wall())
@@ -55,7 +55,8 @@ def test_a_recall_costs_what_was_missed(make_fleet, recalled, fault, most_marks)
     fleet.world.run_for(10)
     index.resume() if fault == "frozen" else restart(index)
     fleet.world.run_for(60)
-    assert 0 < recalled[index.name] <= most_marks
+    sizes = sorted(recalled[index.name], reverse=True)
+    assert 0 < sizes[0] <= 130 and sum(sizes[histories:]) <= 10
     board, clock = index.program.listing.collection.notices, index.runtime.clock
     assert 6 in index.run(board.left_out(poller._since, clock.monotonic()))
     assert index.run(board.left_out(now + 30, clock.monotonic())) is not None

@@ -154,10 +154,10 @@ def test_an_index_that_was_away_makes_no_poll_list_a_sound_site_again(make_fleet
 def test_an_index_asks_everybody_only_if_a_few_do_not_have_every_notice(
     make_fleet, monkeypatch, restarted, most_asked
 ):
-    asked, serve = Counter(), notices.NoticeBoard._serve_recall
+    asked, fetched, serve = Counter(), Counter(), notices.NoticeBoard._serve_recall
 
     async def counted(board, peer, missed_s):
-        asked[peer.name] += not missed_s
+        (fetched if missed_s else asked)[peer.name] += 1
         return await serve(board, peer, missed_s)
 
     monkeypatch.setattr(notices, "ASKED_AT_ONCE", 2)
@@ -166,8 +166,9 @@ def test_an_index_asks_everybody_only_if_a_few_do_not_have_every_notice(
     fleet = make_fleet(sites=9, regions=3, replicas=1)
     fleet.world.run_for(40)
     asked.clear()
+    fetched.clear()
     nodes = [node for region in fleet.regions for node in fleet.nodes(region)]
     for node in nodes[:restarted]:
         restart(node)
     fleet.world.run_for(20)
-    assert max(asked.values()) == most_asked
+    assert max(asked.values()) == most_asked and max(fetched.values()) < most_asked

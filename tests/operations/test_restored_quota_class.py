@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.models.directory import QuotaClass
 from tests.directory.test_passed_over import passing_over, upgrade
 from tests.operations.simulated import by_restore
 from tests.operations.test_confirmed_changes import OTHER, bring_back, lose_while_apart
@@ -42,6 +43,8 @@ def test_a_class_outlasts_a_restore_from_sites_that_passed_it_over(
         make_project(office, status=201 if is_confirmed else 504)
     office.run(lose())
     office.world.run_for(10)
+    kept = fleet.leader(REGION).program.homes.local.query(QuotaClass)
+    assert [each.limit.cores for each in kept] == [7]
     for site in HOUSING:
         upgrade(fleet, site)
     assert set_class(fleet.admin, instances=2).expect(200).json["quota_class_set"]["cores"] == 7
