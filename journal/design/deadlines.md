@@ -105,7 +105,11 @@ and `721c2f90`, and takes another course at the commits that we had tried.
 The kernel is asked once in 50 ms while requests are read on time, and for each read while they are not. The first half second is not counted, so an ordinary wait changes nothing.
 With this change alone on `721c2f90`, the same rename is sent at the same moment, and is refused after 9.1 s. The check is unchanged. The simulated client now tells the gateway of the wait, as the kernel does.
 
-The test for it showed a second gap. The gateway's one timer cancels a stuck handler 9 s after it began, whatever the request had waited before. A request that has waited now gets a timer of its own.
+At first one read that was on time stopped the asking for 50 ms. In a lab, a node was frozen for 9 s, and one client sent its last bytes just before the thaw. That was read first, so the ten
+launches that had lain there all along were carried out. Now the asking goes on for half a second after any gap or late read, and a connection's first read always asks. The same ten get 503,
+and the fresh one is served. The wait of a new TLS connection for its handshake is not counted, as its request has not been sent.
+
+The first test of all this showed a second gap. The gateway's one timer cancels a stuck handler 9 s after it began, whatever the request had waited before. A request that has waited now gets a timer of its own.
 
 ## Mixed versions
 

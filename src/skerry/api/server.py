@@ -207,6 +207,7 @@ class _Connection(asyncio.Protocol):
         self._is_writable, self._is_paused, self._has_hung_up = True, False, False
         # Since when it has wanted to read. What lay unread before that was held up on purpose.
         self._reading_since = -math.inf
+        self._is_new = True
         self._caller: Caller | None = None
         self._holder, self._held = "", 0
         self._counted_in = -1
@@ -294,8 +295,9 @@ class _Connection(asyncio.Protocol):
             reader.arrivals.clear()
             reader.refuse(HttpRefusal(429, _HOLDS_TOO_MUCH))
             self._hold()
-        if unread_s := self._connections.unread_time.of(self._transport):
+        if unread_s := self._connections.unread_time.of(self._transport, self._is_new):
             self._date(max(self._connections.loop.time() - unread_s, self._reading_since))
+        self._is_new = False
         if is_answering or len(reader.arrivals) > 1:
             self._queue()
         if not is_answering:

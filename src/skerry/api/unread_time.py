@@ -4,13 +4,14 @@ That time counts against its deadline, as its client has been waiting all along.
 """
 
 import asyncio
+import math
 import socket
 import struct
 import time
 
 # The ten seconds have room for this much, so a shorter wait is not counted.
 FREE_S = 0.5
-# The kernel is asked this seldom while requests are read on time.
+# The kernel is asked this seldom once requests have been read on time for `FREE_S`.
 ASK_EVERY_S = 0.05
 # Linux's `tcp_info`, as far as `tcpi_last_data_recv`.
 _MS_SINCE_DATA = struct.Struct("52xI")
@@ -22,11 +23,14 @@ def counted_s(unread_s: float) -> float:
 
 class UnreadTime:
     def __init__(self) -> None:
-        self._next_ask_at = 0.0
+        self._asked_at = self._on_time_since = self._next_ask_at = -math.inf
 
-    def of(self, transport: asyncio.BaseTransport) -> float:
-        """What counts of the wait of the bytes that it has just read. It is never too long."""
-        if (now := time.monotonic()) < self._next_ask_at:
+    def of(self, transport: asyncio.BaseTransport, is_new: bool) -> float:
+        """What counts of the wait of the bytes that it has just read. It is never too long.
+
+        A new connection may have waited to be accepted, though every other is read on time.
+        """
+        if (now := time.monotonic()) < self._next_ask_at and not is_new:
             return 0.0
         try:
             plain = transport.get_extra_info("socket")
@@ -36,6 +40,9 @@ class UnreadTime:
         except OSError:
             return 0.0
         unread_s = _MS_SINCE_DATA.unpack(info)[0] / 1000 if info else 0.0
-        if unread_s < ASK_EVERY_S:
-            self._next_ask_at = now + ASK_EVERY_S
+        # A long gap may have been a stall, and the first bytes read after one may be the newest.
+        if unread_s >= ASK_EVERY_S or now - self._asked_at > FREE_S:
+            self._on_time_since = now
+        self._asked_at = now
+        self._next_ask_at = now + ASK_EVERY_S if now - self._on_time_since > FREE_S else now
         return counted_s(unread_s)
