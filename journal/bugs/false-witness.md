@@ -31,6 +31,17 @@ has gone back, the survivors see exactly a plain power cut. Any host can also cl
 
 **A wrong turn.** The leader first counted a host as away if it spoke of any set later than the one in force. After a vouch none is in force, so no former witness could be named again.
 
+**Six seats in racks.** They were first spaced evenly. Any three in a row then span only a third of the hosts, so 8 hosts in racks of 3, or 40 in racks of 16, had half of them in one rack.
+We counted the racks that hold half of the witnesses, among all 6,715 racks of sites with 6 to 60 hosts in three or more racks, each full but the last.
+
+| Seats | Such racks | Of those, safe with three seats |
+|---|---|---|
+| Three, one in the middle of each third | 149 | |
+| Six, evenly spaced | 304 | 229 |
+| Six, two neighbours in the middle of each third (chosen) | 166 | 17 |
+
+A lab of nine hosts showed one more case. While a rack is away, each of the other two gets three seats, and they kept them for a minute after its return. The leader now looks every 10 s.
+
 **Tests.** `tests/store/test_false_witnesses.py`. Seeds 0 to 99 of `resumption` passed as it is, and once more with six to eight hosts. In the model, one witness may forget at any step:
 
 | Witnesses | Replicas' disks | Result |

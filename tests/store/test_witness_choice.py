@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.store.witnesses.steward import spread
 from tests.store.witnessed import WitnessedSite
 
 AILMENTS = {"full": True, "fails_syncs": True, "stalled_until": 1e6, "sync_s": (0.4, 0.4)}
@@ -48,3 +49,34 @@ def test_a_site_outlives_any_of_three_racks_whose_hosts_are_numbered_in_order(wo
     for machine in (site.nodes[rack], *site.hosts[4 * rack : 4 * rack + 4]):
         machine.power_off()
     assert site.add_within(3) == 2
+
+
+@pytest.mark.parametrize("rack", [0, 1, 2])
+@pytest.mark.parametrize(("hosts", "size"), [(8, 3), (14, 5), (40, 16)])
+def test_no_rack_has_half_of_the_witnesses_though_the_last_is_not_full(hosts, size, rack):
+    present = [f"host-{number}#a" for number in range(hosts)]
+    seats = spread(present, ())
+    assert len(seats) == 6
+    assert len(set(seats) & set(present[size * rack : size * rack + size])) <= 2
+    assert spread(present, seats) == seats
+
+
+@pytest.mark.parametrize("rack", [0, 1, 2])
+def test_a_site_of_eight_hosts_resumes_without_any_of_its_three_racks(world, rack):
+    site = WitnessedSite(world, hosts=8)
+    world.run_for(65)
+    site.lose_power(site.nodes[rack], *site.hosts[3 * rack : 3 * rack + 3])
+    assert site.add_within(5) == 2
+
+
+@pytest.mark.parametrize("second", [1, 2])
+def test_a_rack_that_returns_soon_has_witnesses_again(world, second):
+    """Until then each of the other two has half of them."""
+    site = WitnessedSite(world, hosts=9)
+    site.lose_power(site.nodes[0], *site.hosts[:3])
+    world.run_for(20)
+    for machine in (site.nodes[0], *site.hosts[:3]):
+        machine.start()
+    world.run_for(15)
+    site.lose_power(site.nodes[second], *site.hosts[3 * second : 3 * second + 3])
+    assert site.add_within(5) == 2

@@ -27,7 +27,8 @@ MIN_VOTERS = 3
 NEXT_STEP_S = 0.02
 # While most of the witnesses are there, one that is away is given this long to come back.
 ABSENCE_S = 10.0
-SPREAD_EVERY_S = 60.0
+# Until then, a rack that has returned has none of them, and each of two others has half.
+SPREAD_EVERY_S = 10.0
 MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
 # A replica that is left out has delayed writes, so one that often does so waits longer.
 FIRST_REJOIN_S = 1.0
@@ -45,12 +46,18 @@ def lacks_a_key(witnessing: Witnessing) -> bool:
 
 
 def spread(present: list[str], seated: tuple[str, ...]) -> tuple[str, ...]:
-    """Evenly spaced among the hosts, as those with neighbouring names tend to share a rack."""
+    """As many from each third of the hosts, as those with neighbouring names tend to share a rack.
+
+    Those of one third are neighbours, as half of an evenly spaced six would fit in far more racks.
+    """
     ordered = sorted(present, key=lambda s: re.sub(r"\d+", lambda n: n[0].zfill(20), host_of(s)))
     count, chosen = seats_among(len(ordered)), []
-    for n in range(count):
-        part = ordered[n * len(ordered) // count : (n + 1) * len(ordered) // count]
-        chosen.append(next((seat for seat in part if seat in seated), part[(len(part) - 1) // 2]))
+    parts, width = min(count, 3), max(count // 3, 1)
+    for n in range(parts):
+        part = ordered[n * len(ordered) // parts : (n + 1) * len(ordered) // parts]
+        runs = [part[first : first + width] for first in range(len(part) - width + 1)]
+        middle = runs[min((len(part) - 1) // 2, len(runs) - 1)]
+        chosen += next((run for run in runs if set(run) <= set(seated)), middle)
     return tuple(sorted(chosen))
 
 
