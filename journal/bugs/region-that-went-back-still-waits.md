@@ -17,7 +17,7 @@ data in two histories that are safe today.
 - The region grew to five, and both disks went back to before that. Each side of a partition is then a majority by its own count.
 
 A sound fix needs evidence from outside the region, of its members and of who had every write. [Witnesses](../design/witnesses.md) give a site that. Sites could
-be a region's witnesses. That was [built and left out](../design/witnesses-of-regions.md), as it let one site's node break the region.
+be a region's witnesses. That was [built and left out](../design/witnesses-of-regions.md), as one stolen site could then cost the region a write.
 
 ## Open: it reboots while another region is down
 
