@@ -102,6 +102,12 @@ Far ports had costs of the same kind. One new port made every peer read all the 
 a page has 32 addresses, only new ports are checked, and readings within 0.2 s are stored together. Projects with over eight peers share 16 hints a second at each site.
 
 Before these changes, the tools' load on 12 sites of 20 hosts filled four cores, with a launch p99 of 1,652 ms and some 429s. `tests/networks/test_first_uses.py` counts the work. The changes were not timed apart.
+A random storm of joins, leaves, routers, cuts, crashes and restores then left every route right in 156 seeds. But in ten of them a site held blocks that it did not know of, as it had missed the region's answer or been restored.
+Its peers asked it and the region every few seconds for ever, and a directed test showed that they could keep a way to a deleted port. Such a site now asks the region too, and joins again. Seventy seeds then left no such pair.
+
+Ports get random addresses, so in a large subnet nearly each has a page of its own, and every full reading listed every page in both directions. Working out those lists was 7% of a site leader's samples on only ten sites.
+A reading with no hint now sends one digest for each project, and asks again at once for those that differ.
+
 Each site still holds every far port of its networks, so that state grows with a network's ports times its sites.
 
 ## What it cost

@@ -5,12 +5,14 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from simulation.checks.networks import count_far_ports
+from simulation.checks.networks import count_far_ports, unknown_far_ports
 from skerry.compute.far_ports import publisher
 from skerry.compute.far_ports.protocol import CHANGED, READ, Hint, Interest
 from skerry.models.far_ports import FarPage, FarSite, ports_in
 from skerry.networks.home import PlanHome
 from tests.compute.sites import Site
+from tests.compute.test_adoption import go_back
+from tests.compute.test_restore import back_up
 from tests.networks.neutron import Neutron, on
 from tests.networks.test_far_ports import end_of
 
@@ -49,7 +51,13 @@ def work(monkeypatch):
     count(PlanHome, "_store", "directory writes")
     count(publisher.Publisher, "_read", "readings")
     count(publisher.Publisher, "_read", "projects read", lambda _, asked: len(asked))
+    count(publisher.Publisher, "_read", "pages listed", lambda _, asked: pages_in(asked))
+    count(PlanHome, "_read_peers", "doubts")
     return counts
+
+
+def pages_in(asked):
+    return sum(len(each.known) for each in asked.values() if isinstance(each.known, dict))
 
 
 def launch(neutron, network, site):
@@ -162,3 +170,32 @@ def test_a_site_is_no_peer_by_its_own_word(fleet, neutron):
         assert node.run(rpc.call_group(has_port, READ, asked, 3)).digests == {}
         fleet.world.run_for(3)
     assert peers_at(fleet, has_port) == []
+
+
+def test_a_site_that_has_forgotten_its_join_leaves_no_stale_way_at_its_peers(work, fleet, neutron):
+    network, (stays, forgets) = neutron.network(), fleet.sites[2:]
+    launch(neutron, network, stays)
+    backup = back_up(site := Site(fleet, forgets))
+    server_id = launch(neutron, network, forgets)
+    fleet.world.run_for(3)
+    assert count_far_ports(fleet) == 2
+    fleet.cut(stays)
+    neutron.destroy(server_id)
+    go_back(site, backup)
+    fleet.heal()
+    fleet.world.run_for(20)
+    assert unknown_far_ports(fleet) == []
+    work.clear()
+    fleet.world.run_for(30)
+    assert work["doubts"] == 0
+
+
+def test_a_reading_that_finds_nothing_new_lists_no_pages(work, fleet, neutron):
+    network = neutron.network(cidr="172.16.0.0/12")
+    for site in fleet.sites[:2] * 5:
+        launch(neutron, network, site)
+    fleet.world.run_for(15)
+    work.clear()
+    fleet.world.run_for(30)
+    assert work["readings"] and not work["pages listed"]
+    assert count_far_ports(fleet) == 10

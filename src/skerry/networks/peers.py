@@ -14,7 +14,7 @@ from itertools import islice
 from skerry.directory import project_region
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.models.far_ports import FarPage, FarSite
-from skerry.models.plans import Join, Plan
+from skerry.models.plans import Join, NetworkNames, Plan
 from skerry.networks import protocol, shares
 from skerry.networks.asking import STEP_S
 from skerry.runtime.errors import SkerryError
@@ -48,7 +48,7 @@ class Doubts:
     def add(self, site: str, project_ids: Iterable[str]) -> None:
         homes = self._homes
         for project_id in project_ids:
-            if site != homes.site and shares.share_of(homes.local, project_id).blocks:
+            if site != homes.site and homes.local.row(NetworkNames, project_id):
                 if (region := project_region(homes.topology, project_id)) not in self._due:
                     self._due[region] = {}
                     homes.runtime.spawn(self._settle(region), "ask who shares a network")
@@ -87,5 +87,10 @@ def _correct(
     wrong: list[tuple[str, str, bool]], versions: dict[str, tuple[int, ...]], tx: Transaction
 ) -> None:
     for project_id, site, is_peer in wrong:
-        if _versions(tx, project_id) == versions[project_id]:
+        if _versions(tx, project_id) != versions[project_id]:
+            continue
+        if (share := shares.share_of(tx, project_id)).blocks or not is_peer:
             set_peer(tx, project_id, site, is_peer)
+        elif share.confirmed >= share.turn:
+            # It missed the answer that granted it blocks, or a restore has made it forget them.
+            tx.put(shares.join(tx, project_id, for_ports=True), turn=tx.revision)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from skerry.compute.far_ports import protocol
-from skerry.compute.far_ports.protocol import Digests, Hint, Interest, Pages
+from skerry.compute.far_ports.protocol import Digests, Hint, Interest, summary_of
 from skerry.compute.filters.beats import BEAT_EVERY_S
 from skerry.mapper import Homes, Reader, RecordChange, Transaction
 from skerry.models.far_ports import FarBeat, FarPage, FarSite, check_ports
@@ -36,6 +36,8 @@ class _News:
 
     project_ids: set[str] = field(default_factory=set)
     has_any: asyncio.Event = field(default_factory=asyncio.Event)
+    # Of the stored pages, by project and this site's latest restore, until one of them changes.
+    summaries: dict[tuple[str, int], bytes] = field(default_factory=dict)
 
 
 class Follower:
@@ -47,6 +49,7 @@ class Follower:
         self._has_sites = asyncio.Event()
         homes.rpc.receive(protocol.CHANGED, self.take_hint, protocol.sites)
         homes.watch(FarSite, self._note_sites)
+        homes.watch(FarPage, self._note_pages)
         homes.watch(PlanCopy, self._note_plans)
         homes.watch(Share, self._note_shares)
         homes.while_leading(self._lead)
@@ -83,6 +86,13 @@ class Follower:
             if change.stored.before is None and (far := change.after):
                 self._wake(far.site, far.project_id)
 
+    def _note_pages(self, changes: list[RecordChange[FarPage]] | None) -> None:
+        for each in self._news.values() if changes is None else ():
+            each.summaries.clear()
+        for change in (self._news and changes) or ():
+            if (page := change.after or change.before) and (news := self._news.get(page.site)):
+                news.summaries.pop((page.project_id, self._homes.local.restored_at), None)
+
     def _note_plans(self, changes: list[RecordChange[PlanCopy]] | None) -> None:
         """A router may join other networks now."""
         for copy in filter(None, (change.after for change in (self._news and changes) or ())):
@@ -116,14 +126,18 @@ class Follower:
         retry_s, whole_at = protocol.LEAST_GAP_S, now()
         while homes.is_leader and (shared := homes.local.query(FarSite).where(site=site)).first():
             news.has_any.clear()
-            due, news.project_ids, heard = sorted(news.project_ids), set(), set[str]()
+            woken, news.project_ids, heard = news.project_ids, set(), set[str]()
+            due = sorted(woken)
             if (began_at := now()) + protocol.LEAST_GAP_S >= whole_at:
                 due = [far.project_id for far in shared]
                 last_until = {key: last_until[key] for key in due if key in last_until}
+                news.summaries = {k: v for k, v in news.summaries.items() if k[0] in last_until}
                 whole_at = began_at + READ_EVERY_S * homes.runtime.random.uniform(0.6, 1)
-            asked = _interests(homes.local, site, due)
+            asked = self._interests(site, due, woken)
             with suppress(SkerryError, *MALFORMED):
-                heard = await self._copy(site, asked)
+                heard, differing = await self._copy(site, asked)
+                again = self._interests(site, sorted(differing), differing)
+                heard |= (await self._copy(site, again))[0]
             last_until |= dict.fromkeys(heard, began_at + MEMBERS_LAST_S)
             lasting = {key for key in asked if now() < last_until.get(key, at_first)}
             if _misjudged(homes.local, site, due, heard, lasting):
@@ -140,11 +154,26 @@ class Follower:
                 await asyncio.wait_for(news.has_any.wait(), min(wait_s, whole_at - now()))
         del self._news[site]
 
-    async def _copy(self, site: str, asked: dict[str, Interest]) -> set[str]:
-        """Returns the projects whose pages are now as that site has them."""
+    def _interests(self, site: str, due: Iterable[str], woken: set[str]) -> dict[str, Interest]:
+        local, found = self._homes.local, {}
+        for key in due:
+            if local.row(FarSite, key, site) and (plan := shares.copy_of(local, key)):
+                reached = tuple(sorted(plan.reached_from(shares.share_of(local, key).blocks)))
+                known = _known(local, key, site) if key in woken else self._summary(key, site)
+                found[key] = Interest(reached, known)
+        return found
+
+    def _summary(self, project_id: str, site: str) -> bytes:
+        local, summaries = self._homes.local, self._news[site].summaries
+        if (key := (project_id, local.restored_at)) not in summaries:
+            summaries[key] = summary_of(_known(local, project_id, site))
+        return summaries[key]
+
+    async def _copy(self, site: str, asked: dict[str, Interest]) -> tuple[set[str], set[str]]:
+        """The projects that are now as that site has them, and those whose summaries differ."""
         homes = self._homes
         if not (asked and homes.topology.find(site)):
-            return set()
+            return set(), set()
         pages = await homes.rpc.call_group(site, protocol.READ, asked, STEP_S, PATIENCE_S)
         for page in pages.changed:
             stored = homes.local.get(FarPage, page.project_id, site, page.name)
@@ -152,9 +181,12 @@ class Follower:
             await asyncio.sleep(0)
         self._doubts.add(site, (key for key in asked if key not in pages.digests))
         told = {key: pages.digests[key] for key in asked if key in pages.digests}
-        if new := {key: digests for key, digests in told.items() if asked[key].known != digests}:
-            await self._write_soon(partial(_store, site, Pages(new, pages.changed)))
-        return told.keys() - {key for key in new if _known(homes.local, key, site) != new[key]}
+        new = {key: digests for key, digests in told.items() if digests is not None}
+        differing = {key for key in new if isinstance(asked[key].known, bytes)}
+        if new := {key: new[key] for key in new if key not in differing}:
+            await self._write_soon(partial(_store, site, new, pages.changed))
+        unlike = {key for key in new if _known(homes.local, key, site) != new[key]}
+        return told.keys() - differing - unlike, differing
 
     async def _write_soon(self, write: Callable[[Transaction], None]) -> None:
         if self._next_store is None or self._next_store.is_set():
@@ -164,26 +196,17 @@ class Follower:
         await self._homes.write_now(write)
 
 
-def _interests(reader: Reader, site: str, project_ids: Iterable[str]) -> dict[str, Interest]:
-    found = {}
-    for project_id in project_ids:
-        if reader.row(FarSite, project_id, site) and (plan := shares.copy_of(reader, project_id)):
-            reached = plan.reached_from(shares.share_of(reader, project_id).blocks)
-            found[project_id] = Interest(tuple(sorted(reached)), _known(reader, project_id, site))
-    return found
-
-
 def _known(reader: Reader, project_id: str, site: str) -> Digests:
     pages = reader.query(FarPage).where(project_id=project_id, site=site)
     return {page.name: page.digest * (page.revision > reader.restored_at) for page in pages}
 
 
-def _store(site: str, pages: Pages, tx: Transaction) -> None:
-    for project_id, digests in pages.digests.items():
+def _store(site: str, new: dict[str, Digests], changed: list[FarPage], tx: Transaction) -> None:
+    for project_id, digests in new.items():
         for page in tx.query(FarPage).where(project_id=project_id, site=site).all():
             if page.name not in digests:
                 tx.delete(page)
-    for page in pages.changed:
+    for page in changed:
         if page.site == site and tx.row(FarSite, page.project_id, site):
             tx.put(page)
 

@@ -1,6 +1,8 @@
 """What two sites say to each other about their ports."""
 
-from msgspec import Struct
+import hashlib
+
+from msgspec import Struct, msgpack
 
 from skerry.models.far_ports import FarPage
 from skerry.net.rpc import Method
@@ -12,14 +14,24 @@ Digests = dict[str, bytes]
 LEAST_GAP_S = 0.5
 
 
+def digest_of(encoded: bytes) -> bytes:
+    return hashlib.sha256(encoded).digest()[:16]
+
+
+def summary_of(digests: Digests) -> bytes:
+    return digest_of(msgpack.encode(sorted(digests.items())))
+
+
 class Interest(Struct, frozen=True):
     network_ids: tuple[str, ...]
-    known: Digests
+    # An asker that expects nothing new sends only their summary, and is then sent no page.
+    known: Digests | bytes
 
 
 class Pages(Struct, frozen=True):
-    # By project. One that the site is not sure of is left out.
-    digests: dict[str, Digests]
+    # By project, or None if they are as the asker knows them. One that the site is not sure of is
+    # left out.
+    digests: dict[str, Digests | None]
     # Those that the asker lacks, or a batch of them.
     changed: list[FarPage]
 

@@ -1,17 +1,16 @@
 """Shows other sites this site's ports. They are worked out from rows that launches write anyway."""
 
 import asyncio
-import hashlib
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
 import msgspec
 
 from skerry.compute.far_ports import protocol
-from skerry.compute.far_ports.protocol import Hint, Interest, Pages
+from skerry.compute.far_ports.protocol import Digests, Hint, Interest, Pages, digest_of, summary_of
 from skerry.compute.filters.machine import tunnel_end
 from skerry.compute.filters.project import tunnel_block, vni_of
 from skerry.compute.site.settings import require_all_known
@@ -38,9 +37,19 @@ FEW_PEERS, WIDE_HINTS_A_SECOND = 8, 16
 MAX_HINTED = 256
 
 
-class _Edition(NamedTuple):
-    made_at: float
+class _View(NamedTuple):
+    """A project's pages of some of its networks."""
+
     pages: list[FarPage]
+    digests: Digests
+    summary: bytes
+
+
+class _Edition:
+    def __init__(self, made_at: float, pages: list[FarPage]) -> None:
+        self.made_at, self.pages = made_at, pages
+        # Most peers ask about the same networks.
+        self.view = lru_cache(maxsize=4)(partial(_view_of, pages))
 
 
 class _Told(NamedTuple):
@@ -64,19 +73,22 @@ class Publisher:
         self._changed, self._has_news = set[str](), asyncio.Event()
         self._is_watching = False
         homes.rpc.serve(protocol.READ, self._read, protocol.sites)
-        homes.watch(FarSite, self._note_rows)
+        homes.watch(FarSite, self._note_peers)
         homes.while_leading(self._hint)
 
     async def _read(self, peer: Identity, asked: dict[str, Interest]) -> Pages:
         require_all_known(reader := await self._homes.sync(), self._homes.site)
-        digests, changed, unshared = {}, [], []
+        digests, changed, unshared = dict[str, Digests | None](), [], []
         for project_id, interest in asked.items():
             if not reader.row(FarSite, project_id, peer.site):
                 unshared.append(project_id)
             elif shares.copy_of(reader, project_id):
-                pages = [p for p in self._pages(project_id) if p.network_id in interest.network_ids]
-                digests[project_id] = {page.name: page.digest for page in pages}
-                changed += [page for page in pages if interest.known.get(page.name) != page.digest]
+                view, known = self._edition(project_id).view(interest.network_ids), interest.known
+                digests[project_id] = (
+                    None if known in (view.summary, view.digests) else view.digests
+                )
+                if isinstance(known, dict):
+                    changed += [page for page in view.pages if known.get(page.name) != page.digest]
         if unshared:
             self._take_hint(peer, Hint(peer.site, unshared))
         return Pages(digests, list(until_full(changed, lambda page: len(page.ports))))
@@ -96,7 +108,7 @@ class Publisher:
                     continue
                 before, latest = told.pop(project_id, _NOTHING_TOLD), _NOTHING_TOLD
                 if peers := frozenset(each.site for each in rows):
-                    digests = tuple(page.digest for page in self._pages(project_id))
+                    digests = tuple(page.digest for page in self._edition(project_id).pages)
                     latest = told[project_id] = _Told(peers, digests)
                     await asyncio.sleep(0)
                 unaware = latest.unaware_after(before)
@@ -112,7 +124,7 @@ class Publisher:
             if not self._changed:
                 await self._has_news.wait()
 
-    def _pages(self, project_id: str) -> list[FarPage]:
+    def _edition(self, project_id: str) -> _Edition:
         homes, now = self._homes, self._homes.runtime.clock.monotonic()
         if not self._is_watching:
             self._is_watching = True
@@ -120,7 +132,7 @@ class Publisher:
             for kind in (PortRow, Share):
                 homes.watch(kind, self._note_rows)
         if (plan := shares.copy_of(homes.local, project_id)) is None:
-            return []
+            return _Edition(now, [])
         if (kept := self._editions.get(project_id)) is None or now - kept.made_at > KEPT_S:
             rows = [
                 r for r in homes.local.query(PortRow).where(project_id=project_id) if r.server_id
@@ -129,7 +141,7 @@ class Publisher:
             self._owners |= {prefix + pack((row.server_id,)): project_id for row in rows}
             pages = _pages_of(homes.local, homes.site, project_id, plan, rows)
             kept = self._editions[project_id] = _Edition(now, pages)
-        return kept.pages
+        return kept
 
     def _note_servers(self, changes: list[RecordChange[Server]] | None) -> None:
         for change in changes or ():
@@ -143,11 +155,24 @@ class Publisher:
         for row in filter(None, (change.after or change.before for change in changes or ())):
             self._note(row.project_id)
 
+    def _note_peers(self, changes: list[RecordChange[FarSite]] | None) -> None:
+        for far in filter(None, (change.after or change.before for change in changes or ())):
+            self._tell(far.project_id)
+
     def _note(self, project_id: str) -> None:
         self._editions.pop(project_id, None)
+        self._tell(project_id)
+
+    def _tell(self, project_id: str) -> None:
         if self._homes.is_leader:
             self._changed.add(project_id)
             self._has_news.set()
+
+
+def _view_of(pages: list[FarPage], network_ids: tuple[str, ...]) -> _View:
+    shown = [page for page in pages if page.network_id in network_ids]
+    digests = {page.name: page.digest for page in shown}
+    return _View(shown, digests, summary_of(digests))
 
 
 def _pages_of(
@@ -169,7 +194,7 @@ def _pages_of(
                 listed[f"{network.id} {(row.number or 0) // ADDRESSES_A_PAGE}"].append(far)
     encoded = {name: msgspec.msgpack.encode(ports) for name, ports in listed.items()}
     return [
-        FarPage(project_id=project_id, site=site, name=name, digest=_digest(ports), ports=ports)
+        FarPage(project_id=project_id, site=site, name=name, digest=digest_of(ports), ports=ports)
         for name, ports in encoded.items()
     ]
 
@@ -177,7 +202,3 @@ def _pages_of(
 @lru_cache(maxsize=4096)
 def _far_port(way: FarNic, groups: tuple[str, ...], pairs: tuple[str, ...]) -> FarPort:
     return FarPort(way, groups, (f"{way.nic.address}/32", *collapsed(pairs)))
-
-
-def _digest(ports: bytes) -> bytes:
-    return hashlib.sha256(ports).digest()[:16]
