@@ -13,19 +13,29 @@ def fleet(make_fleet):
     return make_fleet(sites=6, regions=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/overfilled-subnet.md")
-def test_no_request_runs_out_of_time_while_sites_race_for_the_last_addresses(fleet, neutron):
-    network, choose, held = neutron.network(cidr=SMALL), random.Random(1).choice, []
+def race(fleet, neutron, answers, seed):
+    """Clients overfill a subnet, and sometimes make room. It yields each status."""
+    network, choose, held = neutron.network(cidr=SMALL), random.Random(seed).choice, []
 
     def another():
         return ask(neutron, network, choose(fleet.sites), choose([None, choose(ALL_OF_SMALL)]))
 
     calls = [another() for _ in range(24)]
-    for _ in range(500):
+    for _ in range(answers):
         fleet.world.run_until(lambda: any(call.done for call in calls))
         calls.remove(call := next(call for call in calls if call.done))
-        reply = call.result().expect(201, 204, 409)
+        yield (reply := call.result().expect(201, 204, 409, 503)).status
         if reply.status == 201:
             held.append(path_of("port", reply.json["port"]))
         makes_room = reply.status == 409 and held and choose([True, False, False])
         calls.append(neutron.client.begin("DELETE", held.pop(0)) if makes_room else another())
+
+
+def test_few_requests_run_out_of_time_while_sites_race_for_the_last_addresses(fleet, neutron):
+    assert list(race(fleet, neutron, 500, seed=1)).count(503) <= 10
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/overfilled-subnet.md")
+def test_no_request_runs_out_of_time_while_sites_race_for_the_last_addresses(fleet, neutron):
+    assert 503 not in race(fleet, neutron, 20_000, seed=9)

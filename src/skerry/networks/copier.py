@@ -65,10 +65,14 @@ class Holders(NamedTuple):
 
 
 @dataclass
-class _Round:
-    # One for each request that waits.
-    tokens: list[str] = field(default_factory=list)
+class _Waiter:
+    token: str
+    # Its request's, so the earliest is of the one that has waited longest over all its tries.
+    deadline: float
     outcome: asyncio.Future[SkerryError | None] = field(default_factory=asyncio.Future)
+
+
+_Round = list[_Waiter]
 
 
 @dataclass
@@ -84,7 +88,7 @@ class Copier:
         self._homes, self._tokens, self._holders = homes, tokens, holders
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._batches: dict[str, _Batch] = {}
-        self._next_rounds: dict[tuple[str, Allowed | Lack | None], _Round | None] = {}
+        self._next_rounds: dict[tuple[str, Allowed | Lack | None], _Round] = {}
         # The latest round, until `KEEP_S` after its end.
         self._awaited: dict[tuple[str, Allowed | Lack | None], _Round] = {}
         self._is_watching, self._has_news = False, asyncio.Event()
@@ -101,18 +105,19 @@ class Copier:
         homes.while_leading(self._run)
         homes.while_leading(self._sweep)
 
-    async def _prepare(self, _: Identity, asked: tuple[str, Readiness]) -> str | None:
-        token, (project_id, kind) = asked[0], (asked[1].project_id, asked[1].needs_room_for)
+    async def _prepare(self, _: Identity, asked: tuple[str, Readiness, float]) -> str | None:
+        token, readiness, left_s = asked
+        project_id, kind = readiness.project_id, readiness.needs_room_for
+        deadline = self._homes.runtime.clock.monotonic() + left_s
         await self._admit(token, project_id)
-        if asked[1].for_ports and not shares.share_of(self._homes.local, project_id).ports_at:
+        if readiness.for_ports and not shares.share_of(self._homes.local, project_id).ports_at:
             self._homes.runtime.spawn(self._undo_if_unused(project_id), "await a first port")
-        await self._homes.write_now(lambda tx: shares.join(tx, project_id, asked[1].for_ports))
+        await self._homes.write_now(lambda tx: shares.join(tx, project_id, readiness.for_ports))
         if (project_id, kind) not in self._next_rounds:
             self._homes.runtime.spawn(self._run_rounds(project_id, kind), "prepare for a project")
-        next_round = self._next_rounds.get((project_id, kind)) or _Round()
-        self._next_rounds[project_id, kind] = next_round
-        next_round.tokens.append(token)
-        if refusal := await asyncio.shield(next_round.outcome):
+        waiter = _Waiter(token, deadline)
+        self._next_rounds.setdefault((project_id, kind), []).append(waiter)
+        if refusal := await asyncio.shield(waiter.outcome):
             self._require_leader()
         if refusal is None or isinstance(refusal, Unavailable):
             return refusal.message if refusal else None
@@ -134,19 +139,20 @@ class Copier:
 
     async def _run_rounds(self, project_id: str, kind: Allowed | Lack | None) -> None:
         """One exchange at a time, which serves all who began to wait before it."""
-        while (due := self._next_rounds[project_id, kind]) is not None:
-            self._next_rounds[project_id, kind], self._awaited[project_id, kind] = None, due
+        while due := _in_turn(self._next_rounds[project_id, kind]):
+            self._next_rounds[project_id, kind], self._awaited[project_id, kind] = [], due
+            refusal = None
             try:
                 if kind is None:
                     await self._exchange(project_id)
                 elif isinstance(kind, Lack):
-                    await self._seeker.gain(due.tokens[-1], project_id, kind, len(due.tokens))
+                    await self._seeker.gain(due[-1].token, project_id, kind, len(due))
                 else:
-                    await self._gain_room(due.tokens[-1], project_id, kind, len(due.tokens))
+                    await self._gain_room(due[-1].token, project_id, kind, len(due))
             except SkerryError as error:
-                due.outcome.set_result(error)
-            else:
-                due.outcome.set_result(None)
+                refusal = error
+            for waiter in _in_turn(due):
+                waiter.outcome.set_result(refusal)
         del self._next_rounds[project_id, kind]
         last = self._awaited[project_id, kind]
         await asyncio.sleep(KEEP_S)
@@ -343,6 +349,21 @@ class Copier:
             if not self._new_uses:
                 self._homes.runtime.spawn(note_soon(), "look at a project's blocks")
             self._new_uses += changes
+            for use in (c.before for c in changes if self._next_rounds and not c.stored.after):
+                if use:
+                    self._offer_freed(use)
+
+    def _offer_freed(self, use: Use) -> None:
+        """A search may be waiting for far sites, and meanwhile newer requests would come first."""
+        waiters = [
+            waiter
+            for (project_id, kind), next_round in self._next_rounds.items()
+            if isinstance(kind, Lack) and kind.network_id == use.item_id
+            if self._seeker.has_least(project_id, kind)
+            for waiter in (*self._awaited.get((project_id, kind), ()), *next_round)
+        ]
+        for waiter in _in_turn(waiters)[:1]:
+            waiter.outcome.set_result(None)
 
     async def _every_project(self) -> list[str]:
         local, collect = self._homes.local, partial(self._homes.runtime.long_work.collect, "")
@@ -438,6 +459,10 @@ class Copier:
             tx.put(
                 share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted, blocks={}
             )
+
+
+def _in_turn(waiters: list[_Waiter]) -> list[_Waiter]:
+    return sorted((each for each in waiters if not each.outcome.done()), key=lambda w: w.deadline)
 
 
 def _holding(reader: Reader, project_id: str, kind: Allowed) -> Holding:

@@ -166,9 +166,10 @@ JOINS = Procedure[tuple[str, str], list[Join]]("networks.joins", tuple[str, str]
 SitesByProject = dict[str, list[str]]
 PEERS = Procedure[SitesByProject, SitesByProject]("networks.peers", SitesByProject, SitesByProject)
 
-# At a site's leader. Each takes a token. The first says whom it could not reach, if anybody.
-PREPARE = Method[tuple[str, Readiness], str | None](
-    "networks.prepare", tuple[str, Readiness], str | None
+# At a site's leader. Each takes a token. The first also takes the seconds that its request has
+# left, and says whom it could not reach, if anybody.
+PREPARE = Method[tuple[str, Readiness, float], str | None](
+    "networks.prepare", tuple[str, Readiness, float], str | None
 )
 # It gives the id of a server or port that uses one of the items.
 FIND_HOLDER = Method[Inquiry, str | None]("networks.find_holder", Inquiry, str | None)

@@ -167,9 +167,10 @@ class Networks:
 
     async def prepare(self, caller: Caller, site: str, readiness: Readiness) -> None:
         """The site has then heard from the region, and there is time left to ask it something."""
+        left_s = self._require_time()
         try:
             if lack := await self._homes.rpc.call_group(
-                site, protocol.PREPARE, (caller.token, readiness), self._require_time(), PATIENCE_S
+                site, protocol.PREPARE, (caller.token, readiness, left_s), left_s, PATIENCE_S
             ):
                 raise Unavailable(lack)
         except OutcomeUnknown as error:

@@ -20,6 +20,11 @@ from skerry.runtime.errors import Conflict, SkerryError, Unavailable
 SEARCH_LASTS_MS = 2000
 # A search first asks so many of the largest holders, and all of them only if that is not enough.
 ASKED_FIRST, DRAWN_FROM = 2, 12
+# While every holder is full, the region has nothing new to say.
+READINGS_IN_A_ROW = 8
+
+# By their sites.
+Readings = dict[str, Full | None]
 
 
 def none_free(lack: Lack) -> Conflict:
@@ -43,23 +48,24 @@ class Seeker:
         require_all_known: Callable[[Reader], None],
     ) -> None:
         self._homes, self._exchange, self._require_all_known = homes, exchange, require_all_known
-        # Searches whose requests have yet to come back for what was found.
+        # Searches that are under way, or whose requests have yet to come back for what was found.
         self._awaited = Counter[Lack]()
 
     async def gain(self, token: str, project_id: str, lack: Lack, requests: int) -> None:
         homes, key = self._homes, lack.network_id
         is_first = key not in shares.share_of(homes.local, project_id).blocks
+        self._awaited[lack] += 1
         try:
             await self._search(token, project_id, lack, requests)
         except (Conflict, Unavailable):
-            if self._at_hand(project_id, lack) < max(lack.least, 1):
+            if not self.has_least(project_id, lack):
                 raise
             await homes.write_now(partial(_note_search, project_id, key))
         finally:
             if is_first:
                 homes.runtime.spawn(self._leave_if_unused(project_id, key), "await a first port")
-        self._awaited[lack] += 1
-        homes.runtime.spawn(self._keep_awhile(lack), "keep new addresses")
+            keep_s = KEEP_S if self.has_least(project_id, lack) else 0
+            homes.runtime.spawn(self._keep_for(keep_s, lack), "keep new addresses")
 
     async def give(self, asked: BlockRecall) -> Full | None:
         homes, project_id, lack = self._homes, asked.project_id, asked.heir.lack
@@ -70,7 +76,7 @@ class Seeker:
         is_level = share.confirmed >= share.turn and share.blocks_version == asked.version
         if not (knows_all and (is_level or self._at_hand(project_id, lack))):
             await self._exchange(project_id, None)
-        if any(_compete(lack, own) for own in self._awaited) and self._at_hand(project_id, lack):
+        if self._at_hand(project_id, lack) and self._is_awaited(project_id, lack):
             return None
         if full := await homes.write_now(partial(self._give_back, project_id, asked.heir)):
             return full
@@ -78,12 +84,12 @@ class Seeker:
         return None
 
     async def _search(self, token: str, project_id: str, lack: Lack, requests: int) -> None:
-        """None is free only if every holder was full before and after the region answered.
+        """None is free only if every holder was full before and after a moment when this site was.
 
         For one address, a single sight of its port is enough.
         """
         homes, now = self._homes, self._homes.runtime.clock.monotonic
-        seen, silent = dict[str, Full | None](), set[str]()
+        seen, silent = Readings(), set[str]()
         ends_at, is_wide = now() + errands.TIMEOUT_S, False
         # It tries once to get enough for all who wait, and then makes do with enough for one.
         while not self._is_met(project_id, lack, 1 if lack.address or is_wide else requests):
@@ -99,21 +105,24 @@ class Seeker:
                 raise _may_be_held(lack, [homes.site, *holders])
             if known is None:
                 continue
-            is_level = shares.share_of(homes.local, project_id).blocks == standing.join.blocks
-            sites, heir = (
-                [s for s in holders if s not in silent],
-                want(standing.join.blocks_version),
-            )
+            sites = [s for s in holders if s not in silent]
+            heir = want(standing.join.blocks_version)
             chosen = sites if is_wide else self._some_of(sites)
             asked = {site: BlockRecall(project_id, holders[site], heir) for site in chosen}
-            before, (seen, unheard) = seen, await ask_each(homes, protocol.RECALL_BLOCKS, asked)
-            silent.update(unheard)
-            full = {
-                s for s, f in seen.items() if f and f == before.get(s) and f.version == holders[s]
-            }
-            is_taken = lack.address and any(f and f.newest_port_id for f in seen.values())
-            if is_taken or (is_level and full == holders.keys()):
-                raise none_free(lack)
+            # The less time between two readings, the less likely that a port goes meanwhile.
+            for repeats in range(READINGS_IN_A_ROW):
+                is_level = shares.share_of(homes.local, project_id).blocks == standing.join.blocks
+                before, (seen, unheard) = seen, await ask_each(homes, protocol.RECALL_BLOCKS, asked)
+                silent.update(unheard)
+                full = {s for s in _full_in(seen, holders) if seen[s] == before.get(s)}
+                is_taken = lack.address and any(f and f.newest_port_id for f in seen.values())
+                if is_taken or (is_level and full == holders.keys()):
+                    if repeats:  # The network may have gained a subnet since the region answered.
+                        await self._exchange(project_id, heir)
+                    raise none_free(lack)
+                are_full = is_level and _full_in(seen, holders) == holders.keys()
+                if not are_full or self._is_met(project_id, lack):
+                    break
             if is_level and full | silent >= holders.keys():
                 raise _may_be_held(lack, sorted(silent))
             if is_wide and None in seen.values():
@@ -133,6 +142,21 @@ class Seeker:
         if key not in share.blocks:
             return key not in plan.items
         return not plan.subnets_of(key) or self._at_hand(project_id, lack) >= lack.most * requests
+
+    def has_least(self, project_id: str, lack: Lack) -> bool:
+        return self._at_hand(project_id, lack) >= max(lack.least, 1)
+
+    def _is_awaited(self, project_id: str, lack: Lack) -> bool:
+        """Requests here come first, as an address on its way to another site serves nobody.
+
+        But they keep nothing that is too little for them, and give way to one that has no choice.
+        """
+        return any(
+            own.network_id == lack.network_id
+            and lack.address in ("", own.address)
+            and self.has_least(project_id, own)
+            for own in self._awaited
+        )
 
     def _at_hand(self, project_id: str, lack: Lack) -> int:
         local = self._homes.local
@@ -154,8 +178,8 @@ class Seeker:
             return None
         return Full(share.blocks_version, holding.newest_port(tx, project_id, key, held))
 
-    async def _keep_awhile(self, lack: Lack) -> None:
-        await asyncio.sleep(KEEP_S)
+    async def _keep_for(self, keep_s: float, lack: Lack) -> None:
+        await asyncio.sleep(keep_s)
         self._awaited -= Counter([lack])
 
     async def _leave_if_unused(self, project_id: str, network_id: str) -> None:
@@ -174,8 +198,8 @@ class Seeker:
             await self._homes.write_now(leave)
 
 
-def _compete(one: Lack, other: Lack) -> bool:
-    return one.network_id == other.network_id and len({one.address, other.address} - {""}) < 2
+def _full_in(seen: Readings, holders: dict[str, int]) -> set[str]:
+    return {site for site, full in seen.items() if full and full.version == holders[site]}
 
 
 def _may_be_held(lack: Lack, sites: list[str]) -> Unavailable:
