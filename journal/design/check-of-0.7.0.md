@@ -254,7 +254,7 @@ Most had four cores. All had the fixes for listings, and those from seed 205891 
 
 | Finding | Cause | State |
 |---|---|---|
-| A revoked token worked after 9 s. | [Its home failed before another region had copied it.](../bugs/revocation-stayed-at-its-homes-sites.md) | Mended, but open where no other region runs |
+| A revoked token worked after 9 s. | [Its home failed before another region had copied it.](../bugs/revocation-stayed-at-its-homes-sites.md) | Mended |
 | The second check's refused poll, and 14 in a crowded run (308532) | [A poll began again after a silent region, and gave up on a notice too early.](../bugs/poll-began-again-after-a-silent-region.md) | Mended |
 | Partial pages at a saturated site | [The index's answer aged while the site's own rows were loaded.](../bugs/full-endpoint-named-healthy-sites.md) | Mended |
 | New ports got 503 while sites raced for the last addresses. | [They ran out of time](../bugs/overfilled-subnet.md), as the manual allows. The checker only counts these. | Open |

@@ -1,9 +1,14 @@
 """A revocation holds everywhere within 5 s, though its region fails as soon as it has answered."""
 
+import math
+
 import pytest
 
-from skerry.directory import feed
-from skerry.directory.ending_editor import HOME_PATIENCE_S
+from skerry.directory import feed, spreading
+from skerry.directory.ending_editor import HOME_PATIENCE_S, SPREADS_WITHIN_S
+from skerry.directory.procedures import APPLY, COPY_NOW
+from skerry.directory.spreading import COPY_WITHIN_S, SILENCE_S
+from skerry.runtime.errors import Overloaded
 from tests.directory.test_late_changes import BOUND_S, V3, statuses, tenants_of
 
 HOME, OTHER = "region-02", "region-01"
@@ -43,12 +48,57 @@ def test_a_revocation_reaches_other_regions_though_every_node_of_its_home_dies(m
     assert 200 not in statuses(fleet, leaver)
 
 
-@pytest.mark.xfail(strict=True, reason="No other region can copy it, and a site passes nothing on.")
 def test_a_revocation_reaches_every_site_though_the_only_region_dies(make_fleet):
     fleet = make_fleet(sites=6, regions=1)
     leaver = revoke_unheard(fleet, OTHER)
     for node in fleet.nodes(OTHER):
         node.kill()
+    fleet.world.run_for(BOUND_S)
+    assert 200 not in statuses(fleet, leaver)
+
+
+def kill(fleet, group):
+    for node in fleet.nodes(group):
+        node.kill()
+
+
+def test_a_revocation_reaches_the_sites_of_a_region_that_has_just_died(make_fleet):
+    fleet = make_fleet(sites=6, regions=2)
+    leaver = tenants_of(fleet, HOME, 1)[0].at(fleet.groups[HOME].members[0].site)
+    fleet.world.run_for(5)
+    kill(fleet, OTHER)
+    revoke(leaver)
+    kill(fleet, HOME)
+    fleet.world.run_for(BOUND_S)
+    assert 200 not in statuses(fleet, leaver)
+
+
+def test_a_revocation_waits_for_a_site_that_is_electing(make_fleet):
+    fleet = make_fleet(sites=6, regions=1)
+    leaver = tenants_of(fleet, OTHER, 1)[0].at("site-001")
+    fleet.world.run_for(5)
+    (leader := fleet.leader("site-006")).kill()
+    revoke(leaver)
+    kill(fleet, OTHER)
+    leader.start()
+    fleet.world.run_for(BOUND_S)
+    assert 200 not in statuses(fleet, leaver)
+
+
+def test_a_silent_site_delays_one_revocation_and_is_awaited_again_once_back(make_fleet):
+    fleet = make_fleet(sites=6, regions=1)
+    usual, first, second, *later = (t.at("site-001") for t in tenants_of(fleet, OTHER, 5))
+    most_s = seconds_to_revoke(fleet, usual) + USUAL_S
+    for node in fleet.nodes("site-006"):
+        node.pause()
+    assert SILENCE_S < seconds_to_revoke(fleet, first) < SILENCE_S + most_s
+    assert seconds_to_revoke(fleet, second) < most_s
+    for node in fleet.nodes("site-006"):
+        node.resume()
+    fleet.world.run_for(3)
+    for leaver in later:
+        revoke(leaver)
+    kill(fleet, OTHER)
     fleet.world.run_for(BOUND_S)
     assert 200 not in statuses(fleet, leaver)
 
@@ -65,3 +115,107 @@ def test_a_frozen_region_costs_at_most_a_second_however_late_the_home_is(make_fl
     began_at = fleet.world.now
     revoke(leaver)
     assert fleet.world.now - began_at < late_s + USUAL_S + 1
+
+
+def test_a_revocation_waits_for_a_site_that_only_stalls(make_fleet):
+    """Until it wakes, the home sees just what it would see of a site that is cut for good."""
+    fleet = make_fleet(sites=6, regions=1)
+    leaver = tenants_of(fleet, OTHER, 1)[0].at("site-001")
+    fleet.world.run_for(5)
+    fleet.cut("site-006")
+    fleet.world.after(1.2, fleet.heal)
+    revoke(leaver)
+    kill(fleet, OTHER)
+    fleet.world.run_for(BOUND_S)
+    assert 200 not in statuses(fleet, leaver)
+
+
+def refuse_copies(fleet, site, for_s):
+    ends_at = fleet.world.now + for_s
+    for homes in (node.program.homes for node in fleet.nodes(site)):
+
+        async def write(group, procedure, *rest, write=homes.write):
+            if procedure is APPLY and fleet.world.now < ends_at:
+                raise Overloaded("It is busy.")
+            return await write(group, procedure, *rest)
+
+        homes.write = write
+
+
+def test_a_revocation_waits_longer_for_a_site_that_answers_but_is_busy(make_fleet):
+    fleet = make_fleet(sites=6, regions=1)
+    leaver = tenants_of(fleet, OTHER, 1)[0].at("site-001")
+    fleet.world.run_for(5)
+    refuse_copies(fleet, "site-006", SILENCE_S + 0.5)
+    revoke(leaver)
+    kill(fleet, OTHER)
+    fleet.world.run_for(BOUND_S)
+    assert 200 not in statuses(fleet, leaver)
+
+
+def seconds_to_revoke(fleet, leaver):
+    began_at = fleet.world.now
+    revoke(leaver)
+    return fleet.world.now - began_at
+
+
+def test_a_site_that_answers_and_never_copies_delays_one_revocation(make_fleet):
+    fleet = make_fleet(sites=6, regions=1)
+    usual, first, second = (t.at("site-001") for t in tenants_of(fleet, OTHER, 3))
+    most_s = seconds_to_revoke(fleet, usual) + USUAL_S
+    refuse_copies(fleet, "site-006", math.inf)
+    assert seconds_to_revoke(fleet, first) < COPY_WITHIN_S + most_s
+    fleet.world.run_for(10)
+    assert seconds_to_revoke(fleet, second) < most_s
+
+
+def test_an_ending_outlives_the_region_that_took_it_for_a_dead_home(make_fleet):
+    fleet = make_fleet(sites=6, regions=2)
+    leaver = tenants_of(fleet, HOME, 1)[0].at("site-001")
+    fleet.world.run_for(20)
+    kill(fleet, HOME)
+    refuse_copies(fleet, "site-006", HOME_PATIENCE_S + SPREADS_WITHIN_S + 0.8)
+    revoke(leaver)
+    kill(fleet, OTHER)
+    fleet.world.run_for(BOUND_S)
+    assert 200 not in statuses(fleet, leaver)
+
+
+def forget(nodes, *methods):
+    """As 0.6.0, which lacks them."""
+    for node in nodes:
+        for method in methods:
+            calls, writes = node.program.homes.rpc._calls, node.program.store._writes
+            del (calls if method in calls else writes)[method]
+
+
+@pytest.mark.parametrize("old", ["the sites", "the followers", "the leader", "the home"])
+def test_a_revocation_outlives_the_only_region_in_a_half_upgraded_fleet(make_fleet, old):
+    fleet = make_fleet(sites=6, regions=1)
+    if old == "the sites":
+        forget([n for site in fleet.sites[1:] for n in fleet.nodes(site)], COPY_NOW.name)
+    else:
+        nodes = {"the leader": [fleet.leader(OTHER)], "the followers": fleet.followers(OTHER)}
+        forget(nodes.get(old, fleet.nodes(OTHER)), "directory.spread", "directory.can_spread")
+    leaver = revoke_unheard(fleet, OTHER)
+    kill(fleet, OTHER)
+    fleet.world.run_for(BOUND_S)
+    assert 200 not in statuses(fleet, leaver)
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_no_site_is_hurried_while_another_region_copies(make_fleet, monkeypatch, is_old):
+    """With the head start that regions get among 300 sites. One of 0.6.0 copies by its feed."""
+    monkeypatch.setattr(spreading, "HEAD_START_S_A_SITE", spreading.HEAD_START_S_A_SITE * 300 / 6)
+    fleet = make_fleet(sites=6, regions=2)
+    hurried, hurry = set(), spreading.Spreader._hurry
+
+    async def note(self, group):
+        hurried.add(group)
+        return await hurry(self, group)
+
+    monkeypatch.setattr(spreading.Spreader, "_hurry", note)
+    forget(fleet.nodes(OTHER) if is_old else [], COPY_NOW.name)
+    revoke_unheard(fleet)
+    fleet.world.run_for(BOUND_S)
+    assert OTHER in hurried and hurried.isdisjoint(fleet.sites)

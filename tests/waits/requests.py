@@ -6,6 +6,7 @@ from collections.abc import Callable
 from simulation.fleet.client import COMPUTE, IMAGE_ID, Client, Reply
 from simulation.fleet.fleet import PASSWORD
 from simulation.world import Pending
+from skerry.directory.placement import home_of
 from tests.api.route_table import CASES, Case
 from tests.api.things import NETWORK, SITE, Things
 from tests.networks.neutron import Neutron, in_groups, on
@@ -51,7 +52,8 @@ def routes(stage: Stage) -> dict[str, Callable[[str], Prepare]]:
     for number in range(4 * len(fleet.regions)):
         admin = fleet.admin.at(stage.entry)
         project = Things(fleet, admin, f"warm-{number}").spare_project
-        admin.request("PATCH", f"/identity/v3/projects/{project}", {"project": {}}).expect(200)
+        stage.touch(project)
+        stage.projects_at[home_of(fleet.operator.program.topology, project).name] = project
     return {name_of(case): route(case) for case in CASES}
 
 

@@ -77,6 +77,11 @@ class Stage:
         self.entry, self._unrelated = self.fleet.sites[-2:]
         self.other, self.third = self.fleet.sites[3:5]
         self.missing: list[str] = []
+        self.projects_at: dict[str, str] = {}
+
+    def touch(self, project: str) -> None:
+        admin = self.fleet.admin.at(self.entry)
+        admin.request("PATCH", f"/identity/v3/projects/{project}", {"project": {}}).expect(200)
 
     def settle(self) -> None:
         self.world.run_for(SETTLE_S)
@@ -101,10 +106,15 @@ class Stage:
         self.missing.append(name)
 
     def round_trips(
-        self, prepare: Callable[["Stage"], Trial], waits_for: list[str], most: int
+        self,
+        prepare: Callable[["Stage"], Trial],
+        waits_for: list[str],
+        most: int,
+        is_second: bool = False,
     ) -> int | str:
         """How many it made with only those to wait for, or why it did not end within `most`.
 
+        With `is_second`, the keepers' region first makes another change that may end access.
         This spoils the fleet, so call it in a fork.
         """
 
@@ -114,7 +124,8 @@ class Stage:
 
         trial = prepare(self)
         every = product(*(self._choices(who, trial) for who in waits_for))
-        *runs, last = (partial(self._run, trial, c, most) for c in every if is_of_one_region(c))
+        run = partial(self._run, trial, most, is_second)
+        *runs, last = (partial(run, choice) for choice in every if is_of_one_region(choice))
         for _, outcome in outcomes_in_forks(runs, jobs=1):
             if isinstance(outcome, int):
                 return outcome
@@ -148,11 +159,15 @@ class Stage:
         trustees = self.fleet.leader(region).program.homes.local.get(Trustees, region)
         return [site for site in seated(trustees.sites) if site not in self.missing][:3]
 
-    def _run(self, trial: Trial, choice: tuple[list[str], ...], most: int) -> int | str:
+    def _run(
+        self, trial: Trial, most: int, is_second: bool, choice: tuple[list[str], ...]
+    ) -> int | str:
         world, awake = self.world, {trial.entry, *(name for names in choice for name in names)}
         for name, process in world.processes.items():
             if name not in awake and group_of(name) not in awake:
                 process.pause()
+        if is_second:
+            self.touch(self.projects_at[choice[0][0]])
         began = world.now + trial.timer_s + LOCAL_WORK_S
         work = trial.begin()
         if not world.try_until(work.has_ended, began + most * ROUND_TRIP_S - world.now):

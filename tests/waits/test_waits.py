@@ -47,9 +47,12 @@ def breaches(stage, is_cut):
             trials.append((at[row](SITE), [], 0))
         if patience := rule.get("without_the_regions"):
             rest = [who for who in rule["waits_for"] if who != "the regions"]
-            trials.append((trials[0][0], rest, patience))
+            trials.append((trials[0][0], rest, rule["as_sites_fall_silent"]))
+            trials.append((trials[0][0], rest, patience, True))
         for trial in trials:
-            labels[partial(stage.round_trips, *trial)] = f"{row}, with {trial[1] or 'nobody'}"
+            labels[partial(stage.round_trips, *trial)] = (
+                f"{row}{' after another' * len(trial[3:])}, with {trial[1] or 'nobody'}"
+            )
     for work, outcome in outcomes_in_forks(labels, min(MOST_FORKS, len(os.sched_getaffinity(0)))):
         if isinstance(outcome, str):
             yield f"{labels[work]} to wait for: {outcome}"

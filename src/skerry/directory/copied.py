@@ -10,13 +10,12 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.directory.log import END, Cursor, confirmed_to, position
-from skerry.directory.nearby import abandon, first_answer, unfenced
+from skerry.directory.nearby import abandon, first_answer
 from skerry.directory.new_kinds import can_confirm
 from skerry.directory.procedures import COPY_NOW, POSITION, READ_LOG
 from skerry.mapper import Homes, Transaction
 from skerry.mapper.ages import some_of
 from skerry.models.directory import LogPosition
-from skerry.net.rpc import HEDGE_AFTER_S
 from skerry.net.topology import Group, Topology
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import OutcomeUnknown, SkerryError
@@ -76,22 +75,6 @@ async def await_copy(homes: Homes, region: str) -> int:
     """
     copy_at = partial(_copy_at, homes, homes.topology.group(region))
     return await _await_holders(homes, region, copy_at)
-
-
-async def offer_abroad(homes: Homes, region: str) -> None:
-    """Give another region time to copy that one's log, as a site passes nothing on.
-
-    The caller must then find the home alive. If the offer fails, that shows that the others are
-    the ones at fault, and their sites read from the home.
-    """
-    topology = homes.topology
-    others = [other for other in topology.regions() if other.is_enrolled and other.name != region]
-    offer = COPY_NOW, region, SLOW_AFTER_S, HEDGE_AFTER_S
-    nearest = topology.nearest(region, unfenced(homes.local, others))
-    with suppress(SkerryError):
-        await first_answer(
-            [partial(homes.rpc.call_group, each.name, *offer) for each in nearest], SLOW_AFTER_S
-        )
 
 
 async def _await_holders(homes: Homes, region: str, ask: Callable[[str], Awaitable[int]]) -> int:

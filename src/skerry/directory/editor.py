@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
 from skerry.directory import endings
-from skerry.directory.copied import await_copy, offer_abroad
+from skerry.directory.copied import await_copy
 from skerry.directory.log import Key, key_of, position
 from skerry.directory.nearby import abandon
 from skerry.directory.placement import home_of
@@ -28,6 +28,7 @@ from skerry.directory.procedures import (
     Claim,
     Holder,
 )
+from skerry.directory.spreading import await_spread
 from skerry.mapper import Homes, decode_record, encode_record, replace
 from skerry.models.directory import DirectoryRecord, Revocation
 from skerry.net.slots import Slots
@@ -256,16 +257,16 @@ class Editor:
         if self._copy is None:
             return True
         copying = asyncio.ensure_future(await_copy(self._homes, home.name))
-        offers = (
-            [asyncio.ensure_future(offer_abroad(self._homes, home.name))] if must_spread else []
+        spreads = (
+            [asyncio.ensure_future(await_spread(self._homes, home.name))] if must_spread else []
         )
         try:
             await self._copy.catch_up(home)
             copied = await copying
-            await asyncio.gather(*offers)
+            await asyncio.gather(*spreads)
         finally:
             abandon([copying])
-            abandon(offers)
+            abandon(spreads)
         # A restored home logs everything again, so a copy of its log proves nothing.
         if await self._was_restored(home, known.get(home.name, 0)):
             return False

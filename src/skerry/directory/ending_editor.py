@@ -12,6 +12,7 @@ from skerry.directory.log import Key, key_of
 from skerry.directory.nearby import NEXT_AFTER_S, abandon, first_region
 from skerry.directory.placement import hex_id_in, home_of
 from skerry.directory.procedures import COPY_NOW
+from skerry.directory.spreading import await_spread
 from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import DirectoryRecord, Revocation
@@ -140,6 +141,19 @@ class EndingEditor(Editor):
             abandon([looking])
 
     async def _let_it_spread(self, ending: Ending, region: Group) -> None:
+        """That region may fail next, as its home has."""
+        spreading = asyncio.ensure_future(await_spread(self._homes, region.name))
+        try:
+            await self._let_the_home_hear(ending, region)
+            await spreading
+        except SkerryError as error:
+            raise OutcomeUnknown(
+                f"{region.name} has stored the change, but cannot confirm it: {error}"
+            ) from None
+        finally:
+            abandon([spreading])
+
+    async def _let_the_home_hear(self, ending: Ending, region: Group) -> None:
         """Or it could undo a later change, made where neither the site nor the home had heard."""
         homes, clock = self._homes, self._homes.runtime.clock
         wait_s = min(SPREADS_WITHIN_S, time_left(clock) / 2)

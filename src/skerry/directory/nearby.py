@@ -67,7 +67,9 @@ async def every_home(homes: Homes, origins: list[int]) -> tuple[list[LogBatch], 
 
 
 async def first_answer(
-    attempts: Iterable[Callable[[], Awaitable[Reply]]], timeout_s: float
+    attempts: Iterable[Callable[[], Awaitable[Reply]]],
+    timeout_s: float,
+    next_after_s: float = NEXT_AFTER_S,
 ) -> Reply:
     """Each attempt begins when the one before has failed or is late. A 401 is an answer too."""
     loop = asyncio.get_running_loop()
@@ -79,7 +81,7 @@ async def first_answer(
                 begun.append(asyncio.ensure_future(waiting.pop(0)()))
             if not (running := [attempt for attempt in begun if not attempt.done()]):
                 break
-            wait_s = min(left_s, NEXT_AFTER_S) if waiting else left_s
+            wait_s = min(left_s, next_after_s) if waiting else left_s
             await asyncio.wait(running, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
             for attempt in filter(asyncio.Future.done, running):
                 error = attempt.exception()

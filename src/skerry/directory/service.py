@@ -20,6 +20,7 @@ from skerry.directory.rereading import reread_when_elected
 from skerry.directory.restore import Restorer
 from skerry.directory.restored_site import RestoredSite
 from skerry.directory.sign_in import SignIn
+from skerry.directory.spreading import Spreader
 from skerry.directory.ticks import Ticker
 from skerry.directory.tokens import Tokens
 from skerry.directory.trimming import Trimmer
@@ -54,6 +55,7 @@ class Directory:
         if homes.rpc.identity.role == "region":
             DirectoryHome(homes, tokens)
             FeedSource(homes)
+            Spreader(homes)
             confirm_own_log(homes)
             serve_new_kinds(homes)
             Restorer(homes, copy)

@@ -41,6 +41,8 @@ RIGHTS = {
     "directory.take_early": REGIONS,
     "directory.share": REGIONS,
     "directory.new_kinds_after": NODES | OPERATOR,
+    "directory.spread": NODES,
+    "directory.can_spread": NODES,
     "directory.copy_now": NODES | OPERATOR,
     "directory.restored_past": NODES | OPERATOR,
     "directory.groups": NODES | OPERATOR,
