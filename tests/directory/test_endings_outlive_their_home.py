@@ -120,8 +120,9 @@ def test_a_frozen_region_costs_at_most_a_second_however_late_the_home_is(make_fl
 def test_a_revocation_waits_for_a_site_that_only_stalls(make_fleet):
     """Until it wakes, the home sees just what it would see of a site that is cut for good."""
     fleet = make_fleet(sites=6, regions=1)
-    leaver = tenants_of(fleet, OTHER, 1)[0].at("site-001")
+    first, leaver = (tenant.at("site-001") for tenant in tenants_of(fleet, OTHER, 2))
     fleet.world.run_for(5)
+    revoke(first)  # The feed pauses, or its answer to an open poll would arrive after the heal.
     fleet.cut("site-006")
     fleet.world.after(1.2, fleet.heal)
     revoke(leaver)
