@@ -24,7 +24,8 @@ These options were not built.
 | Take nothing, and stand again until no witness objects | It needs no key, but it changes the rules that the model checks, and a leap by a vouch cannot be reached in steps. |
 | Four witnesses | They find one liar out too, but one of three racks would hold half of them. |
 
-**Cost.** Three more hosts of a large site poll its nodes and rewrite a file every 5 s, which was not timed. A site in two racks now loses half of its witnesses with either rack.
+**Cost.** Three more hosts of a large site poll its nodes and rewrite a file every 5 s. Two idle labs of nine agents ran side by side, one from before the seals, and were read for three spans of 20 s.
+The three nodes together went from 12.6-13.9 to 14.4-15.4 ms of CPU a second, and the agents from 6.4-7.1 to 8.5-8.8. A site in two racks now loses half of its witnesses with either rack.
 
 **What is left.** A site of under six hosts must go on with one witness down, and resume with another down. If the third then hides a note and a replica's disk
 has gone back, the survivors see exactly a plain power cut. Any host can also claim to know of later witnesses, whose key the survivors would lack. That only makes them wait.
@@ -41,6 +42,7 @@ We counted the racks that hold half of the witnesses, among all 6,715 racks of s
 | Six, two neighbours in the middle of each third (chosen) | 166 | 17 |
 
 A lab of nine hosts showed one more case. While a rack is away, each of the other two gets three seats, and they kept them for a minute after its return. The leader now looks every 10 s.
+In a lab of eight, the first hosts to come kept their seats, so one pair lay across two racks and the site did not resume. Pairs now move to the middle once two looks have found the same hosts.
 
 **Tests.** `tests/store/test_false_witnesses.py`. Seeds 0 to 99 of `resumption` passed as it is, and once more with six to eight hosts. In the model, one witness may forget at any step:
 

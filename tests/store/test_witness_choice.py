@@ -80,3 +80,16 @@ def test_a_rack_that_returns_soon_has_witnesses_again(world, second):
     world.run_for(15)
     site.lose_power(site.nodes[second], *site.hosts[3 * second : 3 * second + 3])
     assert site.add_within(5) == 2
+
+
+def test_the_order_in_which_hosts_came_does_not_leave_half_of_the_witnesses_in_a_rack(world):
+    site = WitnessedSite(world, hosts=8)
+    late = site.hosts[4:6]
+    for host in late:
+        host.power_off()
+    world.run_for(15)
+    for host in late:
+        host.start()
+    world.run_for(25)
+    site.lose_power(site.nodes[0], *site.hosts[:3])
+    assert site.add_within(5) == 2

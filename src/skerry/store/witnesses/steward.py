@@ -68,6 +68,7 @@ class Steward:
         self._stable, self._log, self._timing = stable, stable.log, timing
         self._leadership, self._panel = leadership, panel
         self._all_present_at = self._all_in_sync_at = self._spread_at = now
+        self._spread_among: list[str] = []
         # Tickets that some witness holds to be void, perhaps on an earlier leader's word.
         self._void: dict[str, int] = {}
         # By each replica that was left out: the index of that, its wait, and when the wait ends.
@@ -163,8 +164,11 @@ class Steward:
                 return witnessing.seats
         elif now - self._all_present_at < ABSENCE_S and self._panel.is_quorate(witnessing, now):
             return witnessing.seats
-        if (seats := spread(present, witnessing.seats)) == witnessing.seats:
-            self._spread_at = now
+        # A pair at the edge of its third may reach into the next rack. It is moved only once the
+        # hosts have stopped coming and going, as each change leaves a moment with no witnesses.
+        may_move = len(witnessing.seats) == SEATS[0] and present == self._spread_among
+        if (seats := spread(present, () if may_move else witnessing.seats)) == witnessing.seats:
+            self._spread_at, self._spread_among = now, present
         return seats
 
     def _fit_to_await(self, now: float) -> list[str]:
