@@ -1,6 +1,7 @@
 """When the load counts an accepted resize as a wrong answer."""
 
 import asyncio
+from itertools import chain, count, repeat
 from random import Random
 from types import SimpleNamespace
 
@@ -35,8 +36,21 @@ def shown(status, cores):
 def test_a_resize_is_judged_by_reads_that_were_answered(
     monkeypatch, capsys, during_load, afterwards, fault
 ):
+    judge(monkeypatch, capsys, repeat(during_load), afterwards, fault)
+
+
+@pytest.mark.parametrize("blind", [REFUSED, shown("UNKNOWN", 1)])
+def test_only_the_last_read_can_put_off_the_verdict(monkeypatch, capsys, blind):
+    ticks = count()
+    monkeypatch.setattr(calls, "now", lambda: next(ticks) / 200)
+    stuck, ended = shown("RESIZE", 1), shown("VERIFY_RESIZE", 2)
+    judge(monkeypatch, capsys, chain([blind], repeat(stuck)), ended, "accepted, but stayed")
+    judge(monkeypatch, capsys, chain([stuck], repeat(blind)), ended, "")
+
+
+def judge(monkeypatch, capsys, reads, afterwards, fault):
     async def call(site, method, *_):
-        return during_load if method == "GET" else Answer(202, {}, b"")
+        return next(reads) if method == "GET" else Answer(202, {}, b"")
 
     async def insist(*_):
         return afterwards

@@ -308,21 +308,21 @@ class Calls:
         seen = await self._watch(books, vm, wanted, FIRST_POLL_S)
         if wanted in seen:
             return True
-        if seen & {"", "UNKNOWN"}:
+        if seen[-1] in ("", "UNKNOWN"):
             books.unseen_resizes.append((vm, wanted))
         else:
-            self.figures.wrong(f"the resize of {vm.id} was accepted, but stayed {sorted(seen)}")
+            self.figures.wrong(f"the resize of {vm.id} was accepted, but stayed {sorted({*seen})}")
         return False
 
-    async def _watch(self, books: Books, vm: Vm, wanted: str, pause_s: float) -> set[str]:
-        """Every status that was read until it was the wanted one, or time ran out."""
-        started, seen = now(), set()
+    async def _watch(self, books: Books, vm: Vm, wanted: str, pause_s: float) -> list[str]:
+        """Each status that was read, in turn, until it was the wanted one, or time ran out."""
+        started, seen = now(), list[str]()
         while now() < started + FOLLOW_FOR_S:
             await asyncio.sleep(pause_s)
             entry = (
                 vm.site if wanted == "ACTIVE" else self._workload.entry_for(vm.site, self._random)
             )
-            seen.add(await self.status(books, vm, entry, now()))
+            seen.append(await self.status(books, vm, entry, now()))
             if wanted in seen:
                 return seen
             pause_s = min(2.0, max(pause_s, (now() - started) / 2))
