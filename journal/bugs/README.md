@@ -221,6 +221,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [Stolen keys reached far](stolen-keys-reach-far.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
 - [The console said untrue things](console-untruths.md)
+- [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)
 - [The simulator outgrew its machine, and then hung](simulator-outgrew-its-machine.md)
 - [The test for leaks weighed a cache](leak-test-weighed-a-cache.md)

@@ -151,6 +151,6 @@ The test is `test_a_node_that_restarts_is_accepted_for_as_long_as_its_group_is`.
 | Seed | What happened | What the check now excuses |
 |---|---|---|
 | `fleet` 501294 | A site's only witness was parted from it, and 0.9 s later a node lost its power. The site was [held up](../../docs/internals/store.md#witnesses), as it must be, for over 3 s. | Only a refusal that gives that cause, at a site whose two faults began within 2 s, while the node may still be away. |
-| `fleet` 13, on a branch | Both keepers of an image were lost for good. The second was cut 0.3 s after the first was retired, so no third site had a copy. | An image that two sites held when it was confirmed, once all of those are lost. |
+| `fleet` 13, on a branch | Both keepers of an image were lost for good. The second was cut 0.3 s after the first was retired, so no third site had a copy. | An image that two sites held when it was confirmed, once all of those are lost and the operator has [given it up by name](../bugs/retired-the-last-keeper.md). |
 
 The second also showed a broken message, "The image's data is kept at , from where". It now says that the data is lost if every keeper was retired.

@@ -42,7 +42,7 @@ class ImageOwner:
         return [
             f"{image_id} at {site}: {reply.status} {reply.body[:200]!r}"
             for image_id, stored in self._stored.items()
-            if not (self._may_be_gone(stored) or self._has_lost_two_keepers(stored))
+            if not (self._may_be_gone(stored) or self._was_given_up(image_id, stored))
             for site in self._load.fleet.sites
             if not _is_right(reply := self._client.at(site).get(_file(image_id)), stored)
         ]
@@ -130,9 +130,10 @@ class ImageOwner:
         names = (name for node in self._load.fleet.nodes(site) for name in node.drive.files)
         return {name.split(".")[1] for name in names if name.startswith("image.")}
 
-    def _has_lost_two_keepers(self, stored: _Stored) -> bool:
-        """An image is promised to survive the loss of one."""
-        return len(stored.held_at) >= 2 and stored.held_at.isdisjoint(self._load.fleet.sites)
+    def _was_given_up(self, image_id: str, stored: _Stored) -> bool:
+        """An image survives the loss of one. The last is retired only if the image is given up."""
+        is_lost = len(stored.held_at) >= 2 and stored.held_at.isdisjoint(self._load.fleet.sites)
+        return is_lost and image_id in self._records.images_given_up
 
     def _may_be_gone(self, stored: _Stored) -> bool:
         went_back = (self._records.went_back_at.get(name, -1) for name in self._load.fleet.regions)

@@ -23,7 +23,8 @@ from skerry.directory.taking_back import Word
 from skerry.net.topology import group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import backups, removal, replicas
-from skerry.runtime.errors import SkerryError
+from skerry.node.repair.crew import Crew
+from skerry.runtime.errors import Conflict, SkerryError
 from skerry.store.operations import download_backup
 
 log = logging.getLogger(__name__)
@@ -211,8 +212,21 @@ class Repairs:
         fleet.sites.remove(site)
         storm.targets.remove(self._targets.pop(site))
         self._records.lose_site(site)
-        yield from self._insist(removal.retire, site)
+        yield from self._insist(self._retire_or_give_up, site)
         self._desk.share_map(site)
+
+    async def _retire_or_give_up(self, crew: Crew, site: str) -> None:
+        """The operator gives up only when no disk that is left has an image that was named."""
+        try:
+            await removal.retire(crew, site)
+        except Conflict as refusal:
+            fleet, named = self._fleet, refusal.details.get("images", ())
+            files = {f for s in fleet.sites for node in fleet.nodes(s) for f in node.drive.files}
+            left = {name.split(".")[1] for name in files if name.endswith(".seal")}
+            if not named or left.intersection(named):
+                raise
+            self._records.images_given_up.update(named)
+            await removal.retire(crew, site, give_up_data=True)
 
     def _enrol(self, machine: Machine) -> Steps:
         node, nodes = self._desk.enrol(self._crew, machine.name), self._targets[machine.group].nodes

@@ -7,7 +7,7 @@ import click
 
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
-from skerry.cli.repairs import confirm, finish, publishes_map, with_crew, yes_option
+from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with_crew, yes_option
 from skerry.compute.attachments.addresses.network import usable
 from skerry.compute.orders import SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
@@ -67,17 +67,25 @@ def settings(fleet_dir: Path, as_json: bool, name: str, allow_overlap: bool, **g
 @json_option
 @publishes_map
 @yes_option
+@wait_option
 @site_argument
-def retire(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
+# It retires a site whose data nobody else shows. It is off because that data is then lost. Give it
+# when the other keepers are gone for good too (journal/bugs/retired-the-last-keeper.md).
+@click.option("--give-up-data", is_flag=True, help="Lose the images and changes that only it has.")
+def retire(
+    fleet_dir: Path, as_json: bool, yes: bool, patience_s: int, name: str, give_up_data: bool
+) -> None:
     """Declare that SITE is gone for good. This cannot be undone.
 
     Its quota rights return to their projects, its servers leave every listing, and its machines
-    and its name are barred from the fleet.
+    and its name are barred from the fleet. Other sites first copy the images that it kept. It is
+    not retired while it may be the last to have one.
 
     \b
     Example:
       skerry site retire oslo
     """
     confirm(yes, f"Is {name} gone for good, with every guest that it ran?")
-    with_crew(fleet_dir, lambda crew: removal.retire(crew, name))
-    finish(as_json, f"{name} is retired.", retired=name)
+    lost = with_crew(fleet_dir, lambda crew: removal.retire(crew, name, give_up_data), patience_s)
+    text = f"{name} is retired." + f" These images were given up: {', '.join(lost)}." * bool(lost)
+    finish(as_json, text, retired=name, images_given_up=lost)

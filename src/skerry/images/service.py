@@ -21,6 +21,7 @@ from skerry.images.settling import end_upload, require_upgraded
 from skerry.images.shelf import Shelf
 from skerry.images.sources import Sources
 from skerry.images.spares import await_spare
+from skerry.images.stock import serve_stock
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
 from skerry.models.images import MAX_IMAGE_BYTES, MAX_STAGED_SITES, ImageFile, Upload
@@ -62,6 +63,7 @@ class ImageData:
         if shelf is not None:
             Intake(homes, tokens.copy, shelf)
             Keeper(homes, tokens.copy, shelf, Sources(homes, tokens.copy, shelf))
+            serve_stock(homes, shelf)
 
     async def current(self, caller: Caller, image_id: str) -> Image:
         return await current_image(self._homes, self._copy, self._directory, caller, image_id)

@@ -1,6 +1,7 @@
 """The changes to an image's record that a site makes by itself, with no user's token.
 
 It ends an upload that the record says is at that site, and it replaces a keeper that has retired.
+An operator adds keepers before it retires one.
 """
 
 from functools import partial
@@ -15,6 +16,7 @@ from skerry.images.protocol import site_nodes
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile, Ticket, stem_of
+from skerry.net.rpc import operators
 from skerry.net.topology import Topology
 from skerry.recovery import tenure
 from skerry.runtime.errors import Conflict, PackedError, TooLarge, Unavailable
@@ -35,6 +37,9 @@ class Ending(msgspec.Struct, frozen=True, array_like=True):
 # A file that is refused ends its upload too, so that refusal is a result.
 _END = Procedure[Ending, PackedError | None]("images.end_upload", Ending, PackedError | None)
 _KEEP = Procedure[str, None]("images.choose_keepers", str, None)
+ADD_KEEPERS = Procedure[tuple[str, list[str]], None](
+    "images.add_keepers", tuple[str, list[str]], None
+)
 _CAN_END = Procedure[None, None]("images.can_end_uploads", None, None)
 
 
@@ -65,13 +70,15 @@ def keepers_for(topology: Topology, image: Image) -> tuple[str, ...]:
     if 0 < len(kept) < KEEPING_SITES and topology.find(kept[0]):
         others = (site for site in topology.served_sites() if site.name not in kept)
         kept += [site.name for site in topology.nearest(kept[0], others)]
-    return tuple(kept[:KEEPING_SITES]) or image.keepers
+    count = max(KEEPING_SITES, len({*kept}.intersection(image.keepers)))
+    return tuple(kept[:count]) or image.keepers
 
 
 def serve_settling(homes: Homes) -> None:
     homes.serve_read(_CAN_END, lambda *_: None, site_nodes)
     homes.serve_write(_END, partial(_end, homes), site_nodes)
     homes.serve_write(_KEEP, partial(_keep, homes), site_nodes)
+    homes.serve_write(ADD_KEEPERS, partial(_add_keepers, homes), operators)
 
 
 def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
@@ -108,6 +115,14 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
 def _keep(homes: Homes, tx: Transaction, image_id: str) -> None:
     image = _own(homes, tx, image_id)
     if image and (keepers := keepers_for(homes.topology, image)) != image.keepers:
+        _store(homes, tx, image.id, replace(image, keepers=keepers))
+
+
+def _add_keepers(homes: Homes, tx: Transaction, order: tuple[str, list[str]]) -> None:
+    image_id, sites = order
+    image = _own(homes, tx, image_id)
+    if image and image.file and not {*sites}.issubset(image.keepers):
+        keepers = tuple(dict.fromkeys((*image.keepers, *sites)))
         _store(homes, tx, image.id, replace(image, keepers=keepers))
 
 

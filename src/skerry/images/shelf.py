@@ -70,6 +70,12 @@ class Shelf:
     def is_whole(self, name: str) -> bool:
         return self.files.get(name) is not None and name not in self.damaged
 
+    async def still_has(self, name: str) -> bool:
+        """A whole file may have gone since, or been cut short."""
+        if file := self.files.get(name):
+            await self.read(file, blocks_in(file.size) - 1, 1)
+        return self.is_whole(name)
+
     async def read(self, file: ImageFile, first: int, count: int) -> bytes:
         """Those blocks, up to the first that is missing or bad."""
         name, count = file.name, min(count, blocks_in(file.size) - first)

@@ -131,9 +131,7 @@ class Sources:
 
     async def _is_whole(self, _: Identity, name: str) -> bool:
         self._shelf.require_open()
-        if file := self._shelf.files.get(name):  # It may have gone, or been cut short.
-            await self._shelf.read(file, blocks_in(file.size) - 1, 1)
-        return self._shelf.is_whole(name)
+        return await self._shelf.still_has(name)
 
     async def _offer_room(self, _: Identity, size: int) -> str | None:
         return self._rpc.name if size <= self._shelf.room_bytes() else None

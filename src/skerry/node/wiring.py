@@ -29,6 +29,7 @@ from skerry.directory.taking_back import serve_taking_back
 from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
 from skerry.images.shelf import Shelf
+from skerry.images.stock import serve_catalog
 from skerry.listing import RegionListing, SiteListing, TenantFile
 from skerry.listing.indexing.second_opinions import serve_second_opinions
 from skerry.listing.polling.notices import NoticeBoard
@@ -107,6 +108,7 @@ async def start_node(
     tokens = Tokens(homes, signing_key)
     directory = Directory(homes, tokens, password_cost=password_cost)
     serve_taking_back(homes)
+    serve_catalog(homes)
     monitoring = Monitoring(homes, tokens)
     shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode

@@ -1,4 +1,4 @@
-from tests.operations.rights.callers import OWN_AGENT, PEER, SITES
+from tests.operations.rights.callers import OPERATOR, OWN_AGENT, PEER, SITES
 
 RIGHTS = {
     # Inside one site. The caller must know a name that the directory holds.
@@ -17,4 +17,8 @@ RIGHTS = {
     "images.end_upload": SITES,
     "images.can_end_uploads": SITES,
     "images.choose_keepers": SITES,
+    # Before a site is retired.
+    "images.kept_at": OPERATOR,
+    "images.stock": OPERATOR,
+    "images.add_keepers": OPERATOR,
 }

@@ -9,6 +9,7 @@ from skerry.models.hosts import Host
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with
 from skerry.node.repair.crew import Crew, listed
+from skerry.node.repair.last_copies import hand_over
 from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 from skerry.store.interface import Status
 
@@ -85,19 +86,25 @@ def _sole_agents(crew: Crew, host: str) -> list[Machine]:
     return [m for m in crew.register.machines() if [each.name for each in m.hosts] == [host]]
 
 
-async def retire(crew: Crew, name: str) -> None:
-    site = crew.register.group(name)
+async def retire(crew: Crew, name: str, give_up_data: bool = False) -> list[str]:
+    """Returns the images that were given up."""
+    site, given_up = crew.register.group(name), list[str]()
     if site.kind != "site":
         raise Invalid(f"{name} is a region, and this needs a site. See `skerry region retire`.")
     if not site.retired:
-        statuses = await crew.statuses(name)
+        _require_gone(crew, name, await crew.statuses(name))
+        given_up = await hand_over(crew, name, give_up_data)
+        statuses = await crew.statuses(name)  # It may have returned meanwhile.
         with crew.register.transaction():
             _require_gone(crew, name, statuses)
             crew.save(replace(crew.register.group(name), retired=True))
             for machine in crew.register.machines():
                 if machine.site == name:
                     crew.register.remove_machine(machine.name)
+        for image_id in given_up:
+            crew.tell(f"gave up the image {image_id}, which no site that answers has")
     await crew.publish()
+    return given_up
 
 
 def _require_gone(crew: Crew, name: str, statuses: dict[str, Status | SkerryError]) -> None:

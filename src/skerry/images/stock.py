@@ -1,0 +1,66 @@
+"""What an operator asks before it retires a site: which images name it, and who else has them."""
+
+from functools import partial
+
+import msgspec
+
+from skerry.directory import log
+from skerry.images.shelf import Shelf
+from skerry.mapper import Homes, Procedure, Reader
+from skerry.models.directory import Image
+from skerry.models.images import FileName, ImageFile
+from skerry.net.rpc import Method, operators
+from skerry.net.topology import Identity
+
+IMAGES_A_PAGE = 200
+
+
+class Kept(msgspec.Struct, frozen=True, array_like=True):
+    id: str
+    owner: str
+    file: ImageFile
+    keepers: tuple[str, ...]
+    staged_at: tuple[str, ...]
+
+
+class KeptPage(msgspec.Struct, frozen=True, array_like=True):
+    images: list[Kept]
+    cursor: str | None
+    # Its region then lacks some of its own records.
+    is_restoring: bool
+
+
+class Stock(msgspec.Struct, frozen=True, array_like=True):
+    whole: set[str]
+    room_bytes: float
+
+
+# Takes a site and a cursor. Any group answers, from its own copy of the directory.
+KEPT_AT = Procedure[tuple[str, str | None], KeptPage](
+    "images.kept_at", tuple[str, str | None], KeptPage
+)
+# Which of those files one node has.
+STOCK = Method[list[FileName], Stock]("images.stock", list[FileName], Stock)
+
+
+def serve_catalog(homes: Homes) -> None:
+    homes.serve_read(KEPT_AT, partial(_kept_at, homes.rpc.identity.role == "region"), operators)
+
+
+def serve_stock(homes: Homes, shelf: Shelf) -> None:
+    async def stock(_: Identity, names: list[str]) -> Stock:
+        shelf.require_open()
+        return Stock({name for name in names if await shelf.still_has(name)}, shelf.room_bytes())
+
+    homes.rpc.serve(STOCK, stock, operators)
+
+
+def _kept_at(is_region: bool, reader: Reader, wanted: tuple[str, str | None]) -> KeptPage:
+    site, after = wanted
+    rows, cursor = reader.query(Image).page(IMAGES_A_PAGE, after)
+    images = [
+        Kept(image.id, image.owner, image.file, image.keepers, image.staged_at)
+        for image in rows
+        if image.file and site in image.sites
+    ]
+    return KeptPage(images, cursor, is_region and log.is_restoring(reader))

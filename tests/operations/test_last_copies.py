@@ -1,0 +1,110 @@
+"""A site is not retired while it may be the last to have something that was confirmed."""
+
+import pytest
+
+from simulation.fleet.fleet import PASSWORD
+from skerry.mapper import replace
+from skerry.node.repair import removal, replicas
+from skerry.runtime.errors import Conflict, OutcomeUnknown
+from tests.images.owner import DATA, download, holders, holding_sites, uploaded
+from tests.images.test_second_site import give_room
+from tests.operations.simulated import by_restore
+
+REGION = "region-01"
+
+
+@pytest.fixture
+def office(make_office):
+    """An image's two keepers are sites that can be retired, as no region's node stands there."""
+    office = make_office(sites=6, regions=1)
+    fleet, office.housing = office.fleet, office.fleet.groups[REGION].housing
+    office.first = min({*fleet.sites} - {*office.housing})
+    give_room(fleet, office.housing, 0)
+    office.image = uploaded(fleet.tenant.at(office.first))
+    office.world.run_until(lambda: len(holders(fleet, office.image)) == 6)
+    (office.second,) = holding_sites(fleet, office.image) - {office.first}
+    give_room(fleet, office.housing, 1 << 30)
+    return office
+
+
+def is_retired(office, site):
+    return office.crew.register.group(site).retired
+
+
+def read(office):
+    client = office.fleet.anonymous.at(office.housing[0]).login("admin", PASSWORD, "admin")
+    return download(client, office.image)
+
+
+def test_an_image_outlives_a_keeper_that_dies_as_the_other_is_retired(office):
+    office.stop(office.first)
+    retiring = office.begin(removal.retire, office.first)
+    office.world.run_until(lambda: is_retired(office, office.first), 60)
+    office.stop(office.second)
+    assert retiring.result() == office.run(removal.retire, office.second) == []
+    assert read(office).expect(200).body == DATA
+
+
+def test_the_last_keeper_is_not_retired_and_can_return(office):
+    office.stop(office.first, office.second)
+    for site in (office.first, office.second):
+        with pytest.raises(Conflict, match=f"{office.image} .project.*--give-up-data"):
+            office.run(removal.retire, site)
+        assert not is_retired(office, site)
+    office.start(office.second)
+    office.world.run_for(10)
+    office.run(removal.retire, office.first)
+    assert read(office).expect(200).body == DATA
+
+
+def test_an_image_is_given_up_only_by_the_operators_word_and_is_named(office):
+    office.stop(office.first, office.second)
+    for site in (office.first, office.second):
+        assert office.run(removal.retire, site, give_up_data=True) == [office.image]
+    office.world.run_for(5)
+    assert b"the data is lost" in read(office).expect(503).body
+
+
+def test_a_keeper_that_has_yet_to_get_its_copy_does_not_count(office):
+    rest = {*office.fleet.sites} - {office.first, office.second}
+    give_room(office.fleet, rest, 0)
+    office.stop(office.first)
+    office.run(removal.retire, office.first)
+    office.world.run_for(20)
+    office.stop(office.second)
+    with pytest.raises(Conflict, match=office.image):
+        office.run(removal.retire, office.second)
+
+
+def test_a_silent_site_is_passed_over_as_the_next_keeper(office):
+    rest = sorted({*office.fleet.sites} - {office.first, office.second})
+    office.stop(office.first, *rest[1:])
+    office.run(removal.retire, office.first)
+    assert rest[0] in holding_sites(office.fleet, office.image)
+
+
+def test_the_sites_copies_name_the_image_while_its_region_is_down(office):
+    office.stop(REGION, office.first, office.second)
+    with pytest.raises(Conflict, match=office.image):
+        office.run(removal.retire, office.first)
+
+
+def test_a_site_that_may_alone_have_a_restored_regions_changes_is_not_retired(office):
+    left, silent, _ = office.housing
+    (machine,) = [m for m in office.crew.register.machines() if (m.group, m.site) == (REGION, left)]
+    office.fleet[machine.name].kill()
+    office.fleet[machine.name].drive.wipe()
+    office.run(replicas.replace_machine, replace(machine, site=office.first))
+    office.desk.enrol(office.crew, machine.name).start()
+    office.run(lambda crew: crew.brief(REGION, whole_map=True))
+    office.run(lambda crew: crew.publish())
+    office.run(lambda crew: crew.until_well(REGION))
+    lose = by_restore(office, REGION)
+    office.stop(left, silent)
+    with pytest.raises(OutcomeUnknown):
+        office.run(lose())
+    with pytest.raises(Conflict, match=f"{left} may be the last to have a change"):
+        office.run(removal.retire, left)
+    office.start(silent)
+    office.world.run_for(30)
+    office.run(removal.retire, left)
