@@ -26,6 +26,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A failed evacuation split an affinity group over two sites](affinity-split-by-evacuation.md)
 - [A failed rebuild showed a key, user data or image that the guest did not have](failed-rebuild-shows-new-setup.md)
 - [A fence freed the quota of a resize that had happened](fence-frees-quota.md)
+- [A fenced host that returned at once started a guest](fenced-host-was-given-a-step.md)
 - [A follower failed the reads that met its disk filling up](reads-at-a-filling-disk.md)
 - [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)

@@ -249,3 +249,19 @@ def test_an_evacuated_group_finds_memory_for_all_its_members(office, site):
     site.admin.act(ids[0], "evacuate", {}).expect(200)
     assert office.run(emptying.evacuate, (HOST_1, HOST_4)).staying == {}
     assert running_on(site, ids) == {HOST_3} and site.host_of(other) != HOST_4
+
+
+def test_a_fenced_host_that_returns_at_once_is_given_no_step(site, monkeypatch):
+    ids = [boot_on(site, HOST_1) for _ in range(4)]
+    for each in ids:
+        site.admin.act(each, "os-stop").expect(202)
+    site.world.run_for(2)
+    site.switch_off(HOST_1)
+    for each in ids:
+        site.admin.act(each, "os-start").expect(202)
+    monkeypatch.setattr(batches, "BATCH_BYTES", 1)
+    site.change(HOST_1, fenced=True)
+    site.switch_on(HOST_1)
+    for _ in range(150):
+        site.world.run_for(0.1)
+        assert [site.powers_of(each) for each in ids] == [{HOST_1: "stopped"}] * 4

@@ -271,6 +271,8 @@ class Sessions:
             raise await self._refuse(
                 peer, [host, *sorted(session.hosts - {host})], "incomplete_disk"
             )
+        # Or it would be given a step that the site is about to carry out elsewhere.
+        await hosts.finish_fence(self._homes, self._books, host)
         site = self._homes.topology.group(self._homes.site)
         kept = keepsakes.opened(session.given_back.pop(host, {}), inventory.guests, site)
         pairs: list[Pair] | None = None

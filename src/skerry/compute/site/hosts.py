@@ -3,6 +3,7 @@
 import ipaddress
 import re
 from collections.abc import Sequence
+from functools import partial
 
 from skerry.compute import claims
 from skerry.compute.attachments.pins.books import note_layout
@@ -13,7 +14,7 @@ from skerry.compute.steps import engine
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import is_awaited
 from skerry.compute.usage import lapses
-from skerry.mapper import Reader, Transaction, replace
+from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.fencing import Bmc
 from skerry.models.hosts import (
     FAILING_AT,
@@ -172,6 +173,11 @@ def write_off_tasks(tx: Transaction, books: Books, name: str) -> None:
     """One batch of them. The leader's upkeep sees to any that are left."""
     for server in tx.while_room(awaiting_fenced(tx, name)):
         engine.save(tx, books, server)
+
+
+async def finish_fence(homes: Homes, books: Books, name: str) -> None:
+    while awaiting_fenced(homes.local, name):
+        await homes.write_now(partial(write_off_tasks, books=books, name=name))
 
 
 def remove(tx: Transaction, name: str) -> None:
