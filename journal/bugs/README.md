@@ -139,6 +139,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
 - [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
 - [A site missed a short loss that its host had seen](short-loss-at-a-site.md)
+- [A site that had missed a change denied it with 404](false-404-from-a-copy.md)
 - [A site that was restored while cut took tokens that had been revoked](restored-site-takes-revoked-token.md)
 - [A site whose addresses were corrected before it was built never started](corrected-site-never-starts.md)
 - [A site whose disks had gone back paid out rights that it had spent](site-pays-before-its-hosts-are-heard.md)

@@ -357,6 +357,7 @@ CASES = [
     _identity("admin", 200, "PUT", "/projects/{project}/tags", {"tags": ["a"]}),
     _identity("admin", 204, "DELETE", "/projects/{spare_project}/tags"),
     _identity("reader", 404, "GET", "/projects/{project}/tags/absent", stranger=403),
+    _identity("admin", 204, "GET", "/projects/{spare_project}/tags/tag"),
     _identity("admin", 201, "PUT", "/projects/{spare_project}/tags/new"),
     _identity("admin", 204, "DELETE", "/projects/{spare_project}/tags/tag"),
     _identity("admin", 200, "GET", "/users"),

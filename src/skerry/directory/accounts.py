@@ -68,6 +68,21 @@ class Accounts:
         grant = await self._copy.find(Grant, project_id, user_id)
         return grant.roles if grant else ()
 
+    async def require_role(self, project_id: str, user_id: str, role: Role) -> None:
+        async def look() -> None:
+            if role not in await self.roles(project_id, user_id):
+                raise NotFound("The user does not have that role in that project.")
+
+        await self._copy.without_false_404(Grant, (project_id, user_id), look)
+
+    async def check_project(self, project_id: str, check: Callable[[Project], None]) -> None:
+        """`check` may raise NotFound, and may run again."""
+
+        async def look() -> None:
+            check(await self.get(Project, project_id))
+
+        await self._copy.without_false_404(Project, (project_id,), look)
+
     def all_grants(
         self, project_id: str | None, user_id: str | None, from_project_id: str = ""
     ) -> Iterator[tuple[Grant, Project, User] | None]:

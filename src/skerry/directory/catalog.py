@@ -1,8 +1,8 @@
 """Flavors and images: what a tenant can launch."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from itertools import chain
-from typing import Any
+from typing import Any, TypeVar
 
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
@@ -15,6 +15,8 @@ from skerry.mapper.large_tables import LocalIndex, resumable
 from skerry.models.directory import Flavor, Image
 from skerry.runtime.errors import Conflict, Forbidden, Invalid
 
+T = TypeVar("T")
+
 _SHARED = ("public", "community")
 
 
@@ -24,13 +26,26 @@ class Flavors:
 
     async def get(self, caller: Caller, flavor_id: str) -> Flavor:
         """A flavor that the caller may launch."""
-        flavor = await self._copy.find(Flavor, flavor_id)
-        if flavor is None or flavor.deleted or not _may_use(caller, flavor):
-            raise not_found(Flavor, flavor_id)
-        return flavor
+
+        async def look() -> Flavor:
+            flavor = await self._copy.find(Flavor, flavor_id)
+            if flavor is None or flavor.deleted or not _may_use(caller, flavor):
+                raise not_found(Flavor, flavor_id)
+            return flavor
+
+        return await self.without_false_404(flavor_id, look)
+
+    async def without_false_404(self, id_or_name: str, look: Callable[[], Awaitable[T]]) -> T:
+        """Clients try a name as an id first, and need a plain 404 even from a cut-off site."""
+        if (named := self._copy.named(Flavor, id_or_name)) and named.id != id_or_name:
+            return await look()
+        return await self._copy.without_false_404(Flavor, (id_or_name,), look)
 
     async def show(self, caller: Caller, id_or_name: str) -> Flavor:
-        """Like `get`, but it finds a deleted flavor, and takes a known name for no id."""
+        """Like `get`, but it finds a deleted flavor, and takes a known name for no id.
+
+        Its NotFound stands only through `without_false_404`.
+        """
         flavor = self._copy.local.get(Flavor, id_or_name)
         if flavor is None and self._copy.named(Flavor, id_or_name) is None:
             flavor = await self._copy.find(Flavor, id_or_name)
@@ -87,9 +102,17 @@ class Images:
         )
 
     async def get(self, caller: Caller, image_id: str) -> Image:
-        is_id = UUID_ID.fullmatch(image_id) or self._copy.local.row(Image, image_id)
-        image = await self._copy.find(Image, image_id) if is_id else None
-        return _seen_by(caller, image, image_id)
+        return await self.part(caller, image_id, lambda image: image)
+
+    async def part(self, caller: Caller, image_id: str, pick: Callable[[Image], T]) -> T:
+        """`pick` may raise NotFound, and may run again."""
+
+        async def look() -> T:
+            is_id = UUID_ID.fullmatch(image_id) or self._copy.local.row(Image, image_id)
+            image = await self._copy.find(Image, image_id) if is_id else None
+            return pick(_seen_by(caller, image, image_id))
+
+        return await self._copy.without_false_404(Image, (image_id,), look)
 
     async def page(
         self,

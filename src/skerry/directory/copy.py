@@ -1,12 +1,14 @@
 """This group's durable copy of the directory, and what happens when a look-up misses it.
 
 Absence from the copy proves nothing. So a miss first brings the copy level with the record's home,
-or fails with Unavailable. The same step makes a change visible at the endpoint that took it.
+or fails with Unavailable. So does a record that is there, but hidden or without the wanted part.
+The same step makes a change visible at the endpoint that took it.
 
 While the copy is not level with its group's, a look-up is made at a node where it is.
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
@@ -44,8 +46,9 @@ from skerry.models.moves import Fence
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
 from skerry.runtime.errands import deadline_within
-from skerry.runtime.errors import Invalid, SkerryError, Unavailable
+from skerry.runtime.errors import Invalid, NotFound, SkerryError, Unavailable
 
+T = TypeVar("T")
 R = TypeVar("R", bound=DirectoryRecord)
 
 STEP_TIMEOUT_S = 3.0
@@ -92,6 +95,20 @@ class Copy:
             return await self._find_here(kind, *key)
         body = await self.standing.ask(_FIND, Address(kind.schema.name, key))
         return None if body is None else decode_record(kind, body)
+
+    async def without_false_404(
+        self, kind: type[R], key: log.Key, look: Callable[[], Awaitable[T]]
+    ) -> T:
+        """If `look` raises NotFound over what this copy has of that record, it runs once more."""
+        try:
+            return await look()
+        except NotFound:
+            record = self.local.get(kind, *key)
+            # Its home has just answered, or could only undo an ending that it has yet to hear of.
+            if record is None or endings.pending(self.local, record):
+                raise
+        await self._bring_level(kind, *key)
+        return await look()
 
     async def find_named(self, kind: type[R], name: str) -> R | None:
         if self.standing.is_level_for_errand():

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from operator import attrgetter
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, TypeVar
 from urllib.parse import quote
 
 from msgspec import UNSET, Meta, UnsetType, field
@@ -33,6 +33,8 @@ from skerry.models.directory import MAX_PROPERTIES, Flavor, LongText, Project
 from skerry.models.servers import Server
 from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Conflict, Invalid, NotFound
+
+T = TypeVar("T")
 
 _FlavorId = Annotated[str, Meta(max_length=255, pattern=r"\A(?! )[a-zA-Z0-9. _-]*(?<! )\Z")]
 _Specs = Annotated[dict[Key, Text | int | float], Meta(max_length=MAX_PROPERTIES)]
@@ -157,10 +159,12 @@ async def delete(call: Call) -> Response:
 
 
 async def list_access(call: Call) -> Response:
-    flavor = await _fetch(call)
-    if flavor.is_public:
-        raise NotFound("A public flavor has no access list.")
-    return _access_list(flavor)
+    def of_private(flavor: Flavor) -> Response:
+        if flavor.is_public:
+            raise NotFound("A public flavor has no access list.")
+        return _access_list(flavor)
+
+    return await _fetch_part(call, of_private)
 
 
 async def change_access(call: Call) -> Response:
@@ -185,7 +189,7 @@ async def merge_specs(call: Call) -> Response:
 
 async def show_spec(call: Call) -> Response:
     key = call.request.params["key"]
-    return json_response({key: _spec(await _fetch(call), key)})
+    return json_response({key: await _fetch_part(call, lambda flavor: _spec(flavor, key))})
 
 
 async def set_spec(call: Call) -> Response:
@@ -231,11 +235,19 @@ async def _list(call: Call, render: Callable[[Call, Flavor], dict[str, Any]]) ->
 
 
 async def _fetch(call: Call) -> Flavor:
-    request = call.request
-    flavor = await call.services.directory.flavors.show(request.caller, request.params["flavor"])
-    if flavor.deleted and not await _is_still_named(call, flavor):
-        raise not_found(Flavor, flavor.id)
-    return flavor
+    return await _fetch_part(call, lambda flavor: flavor)
+
+
+async def _fetch_part(call: Call, pick: Callable[[Flavor], T]) -> T:
+    flavors, id_or_name = call.services.directory.flavors, call.request.params["flavor"]
+
+    async def look() -> T:
+        flavor = await flavors.show(call.request.caller, id_or_name)
+        if flavor.deleted and not await _is_still_named(call, flavor):
+            raise not_found(Flavor, flavor.id)
+        return pick(flavor)
+
+    return await flavors.without_false_404(id_or_name, look)
 
 
 async def _is_still_named(call: Call, flavor: Flavor) -> bool:

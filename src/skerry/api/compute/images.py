@@ -85,8 +85,11 @@ async def list_metadata(call: Call) -> Response:
 
 
 async def show_item(call: Call) -> Response:
-    properties, key = (await _fetch(call)).properties, call.request.params["key"]
-    return json_response({"meta": {key: _having(properties, key)[key]}})
+    request, key = call.request, call.request.params["key"]
+    value = await call.services.directory.images.part(
+        request.caller, request.params["image"], lambda image: _having(image.properties, key)[key]
+    )
+    return json_response({"meta": {key: value}})
 
 
 async def delete(call: Call) -> Response:

@@ -162,7 +162,8 @@ class AccountRoutes:
 
     async def _check_tag(self, request: Request) -> Response:
         views.take_no_query(request)
-        _require_tag(await self._project(request), request.params["tag"])
+        project, tag = await self._project(request), request.params["tag"]
+        await self._accounts.check_project(project.id, lambda found: _require_tag(found, tag))
         return Response(204)
 
     async def _add_tag(self, request: Request) -> Response:

@@ -43,8 +43,7 @@ class GrantRoutes:
 
     async def _check(self, request: Request) -> Response:
         views.take_no_query(request)
-        if _role(request) not in await self._accounts.roles(*_pair(request)):
-            raise NotFound("The user does not have that role in that project.")
+        await self._accounts.require_role(*_pair(request), _role(request))
         return Response(204)
 
     async def _grant(self, request: Request) -> Response:

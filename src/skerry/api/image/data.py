@@ -97,9 +97,14 @@ class DataRoutes:
         return json_response({"sites": holdings})
 
     async def _show_site(self, request: Request) -> Response:
-        image, site = await self._fetch(request), request.params["site"]
-        if site not in image.sites:
-            raise NotFound(f"The image is not kept or staged at {site[:100]!r}.")
+        site = request.params["site"]
+
+        async def look() -> Image:
+            if site not in (image := await self._fetch(request)).sites:
+                raise NotFound(f"The image is not kept or staged at {site[:100]!r}.")
+            return image
+
+        image = await self._copy.without_false_404(Image, (request.params["id"],), look)
         return json_response({"site": await self._data.holding(image, site)})
 
     async def _stage(self, request: Request) -> Response:
