@@ -46,9 +46,12 @@ class Renderings:
         # Least recently read first.
         self._pages: dict[tuple[str, ListQuery], _Kept] = {}
 
+    def count_kept(self, page: list[rows.Row], style: str, query: ListQuery) -> int:
+        kept = self._pages.get((style, _timeless(query)))
+        return sum(map(kept.by_row.__contains__, page)) if kept else 0
+
     def of(self, page: list[rows.Row], style: str, query: ListQuery) -> list[Rendered]:
-        if query.updated_at__gte is not None:
-            query = replace(query, updated_at__gte=0)  # One poll's rows are often the next one's.
+        query = _timeless(query)
         kept = self._pages.pop((style, query), None) or _Kept(len(encode(query)))
         self.size_bytes -= kept.size_bytes
         kept.size_bytes = kept.size_bytes or kept.query_bytes
@@ -88,6 +91,11 @@ class Renderings:
         self.size_bytes += kept.size_bytes
         while self.size_bytes > MAX_KEPT_BYTES:
             self.size_bytes -= self._pages.pop(next(iter(self._pages))).size_bytes
+
+
+def _timeless(query: ListQuery) -> ListQuery:
+    """One poll's rows are often the next one's."""
+    return query if query.updated_at__gte is None else replace(query, updated_at__gte=0)
 
 
 def _overhead(held: list[rows.Row]) -> int:

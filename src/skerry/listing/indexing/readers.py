@@ -13,7 +13,7 @@ from contextvars import Context
 from typing import NamedTuple
 
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc
-from skerry.net.slow_members import AVOID_FOR_S, SLOW
+from skerry.net.slow_members import SLOW
 from skerry.runtime.errors import Overloaded
 
 MAX_WAIT_S = 1.0
@@ -31,18 +31,10 @@ class Readers:
         self._rpc, self._now = rpc, rpc.runtime.clock.monotonic
         self._waiting: dict[tuple[str | None, bool], deque[_Read]] = {}
         self._busy_since, self._refused_at, self._reviewed_at = math.inf, -math.inf, -math.inf
-        self._kept_waiting_at = -math.inf
-
-    @property
-    def is_overloaded(self) -> bool:
-        """Whether it has lately held a project back, or come near to refusing a read."""
-        return self._now() < self._kept_waiting_at + AVOID_FOR_S
 
     async def turn(self, project_id: str | None, is_later_page: bool = False) -> None:
         """A later page may always wait long, as its refusal wastes the pages before it."""
         loop = asyncio.get_running_loop()
-        if self._rpc.runtime.charges.paced:
-            self._kept_waiting_at = self._now()
         if self._busy_since == math.inf:
             self._busy_since = self._now()
             loop.call_soon(self._next, context=Context())
@@ -70,8 +62,6 @@ class Readers:
         # Refusals can empty the queue, which must not pass for the end of the overload.
         is_full = now - self._busy_since > MAX_WAIT_S or now - self._refused_at < MAX_WAIT_S
         for key, reads in list(self._waiting.items()):
-            if reads[0].since < now - SHORT_WAIT_S:
-                self._kept_waiting_at = now
             before = now - (SHORT_WAIT_S if is_full and not key[1] else MAX_WAIT_S)
             while reads and reads[0].since < before:
                 if not (granted := reads.popleft().granted).done():

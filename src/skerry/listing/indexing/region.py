@@ -54,11 +54,16 @@ from skerry.mapper.ages import MAX_DRIFT, at_most_ms
 from skerry.models.servers import site_number_of
 from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.net.topology import Identity, IndexPart
+from skerry.runtime.budget import Budget
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
 
 # A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
 MAX_BYTES_TO_RENDER = 768 << 10
+# Rendering here spares the fleet nothing unless the rows are listed again, and endpoints have far
+# more cores between them. So a node renders only these, and a share of the kept rows that it sends.
+RENDERED_PER_S, RENDERED_AT_ONCE = 200, 5000
+RENDERED_PER_KEPT = 1 / 8
 # As long as an endpoint waits. A node that falls silent during a notice delays it by about 5 s.
 AWAIT_NOTICE_S = 6.0
 
@@ -92,6 +97,7 @@ class RegionListing:
         self._notices, self._time = self.collection.notices, self.collection.time
         self._readers, self._searcher = Readers(homes.rpc), Searcher(homes.runtime, self.index)
         self._renderings = Renderings(styles or {})
+        self._rendering = Budget(self._clock, RENDERED_PER_S, RENDERED_AT_ONCE)
         self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
         homes.rpc.serve(ADD_UP, self._serve_add_up, lambda peer: peer.role == "site")
         homes.rpc.serve(PROVIDE, self._serve_provide, lambda peer: peer.role == "site")
@@ -273,15 +279,10 @@ class RegionListing:
         return found._replace(rows=left)
 
     def _fill(self, answer: Answer, found: list[rows.Row], request: PageRequest) -> None:
-        # Endpoints have many more cores between them. One that keeps answers is busy itself.
-        has_time = request.held_digest is not None or not self._readers.is_overloaded
+        is_worth_it = request.style in self._renderings.styles and self._may_render(found, request)
 
         def pack(some: list[rows.Row]) -> bytes:
-            answer.is_rendered = (
-                has_time
-                and request.style in self._renderings.styles
-                and sum(map(len, some)) <= MAX_BYTES_TO_RENDER
-            )
+            answer.is_rendered = is_worth_it and sum(map(len, some)) <= MAX_BYTES_TO_RENDER
             if not answer.is_rendered:
                 return self._codec.pack_servers(some)
             return self._codec.pack_rendered(
@@ -293,6 +294,14 @@ class RegionListing:
             answer.is_all, answer.digest = False, answer.digest and _digest(sent)
             if answer.digest and answer.digest == request.held_digest:
                 answer.servers = b""
+
+    def _may_render(self, found: list[rows.Row], request: PageRequest) -> bool:
+        if request.held_digest is not None:
+            return True  # An endpoint that keeps answers is busy itself.
+        if request.query.marker is not None:
+            return False  # A later page is never kept.
+        kept = self._renderings.count_kept(found, request.style, request.query)
+        return self._rendering.take(permits=len(found) - kept - kept * RENDERED_PER_KEPT)
 
     async def _serve_look_up(self, peer: Identity, request: LookUp) -> Answer:
         arrived_at = self._clock.monotonic()
