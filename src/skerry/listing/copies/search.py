@@ -161,8 +161,15 @@ def _search(
     views.shelves.watch(query.project, note_change)
     try:
         for block in shelf.blocks_from(after, query.descending):
-            chosen = news.among(block) if news else None
-            if chosen is None or chosen:
+            positions = news.among(block) if news else None
+            if positions and filters.is_empty:
+                for row in block.rows_past(after, query.descending, positions):
+                    if row[SITE] != unwanted and (server_id := row[:ID_BYTES]) not in originals:
+                        found[server_id] = row
+                        if len(found) >= count:
+                            break
+            elif positions is None or positions:
+                chosen = set(map(block.rows.__getitem__, positions)) if positions else None
                 for row in (yield from filters.candidates(block, after, query.descending)):
                     if (chosen is None or row in chosen) and row[SITE] != unwanted:
                         if row[:ID_BYTES] not in originals and filters.admit_row(row):

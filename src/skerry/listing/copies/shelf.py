@@ -30,7 +30,19 @@ class Block:
         self._known: dict[object, Any] | None = None
         # Once it has been polled: the only positions that a poll from then or later need look at.
         self.calm_since: tuple[float, int] = math.inf, 0
-        self.stirred: set[bytes] | None = None
+        # Each has its row's stamp, or None until a poll has read that.
+        self.stirred: dict[bytes, int | None] | None = None
+
+    @classmethod
+    def made_from(cls, rows: dict[bytes, Row], *sources: "Block") -> "Block":
+        """What polls had learned of the rows holds here too."""
+        block = cls(rows)
+        if all(each.stirred is not None for each in sources):
+            ranks, stamps = zip(*(each.calm_since for each in sources), strict=True)
+            stirred = (item for each in sources for item in (each.stirred or {}).items())
+            block.calm_since = max(ranks), max(stamps)
+            block.stirred = {position: stamp for position, stamp in stirred if position in rows}
+        return block
 
     def sorted_positions(self) -> tuple[bytes, ...]:
         if self.positions is None:
@@ -69,8 +81,10 @@ class Block:
                 positions = positions or list(self.rows)
                 yield positions[at // len(site)]
 
-    def rows_past(self, after: bytes | None, descending: bool) -> Iterator[Row]:
-        positions = self.sorted_positions()
+    def rows_past(
+        self, after: bytes | None, descending: bool, among: Iterable[bytes] | None = None
+    ) -> Iterator[Row]:
+        positions = self.sorted_positions() if among is None else sorted(among)
         if after is not None and descending:
             positions = positions[: bisect_left(positions, after)]
         elif after is not None:
@@ -103,7 +117,7 @@ class Shelf:
         block.rows[position] = row
         block.positions = block._known = None
         if block.stirred is not None:
-            block.stirred.add(position)
+            block.stirred[position] = None
         if len(block.rows) > MAX_BLOCK_ROWS:
             self._split(at)
 
@@ -114,13 +128,15 @@ class Shelf:
         block.rows.pop(position, None)
         block.positions = block._known = None
         if block.stirred:
-            block.stirred.discard(position)
+            block.stirred.pop(position, None)
         if len(self._blocks) == 1:
             return not block.rows
         lower = max(at - 1, 0)
         first, second = self._blocks[lower], self._blocks[lower + 1]
         if not block.rows or len(first.rows) + len(second.rows) <= MAX_BLOCK_ROWS // 2:
-            self._blocks[lower : lower + 2] = [Block(first.rows | second.rows)]
+            self._blocks[lower : lower + 2] = [
+                Block.made_from(first.rows | second.rows, first, second)
+            ]
             del self._floors[lower + 1]
         return False
 
@@ -143,7 +159,9 @@ class Shelf:
         positions = block.sorted_positions()
         middle = len(positions) // 2
         halves = positions[:middle], positions[middle:]
-        self._blocks[at : at + 1] = [Block({p: block.rows[p] for p in half}) for half in halves]
+        self._blocks[at : at + 1] = [
+            Block.made_from({p: block.rows[p] for p in half}, block) for half in halves
+        ]
         self._floors.insert(at + 1, positions[middle])
 
 

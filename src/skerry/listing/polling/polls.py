@@ -11,7 +11,6 @@ which sites any poll may have left out since then, and from which revision (see 
 import math
 from collections.abc import Callable, Container, Iterable
 from functools import cached_property
-from itertools import compress
 from typing import NamedTuple
 
 from skerry.listing import rows
@@ -75,27 +74,31 @@ class News(dict[bytes, bytes]):
         is_late = row[rows.REVISION] > self[row[rows.SITE]]
         return is_late or rows.stamps_of([row])[0] >= self._stamp_ms
 
-    def among(self, block: Block) -> set[rows.Row]:
-        """It reads only the rows that an earlier poll listed, the newer ones and the owed."""
+    def among(self, block: Block) -> dict[bytes, int | None]:
+        """By position, with stamps. It reads only what a poll listed, the newer and the owed."""
         rank, (calm_rank, calm_ms) = self._rank and self._rank[self._side], block.calm_since
-        held, stirred = block.rows, block.stirred
-        if stirred is None or rank is None or rank < calm_rank or self._stamp_ms < calm_ms:
+        held, stirred, stamp_ms = block.rows, block.stirred, self._stamp_ms
+        if rank is None or rank < calm_rank or stamp_ms < calm_ms:
             stirred = None
-        elif self._owed:
-            stirred = stirred.union(block.positions_of(self._owed))
-        if stirred is not None and not stirred:
-            return set()
-        positions = held.keys() if stirred is None else stirred
-        found = {p for p in positions if (row := held[p])[rows.REVISION] > self[row[rows.SITE]]}
-        may_be_stamped = stirred is not None or block.summary(_last_stamp) >= self._stamp_ms
-        if may_be_stamped and (others := list(positions - found)):
-            stamps = rows.stamps_of(list(map(held.__getitem__, others)))
-            found.update(compress(others, map(self._stamp_ms.__le__, stamps)))
+        if (is_calm := stirred is not None) and not (stirred or self._owed):
+            return {}
+        stamps = dict.fromkeys(held) if stirred is None else stirred
+        if None in stamps.values() and (is_calm or block.summary(_last_stamp) >= stamp_ms):
+            unread = [position for position, stamp in stamps.items() if stamp is None]
+            stamps.update(zip(unread, rows.stamps_of([held[p] for p in unread]), strict=True))
+        if is_calm and self._owed:
+            stamps = dict.fromkeys(block.positions_of(self._owed)) | stamps
+        found = {
+            position: stamp
+            for position, stamp in stamps.items()
+            if (stamp is not None and stamp >= stamp_ms)
+            or (row := held[position])[rows.REVISION] > self[row[rows.SITE]]
+        }
         # Unless that spares some row, older polls may as well go on using what is there.
-        is_due = self._stamp_ms > calm_ms + SETTLE_MS and not found.issuperset(block.stirred or ())
-        if rank is not None and (stirred is None or is_due):
-            block.calm_since, block.stirred = (rank, self._stamp_ms), found
-        return set(map(held.__getitem__, found))
+        is_due = stamp_ms > calm_ms + SETTLE_MS and not found.keys() >= (stirred or {}).keys()
+        if rank is not None and (is_due or not is_calm):
+            block.calm_since, block.stirred = (rank, stamp_ms), found.copy()
+        return found
 
 
 def _last_stamp(held: list[rows.Row]) -> int:
