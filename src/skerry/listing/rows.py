@@ -7,7 +7,9 @@ can rule out a row, or a whole block of them, without decoding it.
 """
 
 from collections.abc import Callable, Iterable
+from functools import reduce
 from hashlib import blake2b
+from operator import itemgetter, xor
 from typing import Any
 
 import msgspec
@@ -23,6 +25,7 @@ REVISION = slice(24, 32)
 PROJECT_AT = 34
 LABEL_MARK = 1
 
+_tag_of = itemgetter(TAG)
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Server).decode
 _decode_many = msgspec.msgpack.Decoder(list[Server]).decode
@@ -99,10 +102,7 @@ def body_of(row: Row) -> bytes:
 
 
 def digest_of(rows: Iterable[Row]) -> int:
-    digest = 0
-    for row in rows:
-        digest ^= int.from_bytes(row[TAG])
-    return digest
+    return reduce(xor, map(int.from_bytes, map(_tag_of, rows)), 0)
 
 
 def stamps_of(rows: list[Row]) -> list[int]:

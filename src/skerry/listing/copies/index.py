@@ -53,6 +53,7 @@ class Index:
         self._old: dict[int, float] = {}
         self._recent: dict[int, float] = {}
         self._recent_from = math.inf
+        self._is_recent_from_exact = True
         # The copies that have late projects.
         self.partial: dict[int, SiteCopy] = {}
         self.shelves, self.graves = Shelves(), Shelves()
@@ -91,6 +92,7 @@ class Index:
         if self._recent_from < time and self._oldest_recent() < time:
             for site in list(compress(recent, map(float(time).__gt__, recent.values()))):
                 self._old[site] = recent.pop(site)
+            self._is_recent_from_exact = False
         return [site for site, as_of in self._old.items() if as_of < time]
 
     def oldest_since(self, time: float) -> float:
@@ -99,7 +101,9 @@ class Index:
         return min([self._oldest_recent(), *(at for at in self._old.values() if at >= time)])
 
     def _oldest_recent(self) -> float:
-        self._recent_from = min(self._recent.values(), default=math.inf)
+        if not self._is_recent_from_exact:
+            self._recent_from = min(self._recent.values(), default=math.inf)
+            self._is_recent_from_exact = True
         return self._recent_from
 
     def date(self, updates: list[Update]) -> list[Update]:
@@ -178,7 +182,7 @@ class Index:
 
     def hold(self, copy: SiteCopy, as_of: float) -> None:
         copy.as_of = as_of
-        self._note_watermarks({copy.number: as_of})
+        self._note_watermark(copy.number, as_of)
         if copy.number not in self.copies:
             self.copies[copy.number] = copy
             self.held |= 1 << copy.number
@@ -187,6 +191,7 @@ class Index:
         if copy := self.copies.pop(site, None):
             self.held ^= 1 << site
             del self.watermarks[site], (self._old if site in self._old else self._recent)[site]
+            self._is_recent_from_exact = False
             self.partial.pop(site, None)
             self.change(copy, (), list(copy.rows), copy.revision, 0)
             self.drop_graves(copy, math.inf)
@@ -264,7 +269,16 @@ class Index:
             for copy in copies:
                 self.drop_graves(copy, copy.arrivals.floor(until, copy.last_buried))
 
+    def _note_watermark(self, site: int, as_of: float) -> None:
+        if self._recent.get(site) == self._recent_from:
+            self._is_recent_from_exact = False
+        self.watermarks[site] = self._recent[site] = as_of
+        self._old.pop(site, None)
+        self._recent_from = min(self._recent_from, as_of)
+
     def _note_watermarks(self, times: dict[int, float]) -> None:
+        if self._recent_from in map(self._recent.get, times):
+            self._is_recent_from_exact = False
         self.watermarks |= times
         self._recent |= times
         for site in self._old.keys() & times.keys():

@@ -99,9 +99,11 @@ def _sites_in_order(held: list[Row]) -> bytes:
 class Shelf:
     """Block i holds the positions from floors[i] up to, but not including, floors[i + 1]."""
 
-    __slots__ = ("_blocks", "_floors")
+    __slots__ = ("_blocks", "_floors", "known")
 
     def __init__(self) -> None:
+        # As a block's.
+        self.known: dict[object, Any] | None = None
         self._floors = [b""]
         self._blocks = [Block({})]
 
@@ -115,7 +117,7 @@ class Shelf:
         at = bisect_right(self._floors, position) - 1
         block = self._blocks[at]
         block.rows[position] = row
-        block.positions = block._known = None
+        block.positions = block._known = self.known = None
         if block.stirred is not None:
             block.stirred[position] = None
         if len(block.rows) > MAX_BLOCK_ROWS:
@@ -126,7 +128,7 @@ class Shelf:
         at = bisect_right(self._floors, position) - 1
         block = self._blocks[at]
         block.rows.pop(position, None)
-        block.positions = block._known = None
+        block.positions = block._known = self.known = None
         if block.stirred:
             block.stirred.pop(position, None)
         if len(self._blocks) == 1:

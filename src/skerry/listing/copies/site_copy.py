@@ -155,7 +155,7 @@ class SiteCopy(Version):
     ) -> Update:
         """What changed after a revision, as far as the graves reach."""
         update = self.watermark(project, apart)
-        update.rows = update.covered(self._rows_after(revision.to_bytes(8)))[::-1]
+        update.rows = update.covered(self.rows_after(revision))
         self._add_graves(update, revision)
         return update
 
@@ -189,6 +189,9 @@ class SiteCopy(Version):
     def _tally_parts(self, rows: Iterable[Row]) -> None:
         for row in rows:
             self._part_digests[part_of_row(row)] ^= int.from_bytes(row[TAG])
+
+    def rows_after(self, revision: int) -> tuple[Row, ...]:
+        return tuple(self._rows_after(revision.to_bytes(8)))[::-1]
 
     def _rows_after(self, floor: bytes) -> Iterable[Row]:
         return takewhile(lambda row: row[REVISION] > floor, reversed(self.rows.values()))

@@ -19,7 +19,7 @@ from skerry.listing.copies import use
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import Shelf
 from skerry.listing.indexing.tenancies import Tenancies
-from skerry.listing.parts import is_in, share_of
+from skerry.listing.parts import is_in, part_of, share_of
 from skerry.listing.protocol import NO_AGES, Codec, Provide, Provided, Provision
 from skerry.listing.rows import key_of
 from skerry.models.size import Size
@@ -46,6 +46,9 @@ class _Tally(NamedTuple):
     size_bytes: int
     digest: int
     has_rows_at_site: bool
+
+
+_NO_TALLY = _Tally(0, 0, False)
 
 
 @dataclass(slots=True)
@@ -88,7 +91,8 @@ class Provisions:
                 # First what the site lacks, and then what it has held longest.
                 in_turn = [k for k in due if k not in held] + [k for k in held if k in due]
                 in_turn.sort(key=lambda key: key not in reserved)
-                unfit = {k for k in due if k in late or self._tenancies.is_unknown(users[k])}
+                unknown = self._tenancies.unknown_among(map(users.__getitem__, due))
+                unfit = due.keys() & {*late, *map(key_of, unknown)}
                 wanted = [key for key in in_turn if held.get(key) != due[key] or key in unfit]
                 lacked_at = self._lacked_at(site, request, wanted, reserved) if may_send else {}
                 early = {key: at for key, at in lacked_at.items() if at > level_at}
@@ -103,9 +107,17 @@ class Provisions:
                     self._users[site].lacked_at.pop((key, key in reserved), None)
                 if sent or outdated or dropped or is_overdue or request.is_renewal:
                     return Provided(NO_AGES, sent, outdated, dropped)
-            # Behind a late site the wait is long, and looking often would make this node late too.
-            is_near = ripe_at < math.inf and level_at > self._clock.monotonic() - rounds.SILENT_S
-            await asyncio.sleep(rounds.MARGIN_S if is_near else rounds.ROUND_S)
+            await self._rest(site, ripe_at, level_at)
+
+    async def _rest(self, site: int, ripe_at: float, level_at: float) -> None:
+        """For a round, or until this index has every change from before `ripe_at`."""
+        ends_at = self._clock.monotonic() + rounds.ROUND_S
+        # Behind a late site the wait is long, and looking often would make this node late too.
+        if ripe_at == math.inf or level_at <= self._clock.monotonic() - rounds.SILENT_S:
+            return await asyncio.sleep(rounds.ROUND_S)
+        await asyncio.sleep(rounds.MARGIN_S)
+        while self._clock.monotonic() < ends_at and self._level_at(site) < ripe_at:
+            await asyncio.sleep(rounds.MARGIN_S)
 
     def totals(self, site: int, reserved: tuple[str, ...]) -> Iterator[tuple[int, Size] | None]:
         """Long work: by their keys, the use elsewhere of the site's smallest projects."""
@@ -165,13 +177,18 @@ class Provisions:
         self, site: int, users: dict[int, bytes], keys: list[int], reserved: Container[int]
     ) -> dict[int, int]:
         """The digest of the rows elsewhere of each of these that is to be kept, smallest first."""
-        sized = []
+        sized, part, shelves = [], self._index.part, self._index.shelves
         for key in keys:
             project = users.get(key, b"")
-            if not is_in(self._index.part, project.decode()):
+            if part is not None and part != part_of(project):
                 users.pop(key, None)
                 continue
-            tally = _tally(self._index.shelves.get(project, _NO_ROWS), site)
+            tally: _Tally | None = _NO_TALLY
+            if (shelf := shelves.get(project)) is not None:
+                known = shelf.known = shelf.known or {}
+                tally = (
+                    known[site] if site in known else known.setdefault(site, _tally(shelf, site))
+                )
             if tally and (tally.has_rows_at_site or key in reserved):
                 sized.append((key not in reserved, tally.size_bytes, key, tally.digest))
             elif tally:
@@ -188,7 +205,7 @@ class Provisions:
         if copy and copy.revision != users.revision:
             # A restore leaps to a far later revision, and brings back rows of earlier ones.
             is_later = 0 <= users.revision < copy.revision < users.revision + len(copy.rows)
-            new = copy.since(users.revision).rows if is_later else copy.rows.values()
+            new = copy.rows_after(users.revision) if is_later else copy.rows.values()
             projects = dict.fromkeys([*map(rows.project_of, new), *copy.late])
             users.projects |= {key_of(project): project for project in projects}
             users.revision = copy.revision
@@ -208,5 +225,6 @@ def _tally(shelf: Shelf, site: int) -> _Tally | None:
 
 
 def _tally_of_block(held: list[rows.Row], site: int) -> _Tally:
-    others = [row for row in held if rows.site_of(row) != site]
+    own, where = rows.site_bytes(site), rows.SITE
+    others = [row for row in held if row[where] != own]
     return _Tally(sum(map(len, others)), rows.digest_of(others), len(others) < len(held))

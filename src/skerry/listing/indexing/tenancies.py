@@ -12,6 +12,7 @@ its nodes' files.
 import asyncio
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import islice
 
@@ -77,6 +78,9 @@ class Tenancies:
     def is_unknown(self, project: bytes) -> bool:
         """Whether it has used one of those."""
         return any(self.file.has(project, site) for site in self._gathered())
+
+    def unknown_among(self, projects: Iterable[bytes]) -> list[bytes]:
+        return list(filter(self.is_unknown, projects)) if self._gathered() else []
 
     def blind_spots(self) -> list[int]:
         """The sites of which neither the last rows nor the projects are known."""
