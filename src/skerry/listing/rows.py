@@ -6,6 +6,7 @@ The tag is a hash of the body. The label is "\\x01STATUS\\nNAME\\n", so that the
 can rule out a row, or a whole block of them, without decoding it.
 """
 
+from binascii import unhexlify
 from collections.abc import Callable, Iterable
 from functools import reduce
 from hashlib import blake2b
@@ -25,6 +26,8 @@ REVISION = slice(24, 32)
 PROJECT_AT = 34
 LABEL_MARK = 1
 
+# A copy spares the parsing of arguments, which takes as long as the hash.
+_new_tag = blake2b(digest_size=8).copy
 _tag_of = itemgetter(TAG)
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Server).decode
@@ -125,6 +128,6 @@ def split_bodies(joined: bytes) -> list[Server]:
 
 def _frame(server: Server, body: bytes) -> Row:
     text = f"{server.project_id}\x01{server.status}\n{server.name}\n".encode()
-    tag, offset = blake2b(body, digest_size=8).digest(), (PROJECT_AT + len(text)).to_bytes(2)
-    server_id = bytes.fromhex(server.id.replace("-", ""))
-    return b"".join([server_id, tag, server.revision.to_bytes(8), offset, text, body])
+    (tag := _new_tag()).update(body)
+    server_id, offset = unhexlify(server.id.replace("-", "")), (PROJECT_AT + len(text)).to_bytes(2)
+    return b"".join([server_id, tag.digest(), server.revision.to_bytes(8), offset, text, body])

@@ -228,9 +228,9 @@ class Index:
         for row in rows:
             old = held.pop(server_id := row[:ID_BYTES], None)
             held[server_id] = row
-            shelve(server_id, old, row)
+            project = shelve(server_id, old, row)
             if not old and self.on_new_row:
-                self.on_new_row(project_of(row), copy.number)
+                self.on_new_row(project, copy.number)
             if not old and server_id in copy.graves:
                 self._unbury(copy, server_id)
         for grave in graves:

@@ -133,6 +133,8 @@ class Shelf:
             block.stirred.pop(position, None)
         if len(self._blocks) == 1:
             return not block.rows
+        if len(block.rows) > MAX_BLOCK_ROWS // 2:
+            return False
         lower = max(at - 1, 0)
         first, second = self._blocks[lower], self._blocks[lower + 1]
         if not block.rows or len(first.rows) + len(second.rows) <= MAX_BLOCK_ROWS // 2:
@@ -181,8 +183,8 @@ class Shelves(dict[bytes, Shelf]):
         if not self._watchers[project]:
             del self._watchers[project]
 
-    def change(self, server_id: bytes, old: Row | None, new: Row | None) -> None:
-        """The inner loop of the whole listing system: every index runs it for every change."""
+    def change(self, server_id: bytes, old: Row | None, new: Row | None) -> bytes:
+        """The inner loop of the whole listing system. Returns the row's project."""
         row = new or old or b""
         end = row.index(LABEL_MARK, PROJECT_AT)
         project = row[PROJECT_AT:end]
@@ -196,6 +198,7 @@ class Shelves(dict[bytes, Shelf]):
             shelf.put(server_id, new)
         else:
             self.setdefault(project, Shelf()).put(server_id, new)
-        if watchers := self._watchers:
+        if (watchers := self._watchers) and (project in watchers or EVERY_PROJECT in watchers):
             for watcher in (*watchers.get(project, ()), *watchers.get(EVERY_PROJECT, ())):
                 watcher(server_id, old, new)
+        return project
