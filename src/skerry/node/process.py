@@ -11,7 +11,7 @@ import signal
 import socket
 import ssl
 import tempfile
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sized
 from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
@@ -56,7 +56,7 @@ from skerry.node.private_files import (
     refuse_root_in,
     require_private,
 )
-from skerry.node.tuning import tune_memory
+from skerry.node.tuning import tune_memory, use_huge_pages
 from skerry.node.wiring import SiteNode, start_node
 from skerry.node.workers.pool import Pool
 from skerry.node.workers.processes import ProcessSpawner, WorkerProcess
@@ -69,6 +69,9 @@ from skerry.runtime.rests import rest_when_wanted
 READY = "READY=1"
 ATTACHED = "STATUS=attached to its site"
 CLEAN_STOP_TIMEOUT_S = 2.0
+# About 50 MB. A smaller heap gains too little from huge pages to be worth their memory.
+LARGE_INDEX_ROWS = 50_000
+TUNE_INDEX_EVERY_S = 20.0
 
 log = logging.getLogger(__name__)
 
@@ -200,12 +203,22 @@ async def _node(
         AgentMailbox(node.homes)
         if config.api is not None:
             _serve_api(node, config.api, config.log_level, caretaker)
+    elif node.listing:
+        runtime.spawn(_tune_index(runtime, node.listing.index), "use huge pages")
     start_sampling(runtime.charges)
     yield caretaker
     await caretaker.prepare_to_leave()
     # Its machine may be about to reboot.
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(node.homes.replica.stop_cleanly(), CLEAN_STOP_TIMEOUT_S)
+
+
+async def _tune_index(runtime: Runtime, rows: Sized) -> None:
+    """Each change and each page touches rows all over a large heap."""
+    while True:
+        await asyncio.sleep(TUNE_INDEX_EVERY_S)
+        if len(rows) >= LARGE_INDEX_ROWS:
+            await runtime.offload(use_huge_pages)
 
 
 def _serve_api(node: SiteNode, api: Api, log_level: str, caretaker: NodeCaretaker) -> None:
