@@ -1,17 +1,19 @@
 """An index node that is late makes no more work, for itself or for its peers."""
 
 from collections import Counter, defaultdict
+from random import Random
 from types import SimpleNamespace
 
 import pytest
 
 from simulation.world.cores import Meter
 from skerry.listing import rows
+from skerry.listing.copies import shelf
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import Update
 from skerry.listing.indexing.region import RegionListing
 from skerry.listing.polling import notices
-from skerry.listing.polling.polls import Debt, Poll
+from skerry.listing.polling.polls import NOTHING_NEW, Debt, News, Poll
 from tests.listing.test_changes import Poller, restart
 
 OLD_NOTICES = 1000
@@ -31,7 +33,7 @@ def recalled(monkeypatch):
     return sent
 
 
-@pytest.mark.parametrize(("fault", "histories"), [("frozen", 0), ("restarted", 2)])
+@pytest.mark.parametrize(("fault", "histories"), [("frozen", 0), ("restarted", 1)])
 def test_a_recall_costs_what_was_missed(make_fleet, recalled, fault, histories):
     fleet = make_fleet(sites=6, regions=2, replicas=1)
     index, giver = fleet["region-01/node-1"], fleet["region-02/node-1"]
@@ -125,3 +127,25 @@ def test_a_site_that_is_back_makes_no_poll_read_the_other_sites_rows(make_server
     while (now := now + 30) < 300:
         assert poll({}) == 0
     assert (poll({3: 0}), len(read)) == (100, 100)
+
+
+def test_a_poll_decodes_only_new_rows_and_misses_none_as_blocks_split_and_join(
+    make_server, monkeypatch
+):
+    monkeypatch.setattr(shelf, "MAX_BLOCK_ROWS", 8)
+    chance, shelved, stamps, decoded, stamps_of = Random(1), shelf.Shelf(), {}, [], rows.stamps_of
+    monkeypatch.setattr(rows, "stamps_of", lambda some: decoded.extend(some) or stamps_of(some))
+    for now in range(1000, 600_000, 1000):
+        # It grows for a while, and then shrinks.
+        for position in (bytes([chance.randrange(100)]) for _ in range(3)):
+            if chance.random() < (0.2, 0.9)[now // 100_000 % 2] and len(stamps) > 1:
+                shelved.discard(position)
+                stamps.pop(position, None)
+            else:
+                shelved.put(position, rows.pack(make_server(updated_at=now)))
+                stamps[position] = now
+        decoded.clear()
+        news = News(now - 5000, lambda _: NOTHING_NEW, (now, now))
+        listed = {p for block in shelved.blocks_from(None, False) for p in news.among(block)}
+        assert listed == {position for position, at in stamps.items() if at >= now - 5000}
+        assert len(decoded) <= 3 or now == 1000

@@ -1,5 +1,6 @@
 """A copy of a site is always a state that the site really had."""
 
+import math
 import random
 from types import SimpleNamespace
 
@@ -224,3 +225,19 @@ def test_projects_that_travel_apart_each_hold_what_they_had_at_their_own_waterma
                     assert due <= set(graves(index))
     assert late_checks > 100
     assert peer.copies[1].oldest().as_of > 200
+
+
+def test_the_oldest_watermark_is_exact_whatever_was_asked_before():
+    chance, index = random.Random(1), Index(SimpleNamespace(monotonic=lambda: 0.0))
+    for now in range(2000):
+        site, as_of, draw = chance.randrange(8), now - chance.randrange(20), chance.random()
+        if draw < 0.1:
+            index.drop(site)
+        elif draw < 0.5:
+            index.hold(index.copies.get(site) or SiteCopy(site), as_of)
+        else:
+            index.date([Update(site, 0, 0, as_of, forgotten=0)])
+        since, held = now - chance.randrange(30), index.watermarks.values()
+        if chance.random() < 0.5:
+            oldest = min((at for at in held if at >= since), default=math.inf)
+            assert index.oldest_since(since) == oldest

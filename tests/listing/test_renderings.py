@@ -5,6 +5,7 @@ import pytest
 from skerry.listing import ListQuery, rows
 from skerry.listing.copies import renderings
 from skerry.listing.copies.renderings import Renderings
+from skerry.listing.indexing import region
 from skerry.mapper import replace
 from skerry.net.channel import encode
 
@@ -72,3 +73,21 @@ def test_what_a_short_rendering_holds_on_to_counts_too(make_server, monkeypatch,
         server = make_server(metadata={"bulk": bulk} if large == "row" else {})
         kept.of([rows.pack(server)], "brief", query)
     assert 1 <= len(kept._pages) <= 10
+
+
+def test_an_index_renders_past_its_allowance_only_what_it_mostly_keeps(make_fleet, monkeypatch):
+    monkeypatch.setattr(region, "RENDERED_AT_ONCE", 8)
+    monkeypatch.setattr(region, "RENDERED_PER_S", 0.001)
+    fleet = make_fleet()
+    tenant = fleet.tenant.at("site-001/node-1")
+
+    def listed(query):
+        fleet.world.run_for(2)
+        ids = [row["id"] for row in tenant.list(query).expect(200).json["servers"]]
+        return ids, sum(index._renderings.rendered_rows for index in index_nodes(fleet))
+
+    ids = [fleet.tenant.at("site-002").boot(site="site-002") for _ in range(8)][::-1]
+    assert listed("limit=50") == (ids, 8)
+    assert listed("limit=51") == (ids, 8)
+    ids.insert(0, fleet.tenant.at("site-002").boot(site="site-002"))
+    assert listed("limit=50") == (ids, 9)

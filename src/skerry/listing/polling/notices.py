@@ -226,6 +226,7 @@ class Notices(NoticeBoard):
     async def _recall(self) -> None:
         asked_at, keepers, own_name = self._now(), self._keepers, self._rpc.name
         own_since = {name: math.inf for name in keepers.indexes} | {own_name: self._own_since}
+        offers, tried = dict[str, float](), set[str]()
 
         async def from_one(name: str, after: float) -> float:
             began_at = self._now()
@@ -238,7 +239,15 @@ class Notices(NoticeBoard):
         async def ask(name: str) -> None:
             with suppress(SkerryError):
                 reply = await self._rpc.call(name, RECALL, 0.0, SILENT_S)
-                offered = self._since_at(name, reply, asked_at)
+                offers[name] = offered = self._since_at(name, reply, asked_at)
+                if offered < self._base.since and self._would_gain(asked_at, offered):
+                    # That takes the whole history, and so would each better offer after it.
+                    await asyncio.sleep(asked_at + ROUND_S - self._now())
+                    best = min(offers, key=offers.__getitem__)
+                    if best not in tried:
+                        tried.add(best)
+                        with suppress(SkerryError):
+                            await self._mend(asked_at, offers[best], partial(from_one, best))
                 await self._mend(asked_at, offered, partial(from_one, name))
                 if name in own_since:
                     own_since[name] = reply.own_since
