@@ -25,6 +25,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](drain-counts-unmoved-servers.md)
 - [A failed evacuation split an affinity group over two sites](affinity-split-by-evacuation.md)
 - [A failed rebuild showed a key, user data or image that the guest did not have](failed-rebuild-shows-new-setup.md)
+- [A failed step hid a grown disk from its site](failed-step-hid-a-grown-disk.md)
 - [A fence freed the quota of a resize that had happened](fence-frees-quota.md)
 - [A fenced host that returned at once started a guest](fenced-host-was-given-a-step.md)
 - [A follower failed the reads that met its disk filling up](reads-at-a-filling-disk.md)

@@ -4,6 +4,8 @@ import asyncio
 
 import pytest
 
+from skerry.agent.driver import GuestFailure
+from skerry.mapper import replace
 from tests.compute.sites import HOST_1, HOST_2, cores_used
 from tests.compute.test_restore import back_up, restore
 
@@ -117,3 +119,22 @@ def test_a_slow_stop_of_a_superseded_copy_is_not_begun_again_and_again(site):
     site.findings()
     site.world.run_for(30)
     assert site.powers_of(server_id) == {HOST_1: "stopped"}
+
+
+def test_a_guest_found_larger_during_a_step_is_charged_though_the_step_fails(site):
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    guest, stall = site.hypervisor.guest(HOST_1, server_id), Stall(site)
+
+    async def fail(*_):
+        stall._jobs.clear()
+        raise GuestFailure("It cannot stop.")
+
+    stall._apply = fail
+    site.admin.act(server_id, "os-stop").expect(202)
+    site.world.run_for(1)
+    site.hypervisor._place(HOST_1, replace(guest, shape=replace(guest.shape, vcpus=2)))
+    site.findings()  # Every agent lists its guests.
+    stall.is_on = False
+    site.world.run_for(15)
+    assert site.host(HOST_1).used == site.hypervisor.used(HOST_1)
+    assert cores_used(site.admin) == 2

@@ -65,17 +65,23 @@ def to_compare(reader: Reader, host: str, guests: list[Guest]) -> list[Pair]:
 
 
 def put_off(reader: Reader, host: str, guests: list[Guest]) -> list[str]:
-    """Servers whose guest is not what its claim says, and which a move keeps from showing that."""
-    found = {guest.server_id: (guest.generation, guest.power) for guest in guests}
+    """Servers whose guest is not what its records say, and which a step keeps from showing that."""
+    found = {guest.server_id: guest for guest in guests}
     return [
         claim.server_id
         for claim in reader.query(Claim).where(host=host)
-        if claim.guest
-        and (claim.guest.generation, claim.guest.power) != found.get(claim.server_id)
-        and (server := reader.get(Server, claim.server_id))
-        and server.move
-        and not is_awaited(server, claim)
+        if (server := reader.get(Server, claim.server_id))
+        and _hides_a_difference(server, claim, found.get(claim.server_id))
     ]
+
+
+def _hides_a_difference(server: Server, claim: Claim, guest: Guest | None) -> bool:
+    if guest and server.task and not server.flavor.shape.covers(guest.shape):
+        return True  # If the step fails, its report gives no size.
+    if claim.guest is None or server.move is None or is_awaited(server, claim):
+        return False
+    told = claim.guest
+    return guest is None or (told.generation, told.power) != (guest.generation, guest.power)
 
 
 class Reconciler:
