@@ -81,7 +81,7 @@ def test_a_first_use_writes_nothing_to_the_directory_and_makes_no_peer_write_at_
     fleet.world.run_for(2)
     assert count_far_ports(fleet) == 8 * 7
     assert work["directory writes"] == 0
-    assert work["exchanges"] <= 2 * len(others)
+    assert work["exchanges"] == len(others)
 
 
 def test_a_new_port_makes_peers_read_only_its_own_project(work, fleet):

@@ -402,8 +402,10 @@ class Copier:
     async def _see_to(self, project_id: str) -> None:
         """Only its first try takes a turn, so a silent region holds up no other's projects."""
         backoff = Backoff(self._homes.runtime.random, 0.2, 2.0)
+        async with self._turn(project_id):
+            pass  # A request's exchange may be under way, and leave nothing to do.
         async with self._first_tries:
-            is_done = await self._try(project_id)
+            is_done = not self._is_due(project_id) or await self._try(project_id)
         while self._homes.is_leader and self._is_due(project_id):
             if not is_done:
                 await backoff.pause()
