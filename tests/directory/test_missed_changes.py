@@ -127,3 +127,17 @@ def test_what_a_site_has_missed_gets_503_and_never_404(make_fleet, story):
         node.start()
     fleet.world.run_for(15)
     client.at(BEHIND).get(url).expect(200, 204)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/false-404-from-a-copy.md")
+def test_every_site_shows_a_confirmed_edit_though_the_only_region_dies(make_fleet):
+    fleet = make_fleet(sites=6, regions=1)
+    url = f"{V3}/projects/{fleet.tenant.project_id}"
+    fleet.world.run_for(5)
+    for text in ("old", "new"):
+        fleet.admin.request("PATCH", url, {"project": {"description": text}}).expect(200)
+    for node in fleet.nodes(REGION):
+        node.kill()
+    fleet.world.run_for(5)
+    for site in fleet.sites:
+        assert fleet.tenant.at(site).get(url).expect(200).json["project"]["description"] == "new"
