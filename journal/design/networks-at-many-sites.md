@@ -54,7 +54,7 @@ The table has ports whose addresses a hinted site held idle, asked for at once a
 | 60 | 3, and none | All, in 1.3 and 2.7 s |
 
 A request that lost its address to another paused longer at each try, so newer ones kept winning. With 34 clients on a /27, 16 of 600 ports got 503. A fixed pause made that 4, and seeking enough for all who wait then made it 1.
-Six clients that keep overfilling a /28 or a quota of six, half with named addresses, still get 503 for 2 to 3% of their ports.
+Six clients that kept overfilling a /28 or a quota of six, half with named addresses, still got 503 for 2 to 3% of their ports. [Later changes](../bugs/overfilled-subnet.md) mended most of that for subnets.
 
 ## Between hosts
 
@@ -104,11 +104,32 @@ a page has 32 addresses, only new ports are checked, and readings within 0.2 s a
 Before these changes, the tools' load on 12 sites of 20 hosts filled four cores, with a launch p99 of 1,652 ms and some 429s. `tests/networks/test_first_uses.py` counts the work. The changes were not timed apart.
 A random storm of joins, leaves, routers, cuts, crashes and restores then left every route right in 156 seeds. But in ten of them a site held blocks that it did not know of, as it had missed the region's answer or been restored.
 Its peers asked it and the region every few seconds for ever, and a directed test showed that they could keep a way to a deleted port. Such a site now asks the region too, and joins again. Seventy seeds then left no such pair.
+Two runs on six real sites had cuts and leaders' deaths, and one also restored a site and the region. All 91 and 213 routes were right at their ends.
 
 Ports get random addresses, so in a large subnet nearly each has a page of its own, and every full reading listed every page in both directions. Working out those lists was 7% of a site leader's samples on only ten sites.
 A reading with no hint now sends one digest for each project, and asks again at once for those that differ.
 
 Each site still holds every far port of its networks, so that state grows with a network's ports times its sites.
+
+### The tools' load on 10 and 30 sites
+
+Each row is one run of `skerry bench --tools` on a new lab with 1% loss. Other work shared the machine, and at times the lab's own cores. No answer was wrong.
+
+| Sites | Version | Cores allowed; used by nodes and agents | Fill, s | Launch p50; p99, ms | WAN MB | Failed calls |
+|---|---|---|---|---|---|---|
+| 10 | With summaries | 3; 2.5 | 50 | 80; 2,345 | 57 | 742 got 429 |
+| 30 | With summaries | 11; 6.5 | 112 | 1,339; 14,618 | 271 | Over 46,000 got 429, and 11 got 503 |
+| 30 | Also one exchange for a first use | 16; 10.1 | 38 | 18; 265 | 344 | None |
+| 30 | Also pages by count | 16; 9.8 | 48 | 28; 493 | 301 | None |
+| 10 | One exchange for a first use | 8; 2.8 | 13 | 3.7; 48 | 59 | None |
+| 10 | Also pages by count | 8; 2.9 | 15 | 4.0; 53 | 53 | None |
+
+The first two lacked CPU, so they do not show what the next change gained. In the simulator, a first use made two exchanges with the region, as the background copier queued its own behind the request's.
+It now waits, and looks again. A site's first port then took 205 and 222 ms, where it had taken 262 and 281. That port still asks twice, for its quota and then for addresses.
+The summaries were not timed alone. Listing known pages was 3% of the leaders' samples at 30 sites with them.
+
+We expected fewer pages to save CPU too. `experiments/pages-by-count.patch` splits a network's ports by their count, in place of 32 addresses a page. It saved about an eighth of the WAN's bytes, but no CPU or time that we could see, so it was left out.
+It may yet pay at 100 sites, where each site holds several times as many far ports.
 
 ## What it cost
 
