@@ -52,6 +52,8 @@ from skerry.store.transactions import Submitted, Transactions
 from skerry.store.waiting import fail
 
 MAX_STAMPS = 3
+# For how long a read that has waited once may begin another wait.
+READ_WAITS_AGAIN_S, READ_PAUSE_S = 2.0, 0.005
 LEADER_RETRY_S = 0.05
 
 Handler = TypeVar("Handler")
@@ -60,16 +62,6 @@ Handler = TypeVar("Handler")
 class _Procedure(NamedTuple, Generic[Handler]):
     run: Handler
     allow: Allow
-
-
-async def _read_here(
-    run: Callable[[View, Identity, bytes], bytes], replica: Replica, peer: Identity, argument: bytes
-) -> bytes:
-    try:
-        return run(replica.view, peer, argument)
-    except Lagging as lagging:
-        await lagging.until()
-    return run(replica.view, peer, argument)
 
 
 def _tells_nothing(refusal: PackedError | None) -> bool:
@@ -193,13 +185,35 @@ class RoutingStore:
                     raise
                 timeout_s = time_left(self._clock, timeout_s)
             else:
-                return await _read_here(run, replica, rpc.identity, argument)
+                return await self._read_here(run, replica, rpc.identity, argument, timeout_s)
         request = ReadRequest(name, argument, timeout_s * (1 - HOP_MARGIN))
         try:
             outcome = await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)
         except OutcomeUnknown as error:
             raise Unavailable(f"Cannot read from {group}: {error}") from None
         return outcome.unwrap()
+
+    async def _read_here(
+        self,
+        run: Callable[[View, Identity, bytes], bytes],
+        replica: Replica,
+        peer: Identity,
+        argument: bytes,
+        timeout_s: float,
+    ) -> bytes:
+        """What it waited for may be followed by more to wait for, as one change is by the next."""
+        last_wait_by: float | None = None
+        while True:
+            try:
+                return run(replica.view, peer, argument)
+            except Lagging as lagging:
+                if last_wait_by is None:
+                    last_wait_by = self._now() + min(READ_WAITS_AGAIN_S, timeout_s / 2)
+                elif self._now() >= last_wait_by:
+                    raise
+                else:
+                    await asyncio.sleep(READ_PAUSE_S)  # Its wait may return at once.
+                await lagging.until()
 
     def _find(self, table: dict[str, _Procedure[Handler]], name: str, caller: Identity) -> Handler:
         procedure = table.get(name)
@@ -234,7 +248,8 @@ class RoutingStore:
         run = self._find(self._reads, request.name, peer)
         await replica.sync(request.timeout_s)
         try:
-            return Outcome(await _read_here(run, replica, peer, request.argument))
+            argument, timeout_s = request.argument, request.timeout_s
+            return Outcome(await self._read_here(run, replica, peer, argument, timeout_s))
         except Refused as error:
             return Outcome(b"", PackedError.of(error))
 
