@@ -42,6 +42,12 @@ A request with an ended token waits for the feed, and asks nobody. We had earlie
 - A restored home's sequence is past everything, including what it lost. So a source confirms nothing to a site until that site is past the restore's
   end. Otherwise an undone deletion would show between two batches.
 
+## A read that met a second change
+
+A read at the home waited once for a change to be confirmed, and was refused if it then met the next. While two admins kept changing a project's limit on real processes, 23 of 302 reads of its use
+named healthy sites or got 503. A read may now begin further waits for 2 s, and none of 136 did either. Changes that overlap for longer than that still refuse it.
+The test is `tests/quota/test_use_beside_limit_changes.py`.
+
 ## What remains
 
 - A login goes by the newest state, or a cut at the wrong moment would refuse both the old password and the new. So a login confirms nothing.
