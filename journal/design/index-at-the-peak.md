@@ -3,7 +3,7 @@
 **Decision.** An index node takes in changes before it makes pages, and its lateness adds little work for itself or its peers.
 
 **Result.** With a stall and a restart at 300 simulated sites, failed listings fell from 19% and 43% to 0.1% and 1.6%, in two seeds.
-Failed polls fell from 47% and 71% to 2.4% and 4.5%, which still misses the target of 0.1%. The aim of under 40% of a core was not attempted.
+Failed polls fell from 47% and 71% to 2.4% and 4.5%, which still misses the target of 0.1%. [Later changes](#making-the-work-cheaper) took 21 to 39% off its CPU, which misses the aim of a half.
 
 ## The problem
 
@@ -114,7 +114,49 @@ A recall counts back in seconds of the peer's monotonic clock. A stamp would hav
 
 The benchmark's first runs made every page twice, as its stand-in for the store never said that it had reached a quorum. No figure above is from those runs.
 
+## Making the work cheaper
+
+These figures are from the benchmark's load on four index nodes, with no faults and no overload. They are a node's thread time, in ms a second, over 10 s after a warm-up of 6 s.
+Stack samples divide it. The machine was crowded, and its speed changed from minute to minute, so only runs that went side by side can be compared as wholes.
+
+| Side by side | Before | After | Less by |
+|---|---|---|---|
+| 300 sites, seed 61 | 214 | 157 | 27% |
+| 300 sites, seed 62 | 458 | 279 | 39% |
+| One part of 1,000 sites, seed 61 | 188 | 149 | 21% |
+| One part of 1,000 sites, seed 62 | 257 | 191 | 26% |
+
+Before, a node at 300 sites spent 271: 84 on intake, 78 on rendering and packing, 40 on polls' searches and 18 on kept rows. At 1,000 sites it spent 238, of which intake took 81 and kept rows 63.
+Each change below was run once, with seed 1, and its figures are those of the code that it touched.
+
+| Change | Its own gain |
+|---|---|
+| A node renders 200 rows a second, and one more for each eight kept rows that it sends. It sends other pages as stored, unless their endpoint is busy. This replaces the rule for an overloaded node. | 78 to 28, at 300 sites |
+| A block remembers the stamps that polls have read, also when it splits or joins. A poll with no filter takes a block's rows in one step. | 40 to 28, at 300 sites |
+| A project's tally lasts until its rows change, and the oldest watermark until that site is heard. A request for kept rows that waits to be level looks at nothing else. | 63 to 33 at 1,000 sites, and 16 to 12 at 300 |
+| An index of 50,000 rows or more moves its heap onto huge pages. | 191 to 167 for the whole node, side by side, for 12% more memory |
+| A row is framed and shelved in fewer steps. | Framing went from 2.7 to 1.5 µs in a loop. No gain could be told from noise in a whole node. |
+| A restarted node waits a round for offers, and recalls the whole history from the best. | One history instead of two, in its test. It was not timed. |
+
+The first change moves work, and removes little. An endpoint now renders the whole page, where the index rendered only its changed rows. At 7 µs a row, that is calculated to be up to 1.4 cores across the fleet's sites, and 0.7 ms a page.
+The benchmark's endpoints do not render, so it was not measured.
+
+Intake is now the largest part. Its dearest lines are the first touches of a row or a dictionary, which is why huge pages help. Moving a heap of 800,000 rows onto them took 3 to 4 s in another thread, and the main one stopped for 16 ms at most.
+
+**The overload is not gone.** `--slowdown 2.5 --faults --periods 3` goes by the wall clock, and uses no huge pages. The machine was much slower than for the runs above this section: the code that had failed 1.6% of listings with seed 53 now failed 40%.
+
+| Side by side | Listings failed | Polls failed | Core before the faults | A whole poll's p99 in the last 10 s |
+|---|---|---|---|---|
+| Seed 53, before; after | 40%; 34% | 46%; 39% | 76%; **96%** | 20 s; **35 s** |
+| Seed 63, before; after | 30%; 20% | 38%; 22% | 70%; **91%** | 36 s; 23 s |
+
+The higher load before the faults looked like a regression. With the cores swapped, the first 10 s gave 75% and 88% before, and 73% and 74% after, so it was probably the cores.
+The gain is small here, as an overloaded node had already stopped rendering.
+
 ## What was not tried
 
-- Making the work itself cheaper. After the first step, intake was 28% of a node's samples, searching 23% and rendering 24%.
-- Keeping the renderings of a poll's later pages, or giving an index node more cores.
+- Framing rows and making graves in C. They take about 18 of the 271.
+- Making a busy endpoint render for itself. Its pages are most likely the 7% of a node that still goes on rendering.
+- Shortening the longest polls. Their client fetches 100 rows a round trip from a project that changes about 440 a second, so CPU alone cannot mend them.
+- Runs long enough for graves to be dropped, which begins after about 150 s.
+- Giving an index node more cores.
