@@ -21,7 +21,7 @@ from skerry.runtime.errands import time_left
 from skerry.runtime.errors import OTHER_VERSION, Elsewhere, SkerryError, Unavailable
 
 HEAD_START_S, HEAD_START_S_A_SITE, LONGEST_HEAD_START_S = 0.05, 0.004, 2.0
-"""For the regions, besides a round trip. The more sites there are, the dearer it is to ask them."""
+"""How long past a round trip only regions are asked. More sites make it dearer to ask them all."""
 SILENCE_S = 2.0
 """Enough for a new link and an election. A group that is silent for longer is cut off."""
 COPY_WITHIN_S = 4.0

@@ -26,7 +26,7 @@ from skerry.networks.protocol import Statement
 
 # This comes on top of the room for a plan's groups and networks.
 MAX_MOVED_BYTES = edits.MAX_PLAN_BYTES // 2
-# Their ids take 72 kB more.
+# How many deletions of moved ports a plan remembers. Their ids take 72 kB.
 MAX_DELETED = 4000
 
 

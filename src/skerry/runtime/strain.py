@@ -43,7 +43,7 @@ SATURATED, SATURATED_FOR_S = 0.85, 1.5
 RIVALS_FOR_RESTS, RIVALS_FOR_LISTS, RIVALS_FOR_CHANGES = (1.5, 3.0), (2.5, 6.0), (4.0, 10.0)
 # A busy one refuses more than its neighbours. These are shares of its time in which it has work.
 BUSY_FOR_CHANGES, BUSY_FOR_READS = (0.6, 0.9), (0.55, 0.95)
-# So that one bad moment is soon forgotten.
+# One sample counts for no more, so that a bad moment is soon forgotten.
 MOST_RIVALS = 14.0
 LONGEST_REST_S = 0.075
 # Below this share it has too little work to gather, and a rest would only delay that.

@@ -17,7 +17,8 @@ from skerry.net.slow_members import SLOW
 from skerry.runtime.errors import Overloaded
 
 MAX_WAIT_S = 1.0
-# Once reads have been waiting for that long without a break. A hedge would have a page made twice.
+# The limit once reads have queued for MAX_WAIT_S without a break. It ends before the endpoint's
+# hedge, which would have the page made twice.
 SHORT_WAIT_S = HEDGE_AFTER_S / 2
 
 

@@ -27,7 +27,7 @@ MIN_VOTERS = 3
 NEXT_STEP_S = 0.02
 # While most of the witnesses are there, one that is away is given this long to come back.
 ABSENCE_S = 10.0
-# Until then, a rack that has returned has none of them, and each of two others has half.
+# Until the next spread, a rack that has returned has no witness, and two others have half each.
 SPREAD_EVERY_S = 10.0
 MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
 # A replica that is left out has delayed writes, so one that often does so waits longer.
