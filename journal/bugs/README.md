@@ -1,6 +1,7 @@
 # Bugs
 
 One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-issues) lists those that are open.
+An entry describes its own time, so a case that it calls open, or a test that it expects to fail, may have been mended since.
 
 - [A 409 named a stage of a revert that no read shows](refusal-named-a-reverts-stage.md)
 - [A backup of a revert that had lost its former disk could not be restored](restore-of-a-half-lost-revert.md)
@@ -89,7 +90,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 - [A refusal said that its own site did not answer](refusal-blamed-its-own-site.md)
 - [A refused agent kept some of its hosts up](refused-agent-keeps-hosts-up.md)
 - [A refused first port left a note behind](refused-port-left-a-note.md)
-- [A region that forgets everything about a moved port can lose or revive it](forgotten-moves.md)
+- [A region that forgot everything about a moved port could lose or revive it](forgotten-moves.md)
 - [A refused launch left its key's route or its group's pin behind](refused-launch-binds.md)
 - [A region of an older release looked leaderless to its own sites](old-region-looks-leaderless.md)
 - [A region split its vote five times in a row](region-split-its-vote.md)

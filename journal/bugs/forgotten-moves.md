@@ -1,4 +1,4 @@
-# A region that forgets everything about a moved port can lose or revive it
+# A region that forgot everything about a moved port could lose or revive it
 
 **Fixed.** A region that has lost its deposits takes the moves of the latest copy of the plan that anybody has, whatever the directory
 knows. It places each port and its address once, before it serves the project. The rule is in `networks/lost_moves.py`.
