@@ -206,7 +206,6 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [One site that lost its large packets stopped every listing](narrow-path-stopped-listings.md)
 - [One slow page named a healthy site](slow-page-named-a-site.md)
 - [One tenant's logins got other tenants' logins refused](login-storm.md)
-- [Open: some work has no bound](work-without-a-bound.md)
 - [OpenTofu replaced an application credential at every apply](credential-replaced-at-every-apply.md)
 - [Other sites did not list an aggregate that was made during its site's cut](aggregate-made-in-a-cut-not-listed.md)
 - [Pages of images and flavors had no bound in bytes](pages-without-a-bound.md)
@@ -219,6 +218,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Small breaks of the API's rules](small-api-rules.md)
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
+- [Some work had no bound](work-without-a-bound.md)
 - [Ports that a restore brought back were not counted](restored-ports-were-not-counted.md)
 - [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
 - [A second cut stopped the region of a small fleet](second-cut-stopped-a-small-fleet.md)

@@ -1,4 +1,6 @@
-# Open: some work has no bound
+# Some work had no bound
+
+**Superseded.** Each node now [paces a project's bulky changes](../../docs/reference/api.md#overload), and the test below passes.
 
 **Found by** models, testing the API's limits and reading the project's records.
 
