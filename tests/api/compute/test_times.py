@@ -62,3 +62,16 @@ def test_an_action_is_found_by_its_own_time_and_a_backward_window_is_refused(fle
 def test_every_millisecond_reads_back_as_it_was_shown(second_ms):
     for ms in range(second_ms, second_ms + 2000):
         assert parse_time_ms(show_exact_time(ms), "") == ms
+
+
+@pytest.mark.parametrize(
+    ("ms", "shown"),
+    [
+        (-62_135_596_800_000, "0001-01-01T00:00:00.000000"),
+        (-1, "1969-12-31T23:59:59.999000"),
+        (1_799_168_465_007, "2027-01-05T17:01:05.007000"),
+        (253_402_300_799_999, "9999-12-31T23:59:59.999000"),
+    ],
+)
+def test_an_exact_time_is_spelled_as_nova_does(ms, shown):
+    assert show_exact_time(ms) == shown

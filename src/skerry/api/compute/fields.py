@@ -2,6 +2,7 @@
 
 import ipaddress
 from datetime import UTC, datetime, timedelta
+from functools import lru_cache
 from typing import Annotated, Any, Literal, TypeVar
 from urllib.parse import unquote
 
@@ -33,7 +34,7 @@ Numeral = int | Text
 Flag = bool | Text
 
 _EPOCH = datetime(1970, 1, 1)
-_MILLISECOND = timedelta(milliseconds=1)
+_MILLISECOND, _MINUTE = timedelta(milliseconds=1), timedelta(minutes=1)
 _FLAGS = dict.fromkeys(("1", "t", "true", "on", "y", "yes"), True) | dict.fromkeys(
     ("0", "f", "false", "off", "n", "no"), False
 )
@@ -133,4 +134,12 @@ def show_time(ms: int) -> datetime:
 
 def show_exact_time(ms: int) -> str:
     """Nova's other spelling: microseconds, in UTC but with no zone."""
-    return (_EPOCH + ms * _MILLISECOND).isoformat(timespec="microseconds")
+    minute, within_ms = divmod(ms, 60_000)
+    digits = f"{100_000 + within_ms}"
+    return f"{_show_minute(minute)}:{digits[1:3]}.{digits[3:]}000"
+
+
+@lru_cache
+def _show_minute(minute: int) -> str:
+    """Most rows that are rendered have just changed."""
+    return (_EPOCH + minute * _MINUTE).isoformat("T", "minutes")
