@@ -228,6 +228,8 @@ class Compute:
 
         That needs no quorum: a deletion that was applied is committed, and no id is used twice.
         """
+        if self._homes.local.row(Server, server_id):
+            return True
         if site_number_of(server_id) != self._site_number:
             return False
         if self._homes.was_deleted(Server, server_id):
