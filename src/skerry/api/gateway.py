@@ -43,6 +43,7 @@ LONGEST_RETRY_AFTER_S = 5
 _SHORT_OF_CPU = "This node is overloaded. Nothing was done. Try again shortly, or at another node."
 _PUBLIC, _TOKEN = Access.PUBLIC, Access.TOKEN
 _READS = ("GET", "HEAD")
+_Then = Callable[[SkerryError | None], None]
 
 
 class _Visit(msgspec.Struct):
@@ -69,8 +70,10 @@ class Gateway:
         self.usual_way: Callable[[Request, Respond, float], None] = self.serve
         self._standing = tokens.copy.standing
         self.may_glance: Callable[[], bool] = self._standing.is_level
+        # A worker's way to wait until its copy has all that its node had.
+        self.after_level: Callable[[_Then, float], None] | None = None
         self._deadlines: dict[asyncio.Task[Any], float] = {}
-        self._is_watching, self._is_worker = False, homes.is_worker
+        self._is_watching = False
         # A worker's writes queue again at its node, so its own turns guard only its own loop.
         self._admission = homes.rpc.admission
         if not homes.is_worker:
@@ -83,8 +86,8 @@ class Gateway:
         """A glance is answered from a callback, as a task would cost more than it does.
 
         It checks the token again once its read is confirmed, so a worker need not first bring its
-        copy level. What a node knows to be gone needs no read. Whatever else goes wrong with a
-        glance, the request takes the usual way and ends there.
+        copy level. What a node or a level worker knows to be gone needs no read. Whatever else goes
+        wrong with a glance, the request takes the usual way and ends there.
         """
         request.id = f"{self._id_stem}{self._random_bits(12):03x}-{self._random_bits(48):012x}"
         began_at = self._now() - request.waited_s
@@ -104,10 +107,12 @@ class Gateway:
                         then = partial(self._answer_glance, visit, answer)
                         return self._after_sync(then, TIMEOUT_S)
             except NotFound as error:
-                if may and not self._is_worker:
-                    refusal = partial(self._response_to, error, request)
+                if may:
                     visit = _Visit(request, respond, began_at, route)
-                    return self._answer_glance(visit, refusal, None)
+                    if self.after_level:
+                        left_s = began_at + TIMEOUT_S - self._now()
+                        return self.after_level(partial(self._glance_again, visit), left_s)
+                    return self._answer_gone(visit, error)
                 request.authenticated = None
             except Exception:
                 request.authenticated = None
@@ -162,6 +167,19 @@ class Gateway:
         turn = Ticket(project_id, request.method == "DELETE", began_at)
         self._admission.enter(turn)
         return turn
+
+    def _glance_again(self, visit: _Visit, failure: SkerryError | None) -> None:
+        """The copy may have been replaced while it was brought level."""
+        assert visit.route and visit.route.glance
+        try:
+            visit.route.glance(visit.request)
+        except NotFound as error:
+            if not failure:
+                return self._answer_gone(visit, error)
+        self.usual_way(visit.request, visit.respond, visit.began_at)
+
+    def _answer_gone(self, visit: _Visit, error: NotFound) -> None:
+        self._answer_glance(visit, partial(self._response_to, error, visit.request), None)
 
     def _answer_glance(
         self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None

@@ -51,6 +51,24 @@ def test_a_worker_that_slept_through_a_change_shows_it_to_the_first_who_asks(fle
     assert asked.result().server["name"] == "new"
 
 
+def test_a_worker_calls_a_server_gone_with_no_turn_but_only_to_a_token_that_is_still_good(fleet):
+    node = fleet.followers("site-001")[0]
+    worker, _ = fleet.workers(node)
+    user = fleet.anonymous.through(node).login("demo", PASSWORD, "demo")
+    server_id = user.boot(site="site-001")
+    user.destroy(server_id).expect(204)
+    fleet.world.run_for(6)
+    refusal = user.show(server_id).expect(404)
+    usual_way, worker.program.api.usual_way = worker.program.api.usual_way, None
+    assert user.through(worker).show(server_id).expect(404).body == refusal.body
+    worker.program.api.usual_way = usual_way
+    worker.pause()
+    user.delete(TOKENS, {"X-Subject-Token": user.token}).expect(204)
+    asked = user.through(worker).begin("GET", f"{COMPUTE}/servers/{server_id}")
+    worker.resume()
+    asked.result().expect(401)
+
+
 def test_a_deposed_leaders_worker_gives_no_old_answer(fleet):
     tenant, old = fleet.tenant, fleet.leader("site-001")
     server_id, (worker, _) = tenant.boot(site="site-001"), fleet.workers(old)
