@@ -3,8 +3,8 @@
 **Decision.** Clients of real processes are recorded while nodes fail under load. A checker that shares no code with Skerry then judges the
 record against the promises. The check runs again after the fixes.
 
-**Result.** No run of three checks lost a change that Skerry promises to keep, or passed a host's room or a quota. The first check found wrong rows in a restored site's listing,
-[the second](#the-second-check) found refusals, and [the third](#the-third-check) found a revoked token that still worked. All are mended but the cases that the README lists as known issues.
+**Result.** No run of four checks lost a change that Skerry promises to keep, or passed a host's room or a quota. The first check found wrong rows in a restored site's listing,
+[the second](#the-second-check) found refusals, [the third](#the-third-check) found a revoked token that still worked, and [the fourth](#the-fourth-check) found a stale read after a region's death. All are mended but the cases that the README lists as known issues.
 The runs were small and short, so rarer faults may remain.
 
 ## The first check
@@ -281,3 +281,60 @@ Sixteen more runs used `d0542e9`, on a machine with at most 1% of its CPU idle. 
 | `hosts` (230376), `regions` (75252), `care` (865505) | One call, one call and about a hundred were refused or late with no fault to excuse them. |
 | `busy` (696902) | No worker prepared a write or was killed, so it did not check what it is for. |
 | `nodes` (408105) | Five usage reports were judged wrong for one server. Its flavors were right, and its bill ended while its delete was in flight. A read 86 ms after that end, still before the 204, showed it alive. The checker was wrong. A bill ends when the delete's transaction runs, and reads show the delete only once it has committed. The checker now allows such a read only during the call that ended the bill. |
+
+## The fourth check
+
+The third check's additions were lost, and were written again from the manual. They are not part of this repository. Ten scenarios each run on three cores, with three to six sites,
+and an eleventh is `skerry lab chaos`. Beside the clients of the five guarantees, every scenario has clients that edit the directory, end access in six ways, race for
+ports and addresses, change two server sets, and list as a stock client does. We spoiled real records in 56 ways, and the checker found each.
+
+| Scenario | Faults | Checked in all runs |
+|---|---|---|
+| `writes` | Workers are killed and frozen, and then the leader. | 1,717 prepared writes |
+| `fences` | Hosts die, are fenced and evacuated, are drained, and fail their steps. | 61 deletes that waited for a fence |
+| `resume` | Replicas reboot, also with an old disk, while one is dead. | 1,837 changes at resumed sites |
+| `restores` | Sites are restored. | 227 servers that ran before, and 653 that were deleted |
+| `homes`, `regions` | Regions are lost, re-homed, balanced, retired and restored. | 3,981 reads of the directory afterwards |
+| `access` | The only region dies as it answers that somebody's access has ended. | 433 uses of such access, with those of `regions` |
+| `nodes`, `links`, `grey` | Nodes, disks and indexes fail. Links are cut, split, lossy, thin and narrow. | With the rest, 7,700 ports and addresses, and 29,398 counts of sets |
+
+A scenario's seed is the seed below plus its number. The 41 runs of the ten scenarios had 913,554 calls and 277 faults. From `abe0c177` on, clients of five or six sites paused 1.5 times as long, to leave CPU idle.
+
+| Commit | Seed | Held | The other runs |
+|---|---|---|---|
+| `f7b76589` | 5100 | 8 of 11 | `access`: **ended access worked, and a read was stale.** `fences`: a fault of the checker. `writes`: no worker started, so the crowd was changed. |
+| `dbd2b534` | 5200 | `writes` | |
+| `e7b19dfd` | 6300 | 8 of 10 | `access`: **ended access worked.** `writes`: **healthy sites were named.** |
+| `abe0c177` | 5100, 6300 | `access`, once in two | **Two reads were stale.** No ended access worked. |
+| `abe0c177` | 7400 | 6 of 6 | |
+| `229666f5` | 8500 | 11 of 11 | |
+| `903cc188` | 9600 | `writes`, `links` | |
+
+| Finding | Cause | State |
+|---|---|---|
+| Ended access worked, seven times. | [The only region died before every site had the change.](../bugs/revocation-stayed-at-its-homes-sites.md) | Mended |
+| Healthy sites showed a project's old description for up to 13 s, three times. | [The only region died](../bugs/false-404-from-a-copy.md#open-a-site-holds-the-change-and-does-not-show-it) before they had the edit, or knew that it was confirmed. | A known issue |
+| `/limits` named two healthy sites. | [A read waited for only one unconfirmed change](shown-once-confirmed.md), and then met another. With two admins editing, 23 of 302 reads named sites or got 503. | Mended. None of 222 then did. |
+| A project's use was one core too high, three times. | A fence had failed a resize, which holds the larger size until its host reports. | The checker was wrong, and the record then held. |
+
+Two earlier trials showed faults of the checker alone. One crashed, and in the other the admin did not log in again after its region was retired.
+Many runs had under 15% of their CPU idle, and no promise of time is judged then. That excused 46 refusals, of which 39 were 429s. A few new ports of an overfilled subnet got 503, which is a known issue.
+
+**Not checked:** usage reports, real guests, fences through a BMC, vouches, replaced machines, retired sites, upgrades, stolen keys, wrong clocks, keys across a site's restore, a set's stand-ins,
+and a re-homed region that some sites still reach. Only `skerry lab chaos` used images, routers and security groups.
+
+### Tests that had changed
+
+We also read the changes to existing tests and checkers from `b1fd8ea6` to `903cc188`. Six were weaker than they had to be, and were tightened.
+
+| Change | What it let through | Now |
+|---|---|---|
+| The load's check of a resize | One refused read excused a resize that all later reads showed stuck. | Only the last read can put off the verdict. |
+| A recall's limit rose from 130 marks to 300. | A restarted index node fetched the whole history twice. | It fetches it once, and the limit is 130. |
+| A test of recalls stopped counting fetches. | Any number of them | They are bounded again. |
+| The audit of homes waited for slow copies. | Servers were counted only after that wait. | They are counted before it. |
+| A test upgraded sites before it read a restored quota class. | A class that came back only with that upgrade | The region must hold it first. |
+| The simulator excused an image that had lost both keepers. | A failure to copy it again | The operator must also have given it up. |
+
+Four stay looser, each by what the manual now says. A download's body may take 30 s more than its start. The first ending of access after sites fall silent may take 2 s more.
+A site may refuse after it loses a replica and its witnesses within 2 s. The 404 for a project's tag may cost a round trip.
