@@ -338,3 +338,57 @@ We also read the changes to existing tests and checkers from `b1fd8ea6` to `903c
 
 Four stay looser, each by what the manual now says. A download's body may take 30 s more than its start. The first ending of access after sites fall silent may take 2 s more.
 A site may refuse after it loses a replica and its witnesses within 2 s. The 404 for a project's tag may cost a round trip.
+
+## Whether the faults of 0.6.0 are closed
+
+**Result.** Every outside script holds, itself or as a changed copy, and 1,000 new `fleet` seeds were clean. The 404 seeds before those found two faults of the product and two of the checks.
+`verification/one_machine` and the bench at 30 sites were not run again, as they need a whole machine. Every run here had five cores of a busy one.
+
+### New seeds
+
+| Commit | `fleet` seeds | Result |
+|---|---|---|
+| `f7b76589` | The first 189 from 500000 | None failed. The run was stopped for [the fix of seed 88100](deadlines.md#a-request-that-lay-unread). |
+| That commit with the fix | The first 404 from 501000 | Four failed: [a wrong age](../bugs/frozen-worker-aged-a-page.md#the-ages-of-named-sites), and [a needless refusal and two checks that asked too much](bugs-found-in-simulation.md#a-download-that-was-timed-to-its-end). |
+| `4a5cfd19` | 502000 to 502999 | None failed. |
+
+The second run had one failure in a hundred seeds, so rarer faults probably remain. Later commits, among them [a fix for reads](shown-once-confirmed.md#a-read-that-met-a-second-change), have not had a thousand.
+
+### Outside scripts
+
+Each of 130 scripts shows one fault of an earlier release on real processes. At `a72bd23d`, 120 held. One about a thin link gave no verdict for lack of CPU, and held alone at `87cfe963`.
+The other nine expect behaviour that has changed on purpose. Each held as a copy with this change:
+
+| Scripts | Change |
+|---|---|
+| Four that evacuate a fake host whose agent answers | They fence it with `--give-up-disks`. |
+| A host that returns with a blank disk | The operator runs `host accept-disk`. |
+| The last admin removes its own role | The operator runs `fleet admin`, and the new password must work. |
+| Calls that succeed and do nothing | Its lists leave out the shared security groups and the external network. |
+| An old leader lowers a limit | The old release is 0.6.0, as an upgrade from 0.4.0 is refused. |
+| A lost region freezes its projects | The operator re-homes them first. Without that, five kinds of change still get 503. |
+
+The outside recorder had found unexcused 503s under faults of hosts and restores on seed 634387. That seed held at `87cfe963`, with 42,990 calls.
+
+### Each family's tests
+
+We looked for each fault's test or its successor by name, and by the commit that removed the old one. None is expected to fail any more. Paths are under `tests/`.
+
+| Fault | Tests | What remains as a limit in [the guarantees](../../docs/guarantees.md) |
+|---|---|---|
+| Doubtful hosts and disks | `compute/test_host_identity.py`, `agent/test_interrupted_steps.py` | Changed bytes; a clone that starts while its host is silent |
+| Servers that are newer than a backup | `compute/test_adoption.py`, `compute/test_restored_groups.py` | A fenced host that never stopped |
+| Replaced machines | `operations/test_revoked_nodes.py` | They return with a host that trusts them. |
+| Mistaken vouches and disks that went back | `quota/test_mistaken_vouch.py`, `compute/test_restored_guests.py` | Every disk at a cut site goes back. |
+| Deleted users after a restore | `operations/test_confirmed_changes.py`, `directory/test_ended_access.py` | A cut site honours ended access. |
+| Stolen keys | `directory/test_stolen_keys.py` | A stolen site makes up quota, or guesses passwords. |
+| Wrong clocks | `directory/test_wrong_dates.py` | |
+| Keys with no site | `compute/test_key_repeats.py`, `compute/test_restored_claims.py` | A cut site refuses a new one. |
+| Lists in a cut | `listing/test_absence.py`, `test_dead_sites.py`, `test_forgotten_contact.py`, `test_last_known.py` | What the other side has launched since |
+| Markers | `listing/test_moved_markers.py` | A second walk by ids can get 400. |
+| Polls, admins' lists, addresses, the fake driver and the audit trail | `listing/test_restores_in_a_cut.py`, `listing/test_own_writes.py`, `compute/test_overlapping_networks.py`, `node/test_enrolment.py`, `monitoring/test_audit_receipts.py` | The last second's requests that changed nothing |
+| What real hosts hold, and dead hosts | `compute/test_real_hosts.py`, `compute/test_host_identity.py` | A silent panic |
+| The last admin, and logouts | `operations/test_lost_admin.py`, `directory/test_revocations.py` | |
+| Guests that reach each other | `agent/guard/test_filtering.py` | |
+
+Memory snapshots, and retiring or fencing a machine that is only cut off, are limits too. The data of 0.6.0 is `operations/stored/release-d69bfba.zip`.
