@@ -176,6 +176,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [What every call costs](design/calls.md)
 - [What made the ordinary calls dearer](design/dearer-calls.md)
 - [Why a quiet site costs more than in 0.6.0](design/quiet-sites.md)
+- [Where a plain launch's time goes](design/launch-path.md)
 - [A busy process read one message a turn](design/one-record-a-turn.md)
 
 ## Evidence

@@ -87,4 +87,5 @@ overloaded their cores and showed nothing.
 
 About half of the gap at 30 sites came in the first ten seconds after the bench's fill. No workers ran then. On 12 crowded
 sites, a trace of those seconds showed four times 0.6.0's handshakes, though both fleets ended with about as many links. A crowded
-node puts off its background dials, so they may have moved into the timing. That was not checked at 30 sites.
+node puts off its background dials, so they may have moved into the timing. At 30 sites there proved to be
+[no extra handshakes](launch-path.md#the-first-seconds-after-the-fill), and a longer warm-up leaves most of the gap.
