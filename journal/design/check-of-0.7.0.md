@@ -313,7 +313,7 @@ A scenario's seed is the seed below plus its number. The 41 runs of the ten scen
 | Finding | Cause | State |
 |---|---|---|
 | Ended access worked, seven times. | [The only region died before every site had the change.](../bugs/revocation-stayed-at-its-homes-sites.md) | Mended |
-| Healthy sites showed a project's old description for up to 13 s, three times. | [The only region died](../bugs/false-404-from-a-copy.md#open-a-site-holds-the-change-and-does-not-show-it) before they had the edit, or knew that it was confirmed. | A known issue |
+| Healthy sites showed a project's old description for up to 13 s, three times. | [The only region died](../bugs/false-404-from-a-copy.md#a-site-held-the-change-and-did-not-show-it) before they had the edit, or knew that it was confirmed. | Mended at a site that has the edit. One that never gets it is a known issue. |
 | `/limits` named two healthy sites. | [A read waited for only one unconfirmed change](shown-once-confirmed.md), and then met another. With two admins editing, 23 of 302 reads named sites or got 503. | Mended. None of 222 then did. |
 | A project's use was one core too high, three times. | A fence had failed a resize, which holds the larger size until its host reports. | The checker was wrong, and the record then held. |
 

@@ -47,6 +47,8 @@ A request with an ended token waits for the feed, and asks nobody. We had earlie
 A read at the home waited once for a change to be confirmed, and was refused if it then met the next. While two admins kept changing a project's limit on real processes, 23 of 302 reads of its use
 named healthy sites or got 503. A read may now begin further waits for 2 s, and none of 136 did either. Changes that overlap for longer than that still refuse it.
 The test is `tests/quota/test_use_beside_limit_changes.py`.
+- Only the home's feed told a site that a change was confirmed, so a dead home left the old record on show. The site now
+  [finds that out itself](../bugs/false-404-from-a-copy.md#a-site-held-the-change-and-did-not-show-it).
 
 ## What remains
 

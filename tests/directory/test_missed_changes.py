@@ -4,6 +4,8 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.images import IMAGES, staging_url
+from skerry.directory.log import position
+from skerry.directory.placement import home_of
 from tests.images.owner import holding_sites, new_image, uploaded
 
 REGION, BEHIND = "region-01", "site-004"
@@ -112,32 +114,59 @@ def a_second_role(fleet):
         a_second_role,
     ],
 )
-def test_what_a_site_has_missed_gets_503_and_never_404(make_fleet, story):
+@pytest.mark.parametrize("arrives_late", [False, True])
+def test_what_a_site_has_missed_gets_503_and_never_404(make_fleet, story, arrives_late):
+    """A short cut only delays what the region has sent. The site then holds it, and may show it."""
     fleet = make_fleet(sites=4, regions=1)
     next(steps := story(fleet))
     fleet.world.run_for(5)
     fleet.cut(BEHIND)
+    homes = fleet.nodes(BEHIND)[0].program.homes
+
+    def reach():
+        return position(homes.local, homes.topology.group(REGION).number).reach
+
+    missed_after = reach()
     client, url = next(steps)
     for node in fleet.nodes(REGION):
         node.kill()
+    fleet.world.run_for(0 if arrives_late else 60)
     fleet.heal()
     fleet.world.run_for(11)
-    client.at(BEHIND).get(url).expect(503)
+    if not arrives_late:
+        assert reach() == missed_after
+    client.at(BEHIND).get(url).expect(*(200, 204) * (reach() > missed_after), 503)
     for node in fleet.nodes(REGION):
         node.start()
     fleet.world.run_for(15)
     client.at(BEHIND).get(url).expect(200, 204)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/false-404-from-a-copy.md")
-def test_every_site_shows_a_confirmed_edit_though_the_only_region_dies(make_fleet):
-    fleet = make_fleet(sites=6, regions=1)
+@pytest.mark.parametrize("regions", [1, 2])
+def test_every_site_shows_a_confirmed_edit_though_its_home_dies(make_fleet, regions):
+    fleet = make_fleet(sites=6, regions=regions)
     url = f"{V3}/projects/{fleet.tenant.project_id}"
+    home = home_of(fleet.nodes(REGION)[0].program.homes.topology, fleet.tenant.project_id)
     fleet.world.run_for(5)
     for text in ("old", "new"):
         fleet.admin.request("PATCH", url, {"project": {"description": text}}).expect(200)
-    for node in fleet.nodes(REGION):
+    for node in fleet.nodes(home.name):
         node.kill()
     fleet.world.run_for(5)
     for site in fleet.sites:
         assert fleet.tenant.at(site).get(url).expect(200).json["project"]["description"] == "new"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/false-404-from-a-copy.md")
+def test_every_site_gets_an_edit_that_ends_no_access_though_the_only_region_dies(make_fleet):
+    fleet = make_fleet(sites=6, regions=1)
+    url = f"{IMAGES}/{new_image(fleet.tenant)}"
+    fleet.world.run_for(5)
+    for name in ("old", "new"):
+        change = [{"op": "replace", "path": "/name", "value": name}]
+        fleet.tenant.request("PATCH", url, change, PATCH).expect(200)
+    for node in fleet.nodes(REGION):
+        node.kill()
+    fleet.world.run_for(5)
+    for site in fleet.sites:
+        assert fleet.tenant.at(site).get(url).expect(200).json["name"] == "new"

@@ -91,6 +91,21 @@ def test_changes_that_a_restore_undoes_never_show(make_office, monkeypatch):
     assert read(SITE) == before[SITE]
 
 
+def test_other_sites_copies_of_a_restored_log_confirm_nothing_that_it_undid(make_office):
+    office = make_office(sites=4)
+    read, before, lose = change_much(office)
+    office.stop(SITE, PLAIN)
+    repair = lose()
+    office.start(OTHER, THIRD)
+    office.run(repair)
+    office.world.run_for(10)
+    office.stop(REGION)
+    office.start(PLAIN)
+    office.world.run_for(20)
+    assert store_of(office, PLAIN).query(Former).first()
+    assert read(PLAIN) == before[PLAIN]
+
+
 def test_a_cut_site_goes_on_showing_what_was_confirmed(make_office):
     office = make_office(sites=4)
     read, before, _ = change_much(office)

@@ -29,13 +29,13 @@ def could_hide_a_change(topology: Topology, region: Group, heard: Collection[str
     """The other sites, if they may be all that hold a confirmed change."""
     suspects = set[str]()
     for housing in (region.housing, *region.former_housings):
-        keepers = _keepers(topology, housing)
+        keepers = keepers_of(topology, housing)
         if 2 * len(missing := keepers.difference(heard)) >= len(keepers):
             suspects |= missing
     return suspects
 
 
-def _keepers(topology: Topology, housing: Collection[str]) -> set[str]:
+def keepers_of(topology: Topology, housing: Collection[str]) -> set[str]:
     sites = filter(None, map(topology.find, housing))
     return {site.name for site in sites if topology.may_have_served(site)}
 
@@ -79,7 +79,7 @@ async def await_copy(homes: Homes, region: str) -> int:
 
 async def _await_holders(homes: Homes, region: str, ask: Callable[[str], Awaitable[int]]) -> int:
     topology, clock, home = homes.topology, homes.runtime.clock, homes.topology.group(region)
-    keepers, holders = _keepers(topology, home.housing), dict[str, int]()
+    keepers, holders = keepers_of(topology, home.housing), dict[str, int]()
     others = [other for other in topology.regions() if other.is_enrolled and other.name != region]
 
     async def copy_at(group: str) -> int:

@@ -3,6 +3,7 @@
 from skerry.directory.accounts import Accounts
 from skerry.directory.belongings import Credentials, KeyPairs, ServerGroups
 from skerry.directory.catalog import Flavors, Images
+from skerry.directory.confirming import Confirmer
 from skerry.directory.copied import confirm_own_log
 from skerry.directory.editor import Editor
 from skerry.directory.ending_editor import EndingEditor, carry_out_endings
@@ -47,6 +48,7 @@ class Directory:
 
         keep_topology_current(homes)
         FeedReader(homes, copy)
+        Confirmer(homes, copy)
         answer_about_upgrade(homes)
         reread_when_elected(homes)
         serve_fences(homes)

@@ -35,6 +35,7 @@ RIGHTS = {
     "directory.find_named": NODES,
     "directory.check_token": NODES,
     "directory.position": NODES | OPERATOR,
+    "directory.copied_to": NODES | OPERATOR,
     "directory.unheard": REGIONS,
     "directory.take_back": REGIONS,
     "directory.take_copy": REGIONS,

@@ -1,0 +1,92 @@
+"""A site that holds a change, and is not told that it is confirmed, finds that out for itself.
+
+The home may have died just after its answer. So the site asks the groups that the home would ask,
+and counts them by the same rule (`copied.py`, journal/bugs/false-404-from-a-copy.md).
+"""
+
+import asyncio
+from contextlib import suppress
+
+import msgspec
+
+from skerry.directory import log
+from skerry.directory.copied import keepers_of
+from skerry.directory.copy import Copy
+from skerry.directory.nearby import LOOK_TIMEOUT_S, abandon, other_regions, unfenced
+from skerry.directory.procedures import may_read
+from skerry.mapper import Homes, Procedure, Reader
+from skerry.models.directory import LogPosition
+from skerry.net.topology import Group
+from skerry.runtime.errors import SkerryError
+
+LOOK_EVERY_S = 1.25
+"""A live home's word comes sooner. Two of these and one round of calls fit the bound of 5 s."""
+NEAREST_REGIONS = 3
+
+
+class _Asker(msgspec.Struct, frozen=True, array_like=True):
+    origin: int
+    settled: int
+
+
+_COPIED_TO = Procedure[_Asker, int]("directory.copied_to", _Asker, int)
+
+
+def _copied_to(reader: Reader, asker: _Asker) -> int:
+    """0 if the log was restored past the asker, whose changes may then be among those undone."""
+    held = log.position(reader, asker.origin)
+    is_same_log = log.trimmed_to(reader, asker.origin) <= asker.settled
+    return held.settled if is_same_log and held.is_whole else 0
+
+
+class Confirmer:
+    def __init__(self, homes: Homes, copy: Copy) -> None:
+        self._homes, self._copy, self._has_moved = homes, copy, asyncio.Event()
+        homes.serve_read(_COPIED_TO, _copied_to, may_read)
+        if homes.topology.group(homes.group).kind == "site":
+            homes.watch(LogPosition, lambda _: self._has_moved.set())
+            homes.while_leading(self._run)
+
+    async def _run(self) -> None:
+        while True:
+            self._has_moved.clear()
+            if not (before := self._in_doubt()):
+                await self._has_moved.wait()
+                continue
+            await asyncio.sleep(LOOK_EVERY_S)
+            stuck = [name for name, at in self._in_doubt().items() if before.get(name) == at]
+            await asyncio.gather(*(self._find_out(self._homes.topology.group(n)) for n in stuck))
+
+    def _in_doubt(self) -> dict[str, int]:
+        """For each home with unconfirmed changes here, how far it is confirmed."""
+        local, topology = self._homes.local, self._homes.topology
+        doubted = {
+            held.origin: held.confirmed
+            for held in local.query(LogPosition)
+            if held.unconfirmed_after is not None
+        }
+        regions = unfenced(local, (each for each in topology.regions() if each.number in doubted))
+        return {region.name: doubted[region.number] for region in regions}
+
+    async def _find_out(self, home: Group) -> None:
+        homes, topology = self._homes, self._homes.topology
+        held, keepers = log.position(homes.local, home.number), keepers_of(topology, home.housing)
+        regions = other_regions(homes, home.name)[:NEAREST_REGIONS]
+        asker, copied = _Asker(home.number, held.settled), dict[str, int]()
+
+        async def ask(group: str) -> None:
+            with suppress(SkerryError):
+                copied[group] = await homes.read(group, _COPIED_TO, asker, LOOK_TIMEOUT_S)
+
+        asked = [asyncio.ensure_future(ask(group)) for group in (*sorted(keepers), *regions)]
+        try:
+            while asked and log.position(homes.local, home.number).confirmed < held.reach:
+                await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
+                asked = [each for each in asked if not each.done()]
+                at_sites = sorted(copied.get(site, 0) for site in keepers)
+                at_half = at_sites[len(at_sites) // 2] if at_sites else 0
+                safe_to = max([at_half, *(copied.get(region, 0) for region in regions)])
+                with suppress(SkerryError):
+                    await self._copy.note_confirmed(home, safe_to)
+        finally:
+            abandon(asked)
