@@ -176,3 +176,7 @@ Launches get far less than their share, as each costs many status calls. A refus
 Most of what is served is reads. The kernel's equal shares still bound the hottest site, and on two cores it can barely refuse its calls in time.
 With the first design, a fleet that was only just short of CPU refused more, and answered sooner: before the squeeze, 12 to 34% of answers were 429s with a p99 of 1.4 to 2.9 s,
 against 9 to 22% and 4.7 to 5.9 s. The overload by clients that only make projects and users was not run.
+
+A node is meant to make room before it counts as slow, but it judges both only when its timer runs. In the simulator's test of that, lateness can triple with each look, as from 0.5 to 1.7 to 4.9 s.
+The two then come at the same look. That happened on 10 of 16 seeds, so the test's own seed is a lucky one, and it failed at `903cc188`. A second test runs the other seeds, and is expected to fail.
+Counting two late looks in full would mend only some of them. A lower threshold might refuse calls in a healthy fleet, and was not tried.

@@ -14,7 +14,10 @@ CALLBACK_S, OTHER_PROGRAMS = 0.0001, 50
 
 @pytest.fixture
 def fleet(make_fleet):
-    fleet = make_fleet(hosts=20)
+    return crowded(make_fleet(hosts=20))
+
+
+def crowded(fleet):
     fleet.web = fleet.new_tenant("web", instances=-1, cores=-1, ram=-1).at(fleet.leader(HERE))
     fleet.paths = {site: f"{COMPUTE}/servers/{fleet.web.boot(site=site)}" for site in fleet.sites}
     fleet.everybody = [node for group in fleet.groups for node in fleet.nodes(group)]
@@ -105,6 +108,15 @@ def test_a_node_with_no_idle_moment_makes_room_before_it_counts_as_slow(fleet):
     steadily(fleet.world, 20, 10, lambda _: fleet.web.begin("GET", fleet.paths[HERE]))
     fleet.world.run_until(lambda: leaders.refused_share)
     assert not leaders.shed_share
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="Its timer may run only twice before it is slow."
+)
+def test_it_makes_room_first_however_fast_its_queue_grows(make_fleet):
+    for seed in range(2, 17):
+        fleet = crowded(make_fleet(seed, hosts=20))
+        test_a_node_with_no_idle_moment_makes_room_before_it_counts_as_slow(fleet)
 
 
 def test_a_node_rests_only_while_it_makes_room_on_a_crowded_core(fleet):
