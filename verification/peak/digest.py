@@ -153,6 +153,8 @@ class _Watch:
     def take(self, call: C) -> C:
         call.sent += self._run.began_wall_s - self._start
         call.answered += self._run.began_wall_s - self._start
+        if isinstance(call, Read) and call.poller:
+            call.since += self._run.began_wall_s - self._start
         counts = self.timeline[int(call.sent // 1)]
         counts[_kind(call)] += 1
         counts["no answer"] += call.status < 100

@@ -107,6 +107,13 @@ def test_a_refusal_is_put_down_only_to_a_fault_that_touched_it(tmp_path, refused
     assert causes.of(digest.refusals[0]).startswith(cause)
 
 
+@pytest.mark.parametrize(("age_s", "broken"), [(59, {"answers": 1}), (61, {})])
+def test_only_an_old_poll_may_get_400(tmp_path, age_s, broken):
+    story = Story()
+    story.reads.append(call(Read, 200, 400, poller="p", since=EARLY_S + 200 - age_s))
+    assert story.judge(tmp_path).broken == broken
+
+
 DOCTORED = {
     "a 429 as the load begins": ("service", lambda s: s.reads.insert(0, call(Read, 1, 429))),
     "a 409 with room": (
@@ -114,6 +121,10 @@ DOCTORED = {
         lambda s: s.more.append(call(Launch, 2, 409, home=0, label="vm-1", cores=1)),
     ),
     "a 503 with a majority": ("service", lambda s: s.reads.insert(0, call(Read, 21, 503, home=0))),
+    "a poll that misses a launch": (
+        "polls",
+        lambda s: s.reads.append(call(Read, 200, 200, poller="p", since=EARLY_S - 10)),
+    ),
     "a late answer": ("answers", lambda s: s.reads.append(call(Read, 200, 200, 10.1, label="a"))),
     "slow to resume": ("resumption", lambda s: setattr(s.write, "answered", EARLY_S + 21.1)),
     "stale after the heal": ("service", lambda s: s.reads[0].unavailable.append(1)),
