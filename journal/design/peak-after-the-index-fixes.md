@@ -97,7 +97,7 @@ These are the 52,027 calls for which the judge found no excuse. We sorted them b
 | 146 | Another call got 503. | 93 were at the busiest site's node, which was still copying its log 5 s after it was back. 49 were at sites that had just come back and awaited their hosts. Four were launches that lacked rights. |
 | 355 | A call took over 10 s. | All came as the three machines returned, and 337 at the surviving node of two sites that had lost the other two. That counts a wait for one of the load's own connections. We did not trace why the wait was so long. |
 | 1,843 | A connection broke, at the median within 4 ms. | Each was to a node that had lost power earlier. A power loss closes nothing, so we infer that the load reused a dead connection. |
-| **550** | **A poll from under a minute before got 400**, and so had to list everything again. | All came between 76 and 150 s, and said that a site had *perhaps* deleted more than is kept. That word means that the index could not date the poll's start at that site. The load had then run for the two minutes for which every deletion is kept, and index nodes were being restarted. We did not trace it further. |
+| **550** | **A poll from under a minute before got 400**, and so had to list everything again. | All came between 76 and 150 s, and said that a site had *perhaps* deleted more than is kept. By the code, that word means that the index node lacked some notices, or could not date the poll's start at that site. The load had then run for the two minutes for which every deletion is kept, and index nodes were being restarted. We did not trace it further. |
 | 2,626 | An older poll got 400. | These are false alarms, as the next section explains. |
 
 ### The digest left a poll's time behind
@@ -109,6 +109,7 @@ That made the rule for 400s too strict. It also made the check of pollers too ge
 `skerry lab chaos` checks the same history on the right clock, but we had left that step out to save the machines' time. The earlier runs' digests had the same fault.
 
 The digest is mended, with two tests. The histories went with the machines, so we could not judge them again. The split of the 400s above comes from the violations' own records.
+With the mended digest, a run of six sites on eight pretend machines, three of which were killed, had no missed change in 353 polls. That says little about 300 sites.
 
 ## The tools' load on 100 sites
 
