@@ -1,7 +1,7 @@
 # What 0.7.0 gained and cost
 
-**Result.** One site holds 800 launches a second for ten minutes, and a poll takes a quarter of the time. The launch p99 at 30 sites is unchanged.
-A quiet site is dearer than in 0.6.0: its median launch takes 1 ms more, and the fleet needs a quarter more cores. On six cores a busy site gained nothing.
+**Result.** One site holds 800 launches a second for ten minutes, and a poll takes a quarter of the time. The launch p99 at 30 sites is no better: on the last source it was 56 ms against 51, and the ranges overlap.
+A quiet site is dearer than in 0.6.0: its median launch takes 1 ms more, and the fleet needs a fifth to a third more cores. On six cores a busy site gained nothing.
 
 Each table sets a commit beside 0.6.0 (`d69bfba`), unless it names another. The two ran in turn on a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host.
 Every run is given, in its order. No answer was wrong. Times are in ms. *Waiting* is the time that the machine's cores waited for the host's, summed over a run.
@@ -30,7 +30,7 @@ skerry bench --seed 70919 --warmup 5 --seconds 25
 That commit has [the work on quiet sites](quiet-sites.md), whose gain does not show here. Before it, on seed 51377, `dc3d306` used 6.25, 6.30 and 6.19 cores against 4.96, 4.95 and 4.73,
 with a p99 of 60.9, 54.6 and 54.6 against 52.5, 51.9 and 51.4.
 
-The released source, `7f262bf`, then ran on seed 92707. Its first run waited 66 s, and the others at most 27 s.
+A later source, `7f262bf`, then ran on seed 92707. Its first run waited 66 s, and the others at most 27 s.
 
 | | `7f262bf` | 0.6.0 |
 |---|---|---|
@@ -43,6 +43,36 @@ The released source, `7f262bf`, then ran on seed 92707. Its first run waited 66 
 I guessed that the fill starts workers, which then linger. That was wrong: both versions ran 139 processes throughout. Those runs, of `aebae29` with a warm-up of 45 s,
 waited 165 to 1,017 s, which spoiled their timings. They used 7.63, 6.16 and 7.86 cores against 5.19, 6.31 and 5.38, with a p99 of 245, 64 and 213 against 55, 925 and 47.
 The new version's user time was highest in the first 10 s after the fill in each run, so a short warm-up may overstate its cost. What it does then is not known.
+
+### The last source
+
+`8ce12c95` ran the same commands on Python 3.11, with seed 63029, which no run had used. In each run one launch was rightly refused at its tenant's limit, and no call failed.
+
+| | `8ce12c95` | 0.6.0 |
+|---|---|---|
+| Waiting, s | 15, 0.4, 52 | 39, 3, 3 |
+| Launch at its own site, p50 | 5.6, 5.1, 6.8 | 5.0, 4.5, 4.8 |
+| Its p99 | 56.3, 50.9, 62.2 | 53.0, 51.4, 48.9 |
+| Its p99.9 | 78, 77, 78 | 72, 69, 63 |
+| Its p99 with rights in hand | 27.9, 20.5, 30.0 | 20.7, 16.6, 18.0 |
+| Launches that waited for rights, % | 3.7, 3.7, 3.9 | 4.5, 4.4, 3.3 |
+| Their p50, with the round trip | 47.0, 43.8, 51.4 | 47.0, 47.5, 44.7 |
+| Alone with rights in hand, p50 | 5.4, 4.8, 6.4 | 4.7, 4.3, 4.6 |
+| In a burst of about 24 with rights in hand, p50 | 18.9, 15.2, 23.1 | 16.4, 13.7, 13.3 |
+| A poll's first page, p50 | 36.6, 36.2, 38.1 | 102, 102, 113 |
+| All of a poll's pages, p99 | 1,326, 679, 633 | 3,229, 5,541, 6,503 |
+| A page of 100, p50 | 34.5, 33.4, 35.5 | 34.5, 34.1, 34.5 |
+| A full page of 1,000, p50 of 10 to 18 pages | 209, 185, 206 | 204, 200, 159 |
+| Listing age, p99 | 907, 907, 781 | 916, 765, 889 |
+| The greatest age | 1,043, 1,064, 1,023 | 1,274, 944, 1,033 |
+| WAN MB in the 25 s | 68.5, 66.4, 67.3 | 58.6, 60.8, 60.4 |
+| The same in kB/s for each of 30 sites | 91, 88, 90 | 78, 81, 81 |
+| Cores | 6.33, 5.75, 7.39 | 5.43, 5.04, 5.36 |
+| Of which the sites' nodes | 5.41, 4.95, 6.34 | 4.45, 4.13, 4.39 |
+| The load's own lateness, p99 | 2.6, 1.0, 1.5 | 1.3, 1.3, 2.0 |
+
+**The median p99 is a tenth above 0.6.0's, and above its whole range.** The new version's runs rank as their waiting does, and in the one pair with a quiet host the two p99s were equal.
+So these runs cannot tell a worse tail from a busier host. The median launch, the p99.9, the cores and the WAN's bytes were worse in every pair.
 
 ## Against the baseline
 
