@@ -17,7 +17,7 @@ from itertools import compress
 
 from skerry.listing import deletions
 from skerry.listing.copies.shelf import EVERY_PROJECT, Shelves
-from skerry.listing.copies.site_copy import Mark, SiteCopy, Update, Version
+from skerry.listing.copies.site_copy import Mark, SiteCopy, Unseen, Update, Version
 from skerry.listing.deletions import Grave
 from skerry.listing.parts import part_of, part_of_row
 from skerry.listing.polling.arrivals import FROM_THE_START, Arrivals
@@ -157,7 +157,8 @@ class Index:
         if digest ^ copy.digest != update.digest ^ copy.digest_for(update):
             return False
         version = copy.late[update.project] if update.project else copy
-        now, reached = self._now(), copy.oldest_in(update).revision
+        now, was = self._now(), copy.oldest_in(update)
+        reached = was.revision
         forgotten = update.revision if update.forgotten is None else update.forgotten
         is_later = digest != copy.digest and update.as_of > version.as_of
         if is_later and update.revision < version.revision:
@@ -169,7 +170,7 @@ class Index:
         if reached < forgotten:
             copy.arrivals.note(now, reached)
             copy.lose(update.project, forgotten)
-            self.stirred_at = now
+            self.stirred_at, copy.unseen = now, Unseen(forgotten, was.as_of, now)
         if rows or gone:
             first = int.from_bytes(rows[0][REVISION]) if rows else reached + 1
             last = int.from_bytes(next(reversed(copy.rows.values()), b"")[REVISION])

@@ -5,6 +5,7 @@ from collections import OrderedDict
 from collections.abc import Container, Iterable
 from itertools import takewhile
 from operator import itemgetter
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -87,6 +88,14 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
         return tuple(filter(self.covers, rows) if self.project or self.apart else rows)
 
 
+class Unseen(NamedTuple):
+    """A loss of graves that a copy never held. Its site reached that revision between the times."""
+
+    revision: int = 0
+    after: float = -math.inf
+    heard_at: float = -math.inf
+
+
 class Version:
     __slots__ = ("as_of", "changed_at", "revision")
 
@@ -115,7 +124,7 @@ class SiteCopy(Version):
         # The latest revision of which a grave may be missing: of any project, and of each.
         self.forgotten = 0
         self.losses: dict[bytes, int] = {}
-        self.arrivals = Arrivals()
+        self.arrivals, self.unseen = Arrivals(), Unseen()
         self.hosts: dict[str, str] | None = None
         self.digest = 0
         self.late: dict[bytes, Version] = {}

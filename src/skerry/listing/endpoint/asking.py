@@ -113,7 +113,9 @@ class _Inquiry:
 
     @property
     def is_usable(self) -> bool:
-        return self.best is not None and not self.best.answer.is_outdated
+        """A node that refuses a poll speaks only for itself."""
+        best = self.best
+        return best is not None and not (best.answer.is_outdated or best.answer.refusal)
 
     @property
     def hears_most(self) -> bool:

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from contextlib import suppress
 from functools import partial
 from hashlib import blake2b
 from typing import NamedTuple
@@ -23,7 +22,7 @@ from skerry.listing.indexing.readers import Readers
 from skerry.listing.parts import is_in, part_of_row
 from skerry.listing.polling.arrivals import Revisions
 from skerry.listing.polling.consensus import Span
-from skerry.listing.polling.dates import REACHED_BY
+from skerry.listing.polling.doubts import Doubts
 from skerry.listing.polling.fleet_time import FLEET_TIME
 from skerry.listing.polling.notices import WAKE_S
 from skerry.listing.polling.polls import Debt, News, Poll
@@ -48,7 +47,7 @@ from skerry.listing.protocol import (
     first_that_fit,
 )
 from skerry.listing.query import BOUND_MS, ListQuery, SiteSummary
-from skerry.listing.rounds import BOUND_S, DOUBTED_S, SILENT_S
+from skerry.listing.rounds import BOUND_S, DOUBTED_S
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT, at_most_ms
 from skerry.models.servers import site_number_of
@@ -56,7 +55,7 @@ from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.budget import Budget
 from skerry.runtime.disk import Disk
-from skerry.runtime.errors import Elsewhere, Invalid, SkerryError, Unavailable
+from skerry.runtime.errors import Elsewhere, Invalid, Unavailable
 
 # A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
 MAX_BYTES_TO_RENDER = 768 << 10
@@ -96,6 +95,7 @@ class RegionListing:
         self._tenancies = self.collection.tenancies
         self._notices, self._time = self.collection.notices, self.collection.time
         self._readers, self._searcher = Readers(homes.rpc), Searcher(homes.runtime, self.index)
+        self._doubts = Doubts(homes.rpc, self.index, self._lateness)
         self._renderings = Renderings(styles or {})
         self._rendering = Budget(self._clock, RENDERED_PER_S, RENDERED_AT_ONCE)
         self._provisions = Provisions(self._clock, self.index, self._tenancies, self._codec)
@@ -134,20 +134,18 @@ class RegionListing:
         since = arrived_at - request.since_s * (1 + math.copysign(MAX_DRIFT, request.since_s))
         since = min(since, self._time.first_stamped(last_stamp) - DOUBTED_S * (1 + MAX_DRIFT))
         debt = Debt(since, await self._notices.left_out(last_stamp, arrived_at))
+        if debt.left_out is None and self._why_refused(
+            Poll(self.index, arrived_at, debt, ()), query, sites
+        ):
+            debt = Debt(since, await self._notices.insist(last_stamp, arrived_at))
         left_out = await self._left_out(sites, query, request.stamp, arrived_at)
         answer, poll = await self._page_of_changes(peer, request, arrived_at, debt, left_out)
         # After the search, as graves may have been dropped during it.
-        if query.with_deleted and (losses := poll.losses(query.project, sites)):
-            # One loss that stands is enough to refuse it, so the others are asked only afterwards.
-            await self._backdate(first := min(losses), losses.pop(first), time, debt)
-            if first not in poll.losses(query.project, sites):
-                await asyncio.gather(
-                    *(self._backdate(*each, time, debt) for each in losses.items())
-                )
-        why = None if query.site else self._polls.why_retired(debt)
-        if query.with_deleted and (why := why or poll.why_incomplete(query.project, sites)):
-            if debt.left_out is None and self._notices.is_blind:
-                raise Unavailable(f"{self._rpc.name} does not know what other polls leave out.")
+        if query.with_deleted and debt.left_out is not None:
+            await self._doubts.settle(poll, query.project, sites, time)
+        if why := self._why_refused(poll, query, sites):
+            if debt.left_out is None:
+                self._notices.require_lost(last_stamp)
             return Answer(self._rpc.name, True, NO_AGES, b"", True, refusal=why)
         answer.floors, answer.left_out = poll.floors(request.without_site), tuple(left_out)
         answer.retired_sites = tuple(self._polls.retired_s())
@@ -166,13 +164,11 @@ class RegionListing:
                 raise Unavailable(f"{self._rpc.name} cannot say what its polls would leave out.")
             await asyncio.sleep(WAKE_S)
 
-    async def _backdate(self, site: int, loss: int, time: float, debt: Debt) -> None:
-        """This node may have heard late of a loss, so the site says whether it is old."""
-        if debt.left_out is not None and (name := self._lateness.live_sites.get(site)):
-            with suppress(SkerryError):
-                reached = await self._rpc.call_group(name, REACHED_BY, time, 2 * SILENT_S)
-                if reached >= loss and (copy := self.index.copies.get(site)):
-                    copy.arrivals.backdate(loss, math.nextafter(debt.since, -math.inf))
+    def _why_refused(self, poll: Poll, query: ListQuery, sites: dict[int, str]) -> str | None:
+        if not query.with_deleted:
+            return None
+        why = None if query.site else self._polls.why_retired(poll.debt)
+        return why or poll.why_incomplete(query.project, sites)
 
     async def _serve_time(self, _peer: Identity, _request: None) -> Span:
         if span := self._time.now():

@@ -7,6 +7,7 @@ answer is marked as untold at most sites instead (`untold.py`).
 So a node that hears most sites, and no mark against itself, has every notice. One that was marked,
 or has restarted, asks the others. It has them all once one has answered that does, or once every
 index node has. Otherwise its polls list everything. `verification/polls` checks these rules.
+A poll that cannot do that, for lack of some deletions, is refused only once nobody has the notices.
 
 A node is often marked because it is busy, so a recall costs no more than the absence did. The node
 first asks how much each peer could tell it. It then takes the notices from one, and only those that
@@ -31,6 +32,7 @@ from typing import NamedTuple
 from skerry.listing.polling.arrivals import Arrivals, Revisions, SentArrivals
 from skerry.listing.polling.consensus import MAX_AHEAD_S, Consensus
 from skerry.listing.polling.last_release import serve_as_witness, tell_witnesses
+from skerry.listing.polling.polls import DOUBT_S
 from skerry.listing.polling.untold import (
     EVERYBODY,
     HEARD_S,
@@ -55,6 +57,8 @@ EXCUSE_S = 13
 # A mark lasts longer by this share of the node's silence, which spares the sites most writes.
 SILENCE_SHARE = 0.25
 MAX_MARK_S = 600
+# A node that most others do not answer is likely at fault itself, and marks nobody for this long.
+OWN_FAULT_S = 3 * SILENT_S
 # After a restart or a mark a node asks several times, as the others may be catching up too.
 MAX_RECALLS = 5
 ASKED_AT_ONCE = 12
@@ -146,22 +150,18 @@ class Notices(NoticeBoard):
         self._recalled = self._base = _Known()
         # When the last recall began, and the last of those that have ended.
         self._recall_began_at = self._asked_at = -math.inf
+        # Nobody has the notices of polls up to this stamp, as a recall from every keeper showed.
+        self._lost_until = -math.inf
+        self._search: asyncio.Task[None] | None = None
         self._asking_the_rest, self._fetching = asyncio.Lock(), asyncio.Lock()
 
     def doubt(self) -> None:
         if span := self._time.now():
             self._marks.add({EVERYBODY: math.ceil(span.latest) + EXCUSE_S})
 
-    @property
-    def is_blind(self) -> bool:
-        """Whether even a poll that began now would be unable to go on."""
-        return self._known_since(self._now()) > self._latest
-
     async def left_out(self, stamp: float, arrived_at: float) -> Revisions | None:
         """By any poll with that stamp or a later one. None if that may be anything."""
-        while self._known_since(arrived_at) >= stamp:
-            if self._recalled.at >= arrived_at and self._recalled.since < stamp:
-                break
+        while self._best_since(arrived_at) >= stamp:
             is_in_touch = self.electorate.is_in_touch(arrived_at)
             is_settled = self._recalls == MAX_RECALLS and not self._is_marked
             is_final = is_settled or self._asked_at >= arrived_at
@@ -174,6 +174,25 @@ class Notices(NoticeBoard):
         notices = self._notices.items()
         return {site: each.floor(stamp, 2**63) for site, each in notices if each.latest >= stamp}
 
+    async def insist(self, stamp: float, arrived_at: float) -> Revisions | None:
+        """As `left_out`, but it asks every keeper, and raises if a silent one may have them."""
+        if stamp > self._lost_until and self._may_recall and not self._is_blind:
+            if self._search is None or self._search.done():
+                self._search = self._rpc.runtime.spawn(self._recall(True), "look for lost notices")
+            ends_at = self._now() + 2 * SILENT_S
+            while self._best_since(arrived_at) >= stamp > self._lost_until:
+                if self._search.done() or self._now() > ends_at:
+                    break
+                await asyncio.sleep(WAKE_S)
+        if self._best_since(arrived_at) < stamp:
+            return await self.left_out(stamp, arrived_at)
+        self.require_lost(stamp)
+        return None
+
+    def require_lost(self, stamp: float) -> None:
+        if self._is_blind or stamp > self._lost_until:
+            raise Unavailable(f"{self._rpc.name} does not know what other polls leave out.")
+
     def tend(self) -> None:
         """Once a round."""
         now = self._now()
@@ -185,6 +204,11 @@ class Notices(NoticeBoard):
         if is_due and self.electorate.is_in_touch(now) and self._begin_recall():
             self._recall_at = now + SILENT_S * 2**self._recalls
             self._recalls += 1
+
+    @property
+    def _is_blind(self) -> bool:
+        """Whether even a poll that began now would be unable to go on."""
+        return self._known_since(self._now()) > self._latest
 
     @property
     def _is_marked(self) -> bool:
@@ -202,6 +226,7 @@ class Notices(NoticeBoard):
         mark = self._marks.against(self._rpc.name)
         if mark != self._mark_seen or was_marked or was_set_back:
             self._mark_seen, self._since = mark, max(self._since, mark)
+            self._lost_until = -math.inf
             if not self._is_marked:
                 self._recalls, self._recall_at = 0, -math.inf
         return self._since if self.electorate.is_in_touch(at) else math.inf
@@ -215,18 +240,23 @@ class Notices(NoticeBoard):
         since = self._known_since(self._now())
         return recalled._replace(since=since, own_since=self._own_since)
 
-    def _begin_recall(self) -> bool:
+    @property
+    def _may_recall(self) -> bool:
         """Not until every round of notices that its last process answered has ended."""
-        if self._now() < self._started_at + SILENT_S * (1 + MAX_DRIFT) or not self._time.now():
+        has_waited = self._now() >= self._started_at + SILENT_S * (1 + MAX_DRIFT)
+        return has_waited and self._time.now() is not None
+
+    def _begin_recall(self) -> bool:
+        if not self._may_recall:
             return False
         self._recall_began_at = self._now()
         self._rpc.runtime.spawn(self._recall(), "learn what polls left out")
         return True
 
-    async def _recall(self) -> None:
+    async def _recall(self, asks_all: bool = False) -> None:
         asked_at, keepers, own_name = self._now(), self._keepers, self._rpc.name
         own_since = {name: math.inf for name in keepers.indexes} | {own_name: self._own_since}
-        offers, tried = dict[str, float](), set[str]()
+        offers, tried, exhausted = dict[str, float](), set[str](), set[str]()
 
         async def from_one(name: str, after: float) -> float:
             began_at = self._now()
@@ -252,6 +282,8 @@ class Notices(NoticeBoard):
                 if name in own_since:
                     own_since[name] = reply.own_since
                     await self._mend(asked_at, max(own_since.values()), from_everybody)
+                if offered < math.inf:
+                    exhausted.add(name)
 
         def needs_everybody(asked: list[str]) -> bool:
             """Never once one has failed to answer, and the next recall begins with others."""
@@ -260,6 +292,13 @@ class Notices(NoticeBoard):
 
         await self._mend(asked_at, max(own_since.values()), from_everybody)
         names = [name for name in keepers.indexes + keepers.others if name != own_name]
+        if asks_all:
+            await asyncio.gather(*map(ask, names))
+            awaited = [n for n in names if n not in exhausted and _shares_part(self._rpc, n)]
+            since = self._best_since(asked_at)
+            if since < self._latest - (DOUBT_S if awaited else 0):
+                self._lost_until = since
+            return
         if len(names) > ASKED_AT_ONCE:
             self._rpc.runtime.random.shuffle(names)
             names.sort(key=lambda n: (self._rpc.is_down(n), not _shares_part(self._rpc, n)))
@@ -271,9 +310,12 @@ class Notices(NoticeBoard):
                         await asyncio.gather(*map(ask, names[first : first + ASKED_AT_ONCE]))
         self._asked_at = max(self._asked_at, asked_at)
 
+    def _best_since(self, at: float) -> float:
+        recalled = self._recalled.since if self._recalled.at >= at else math.inf
+        return min(recalled, self._known_since(at))
+
     def _would_gain(self, asked_at: float, offered: float) -> bool:
-        recalled = self._recalled.since if self._recalled.at >= asked_at else math.inf
-        return offered < min(recalled, self._known_since(asked_at))
+        return offered < self._best_since(asked_at)
 
     async def _mend(
         self, asked_at: float, offered: float, fetch: Callable[[float], Awaitable[float]]
@@ -338,7 +380,7 @@ class Notifier:
         self._silent_since: dict[str, float] = {}
         self._excused: dict[str, float] = {}
         self._being_marked: set[str] = set()
-        self._renew_at = -math.inf
+        self._renew_at = self._most_answered_at = -math.inf
         self._of_other_parts: set[str] = set()
 
     def permits(self, left_out: Revisions, stamp: float) -> bool:
@@ -360,12 +402,18 @@ class Notifier:
             spawn(self._electorate.readmit_restored(now + EXCUSE_S), "readmit a restored site")
         if not is_near:
             self._silent_since.clear()
+            self._most_answered_at = self._now()
             return
         keepers = self._electorate.keepers
         names = [n for n in keepers.indexes + keepers.others if n not in self._of_other_parts]
         # An excuse that has ended must not count again if the clocks are set back.
         self._excused = {name: at for name, at in self._excused.items() if at > span.latest}
-        doubted = (n for n in names if n in self._silent_since or stands_at_one(n))
+        doubted = [n for n in names if n in self._silent_since or stands_at_one(n)]
+        if 2 * len(doubted) <= len(names):
+            self._most_answered_at = self._now()
+        elif self._now() < self._most_answered_at + OWN_FAULT_S:
+            # The others mark this node, so nobody would be left who is sure to have every notice.
+            doubted = [n for n in doubted if n in self._excused]
         due = now + NOTICE_S + HEARD_S + SILENT_S
         if unexcused := [
             n for n in doubted if self._excused.get(n, 0) < due and n not in self._being_marked

@@ -23,6 +23,8 @@ from skerry.runtime import Clock
 
 # A block forgets what polls listed only now and then, as its next may be from a little earlier.
 SETTLE_MS = 10_000
+# For so long after a doubt arose, a poll that a silent node might yet save gets 503, and not 400.
+DOUBT_S = 120.0
 # For a time that is still to come.
 NOTHING_NEW = Floors(2**63, 2**63)
 
@@ -105,13 +107,13 @@ def _last_stamp(held: list[rows.Row]) -> int:
     return max(rows.stamps_of(held), default=0)
 
 
-def _last_loss(copy: SiteCopy, project: bytes) -> int:
+def last_loss(copy: SiteCopy, project: bytes) -> int:
     losses = copy.losses
     return max(losses.get(project, 0), losses.get(EVERY_PROJECT, 0)) if project else copy.forgotten
 
 
 def why_incomplete(copy: SiteCopy, project: bytes, floors: Floors, site_name: str) -> str | None:
-    if _last_loss(copy, project) > max(floors.deleted, 0):
+    if last_loss(copy, project) > max(floors.deleted, 0):
         when = "Since" if floors.deleted > 0 else "Perhaps since"
         return (
             f"{when} that time {site_name} was restored, or deleted more than is kept. "
@@ -154,7 +156,7 @@ class Poll:
         (since, left_out), copies = self.debt, self._index.copies
         doubted = copies if left_out is None or since <= self._index.stirred_at else left_out
         return {
-            site: _last_loss(copies[site], project)
+            site: last_loss(copies[site], project)
             for site in sorted(doubted.keys() & sites.keys())
             if site in copies
             and copies[site].forgotten

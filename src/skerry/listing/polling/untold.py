@@ -10,6 +10,7 @@ import math
 import zlib
 from collections.abc import Iterable
 from contextlib import suppress
+from itertools import islice
 from typing import NamedTuple
 
 from skerry.listing.copies.site_copy import SiteCopy
@@ -31,8 +32,8 @@ MARKING_S = 2 * SILENT_S
 EVERYBODY = ""
 # A time that is further ahead came from clocks that have since been mended, and is ignored.
 MAX_SET_BACK_S = 86_400.0
-# So few may all restart together, and their regions' other nodes then keep notices too.
-FEW_INDEX_NODES = 6
+# Index nodes may all restart or fall behind together, so each part has more keepers of notices.
+OTHER_KEEPERS = 6
 
 Until = dict[str, int]
 
@@ -48,8 +49,10 @@ class Keepers(NamedTuple):
     def of(cls, topology: Topology) -> "Keepers":
         members = [m for region in topology.regions() for m in region.members if m.token_keys]
         indexes = [m.name for m in members if m.keeps_index]
-        others = [m.name for m in members if not (m.keeps_index or m.awaits_promotion)]
-        others = others[:FEW_INDEX_NODES] if len(indexes) <= FEW_INDEX_NODES else []
+        rest = [m.name for m in members if not (m.keeps_index or m.awaits_promotion)]
+        others: list[str] = []
+        for part in topology.index_parts():
+            others += islice((n for n in rest if topology.index_part_at(n) == part), OTHER_KEEPERS)
         digest = zlib.crc32(" ".join(indexes + others).encode(), len(topology.index_parts()) - 1)
         return cls(indexes, others, digest)
 
