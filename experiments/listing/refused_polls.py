@@ -30,7 +30,10 @@ def strike(fleet: Fleet, chance: random.Random, busy_until: dict[str, float]) ->
     faults = [("kill", nodes) for nodes in (one, one, region[:2], region, there, there, indexes)]
     how, nodes = chance.choice([*faults, ("pause", one), ("pause", one), *[("pause", there)] * 2])
     lasts_s = chance.uniform(0.5, 16)
-    if all(busy_until.get(node.name, 0) < world.now for node in nodes):
+    if chance.random() < 0.25:
+        fleet.cut(site)
+        world.after(lasts_s, partial(world.internet.isolated_sites.discard, site))
+    elif all(busy_until.get(node.name, 0) < world.now for node in nodes):
         for node in nodes:
             busy_until[node.name] = world.now + lasts_s
             getattr(node, how)()

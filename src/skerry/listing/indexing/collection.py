@@ -278,6 +278,8 @@ class Collection:
             lagging = older_than(LAGGING_S + slack_s, lateness.live_sites, EVERY_PROJECT)
             for site, _ in lateness.owed(EVERY_PROJECT):
                 lagging.pop(site, None)
+            for site in lateness.awaited_from_peers():
+                lagging.pop(site, None)
             noticed = older_than(NOTICED_S + slack_s, lagging, EVERY_PROJECT)
         silent = {lateness.live_sites[n] for n in lateness.lacking(LAGGING_S)} - {self._rpc.site}
         self.notifier.tend(

@@ -25,6 +25,7 @@ from skerry.listing.copies.index import Index, Key
 from skerry.listing.copies.shelf import EVERY_PROJECT
 from skerry.listing.copies.site_copy import Mark
 from skerry.listing.endpoint.merge import UNKNOWN_AGE_S
+from skerry.listing.polling.polls import DOUBT_S
 from skerry.listing.rounds import BOUND_S, DOUBTED_S, LEASE_S, ROUND_S, SILENT_S
 from skerry.net.topology import Topology
 from skerry.runtime import Clock
@@ -115,6 +116,19 @@ class Lateness:
             sites = sorted(self.live_sites.keys() - index.copies.keys())
             self._unheld = index.held, self.live_sites, sites
         return self._unheld[2]
+
+    def awaited_from_peers(self) -> list[int]:
+        """The unheld sites that a peer may hold, soon after this node's start."""
+        if self._now() > self._started_at + DOUBT_S:
+            return []
+
+        def may_hold(peer: str, site: int) -> bool:
+            has_offered = peer in self.reached and self.reached[peer].revisions.get(site, 0) > 0
+            is_there = self.site_of(peer) == self.live_sites[site]
+            return not is_there and (has_offered or self.compared_at[peer] == -math.inf)
+
+        unheld = filter(self.served_sites.__contains__, self.unheld())
+        return [site for site in unheld if any(may_hold(peer, site) for peer in self.compared_at)]
 
     def is_in_minority(self, age_s: float = NEARLY_DOUBTED_S) -> bool:
         """Whether most sites are about to be doubted."""

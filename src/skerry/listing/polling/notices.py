@@ -57,7 +57,7 @@ EXCUSE_S = 13
 # A mark lasts longer by this share of the node's silence, which spares the sites most writes.
 SILENCE_SHARE = 0.25
 MAX_MARK_S = 600
-# A node that most others do not answer is likely at fault itself, and marks nobody for this long.
+# A node that no other site answers is likely at fault itself, and marks nobody for this long.
 OWN_FAULT_S = 3 * SILENT_S
 # After a restart or a mark a node asks several times, as the others may be catching up too.
 MAX_RECALLS = 5
@@ -380,7 +380,8 @@ class Notifier:
         self._silent_since: dict[str, float] = {}
         self._excused: dict[str, float] = {}
         self._being_marked: set[str] = set()
-        self._renew_at = self._most_answered_at = -math.inf
+        self._renew_at = self._blames_from = -math.inf
+        self._was_alone = False
         self._of_other_parts: set[str] = set()
 
     def permits(self, left_out: Revisions, stamp: float) -> bool:
@@ -402,16 +403,18 @@ class Notifier:
             spawn(self._electorate.readmit_restored(now + EXCUSE_S), "readmit a restored site")
         if not is_near:
             self._silent_since.clear()
-            self._most_answered_at = self._now()
             return
         keepers = self._electorate.keepers
         names = [n for n in keepers.indexes + keepers.others if n not in self._of_other_parts]
         # An excuse that has ended must not count again if the clocks are set back.
         self._excused = {name: at for name, at in self._excused.items() if at > span.latest}
         doubted = [n for n in names if n in self._silent_since or stands_at_one(n)]
-        if 2 * len(doubted) <= len(names):
-            self._most_answered_at = self._now()
-        elif self._now() < self._most_answered_at + OWN_FAULT_S:
+        answering = map(self._rpc.topology.member, {*names} - {*doubted})
+        is_alone = not any(member and member.site != self._rpc.site for member in answering)
+        if is_alone and not self._was_alone:
+            self._blames_from = self._now() + OWN_FAULT_S
+        self._was_alone = is_alone
+        if self._now() < self._blames_from:
             # The others mark this node, so nobody would be left who is sure to have every notice.
             doubted = [n for n in doubted if n in self._excused]
         due = now + NOTICE_S + HEARD_S + SILENT_S
