@@ -29,6 +29,7 @@ RIGHTS = {
     "listing.mark_sites": REGIONS,
     "listing.mark": REGIONS,
     "listing.reached_by": REGIONS,
+    "listing.arrived_by": REGIONS,
     "listing.saved_last": REGIONS,
     "listing.tenants": REGIONS,
     "listing.add_tenants": REGIONS,

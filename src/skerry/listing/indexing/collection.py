@@ -283,7 +283,10 @@ class Collection:
             noticed = older_than(NOTICED_S + slack_s, lagging, EVERY_PROJECT)
         silent = {lateness.live_sites[n] for n in lateness.lacking(LAGGING_S)} - {self._rpc.site}
         self.notifier.tend(
-            noticed, bool(lagging), lambda name: hears_most and lateness.site_of(name) in silent
+            noticed,
+            bool(lagging),
+            lambda name: hears_most and lateness.site_of(name) in silent,
+            lateness.cut_off_at(SILENT_S),
         )
 
     @property

@@ -57,8 +57,8 @@ EXCUSE_S = 13
 # A mark lasts longer by this share of the node's silence, which spares the sites most writes.
 SILENCE_SHARE = 0.25
 MAX_MARK_S = 600
-# A node that no other site answers is likely at fault itself, and marks nobody for this long.
-OWN_FAULT_S = 3 * SILENT_S
+# For so long after its own cut or stall, a node does not blame others for their silence.
+SETTLING_S = 2 * SILENT_S
 # After a restart or a mark a node asks several times, as the others may be catching up too.
 MAX_RECALLS = 5
 ASKED_AT_ONCE = 12
@@ -380,8 +380,7 @@ class Notifier:
         self._silent_since: dict[str, float] = {}
         self._excused: dict[str, float] = {}
         self._being_marked: set[str] = set()
-        self._renew_at = self._blames_from = -math.inf
-        self._was_alone = False
+        self._renew_at = -math.inf
         self._of_other_parts: set[str] = set()
 
     def permits(self, left_out: Revisions, stamp: float) -> bool:
@@ -391,7 +390,13 @@ class Notifier:
             for permit in reversed(self._permits)
         )
 
-    def tend(self, lagging: Revisions, is_near: bool, stands_at_one: Callable[[str], bool]) -> None:
+    def tend(
+        self,
+        lagging: Revisions,
+        is_near: bool,
+        stands_at_one: Callable[[str], bool],
+        back_at: float,
+    ) -> None:
         """Once a round, with the sites that a poll may soon have to leave out.
 
         It begins as soon as any site `is_near` that, as an empty notice shows who must be marked.
@@ -409,13 +414,8 @@ class Notifier:
         # An excuse that has ended must not count again if the clocks are set back.
         self._excused = {name: at for name, at in self._excused.items() if at > span.latest}
         doubted = [n for n in names if n in self._silent_since or stands_at_one(n)]
-        answering = map(self._rpc.topology.member, {*names} - {*doubted})
-        is_alone = not any(member and member.site != self._rpc.site for member in answering)
-        if is_alone and not self._was_alone:
-            self._blames_from = self._now() + OWN_FAULT_S
-        self._was_alone = is_alone
-        if self._now() < self._blames_from:
-            # The others mark this node, so nobody would be left who is sure to have every notice.
+        if self._now() < back_at + SETTLING_S:
+            # The others mark this node, so nobody would be left that surely has every notice.
             doubted = [n for n in doubted if n in self._excused]
         due = now + NOTICE_S + HEARD_S + SILENT_S
         if unexcused := [
