@@ -31,17 +31,18 @@ class Site:
         self.admission.mark, self.charges = self.mark, self.process.runtime.charges
 
     def serve(self, requests):
-        """Each is (seconds from now, project, kind)."""
+        """Each is (seconds from now, project, kind), and perhaps how long it then lay unread."""
 
         async def everyone():
             return await asyncio.gather(*(self.request(*request) for request in requests))
 
         return self.process.run(everyone())
 
-    async def request(self, delay_s, project_id, kind):
+    async def request(self, delay_s, project_id, kind, unread_s=0.0):
         await asyncio.sleep(delay_s)
         sent = self.world.now
-        turn = Ticket(project_id, kind == "delete", self.process.runtime.clock.monotonic())
+        since = self.process.runtime.clock.monotonic() - unread_s
+        turn = Ticket(project_id, kind == "delete", since)
         try:
             self.admission.enter(turn)
             if turn.granted:
@@ -226,3 +227,15 @@ def test_a_flood_that_follows_an_election_is_paced_soon_after(world):
     fates = site.serve(steady(100, 7, "heavy", ["flood"]) + steady(20, 7, "launch"))
     late = [fate for fate in fates if fate.kind == "launch" and fate.sent > 5]
     assert max(fate.took_s for fate in late) < 3 * HEAVY * WORK_S
+
+
+def count_refused(fates):
+    return sum(not fate.is_served for fate in fates if fate.kind == "launch")
+
+
+def test_what_grew_too_old_in_a_freeze_takes_no_other_request_with_it(world):
+    expired = [(0, "abcd"[n % 4], "expired", 6 - n / 100) for n in range(300)]
+    younger = [(0, "abcd"[n % 4], "launch", 2 - n / 100) for n in range(200)]
+    fates = Site(world).serve(expired + younger + steady(100, 2, "launch", "abcd"))
+    assert not all(fate.is_served for fate in fates)
+    assert count_refused(fates) == 0

@@ -182,7 +182,8 @@ class Admission:
                 # A few clients that each await their answer are only slowed.
                 if is_overloaded or now - queue.since > STANDING_S:
                     self._shed_from(queue.others, now - SHORT_WAIT_S, MAX_TURNS_A_PROJECT)
-            elif shed | (is_overloaded and self._shed_from(queue.others, now - SHORT_WAIT_S)):
+            # What ran out of time may have lain unread in a freeze, so it begins no overload.
+            elif is_overloaded and shed | self._shed_from(queue.others, now - SHORT_WAIT_S):
                 self._shed_at = now
             if not queue:
                 del self._waiting[project_id]
