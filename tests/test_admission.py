@@ -239,3 +239,12 @@ def test_what_grew_too_old_in_a_freeze_takes_no_other_request_with_it(world):
     fates = Site(world).serve(expired + younger + steady(100, 2, "launch", "abcd"))
     assert not all(fate.is_served for fate in fates)
     assert count_refused(fates) == 0
+
+
+def test_no_request_is_refused_just_as_its_turn_comes(world):
+    site = Site(world)
+    site.serve(steady(2000, 2, "flood", "abcdefghij"))
+    site.free_at = world.now + 0.3
+    turns = range(limits.MAX_TURNS)
+    fates = site.serve([(0, "abcd"[n % 4], kind) for kind in ("far", "launch") for n in turns])
+    assert count_refused(fates) == 0

@@ -140,13 +140,14 @@ class Admission:
                 await self._pass_marker()
             else:
                 ahead.clear()
-            self._shed()
+            self._expire()
             for ticket in ahead:
                 if ticket.project_id not in self._reined:
                     self.leave(ticket)
                 elif ticket in self._running:
                     self._lingering[ticket] = self._running.pop(ticket)
             self._grant()
+            self._shed()
         self._is_marking = False
 
     async def _pass_marker(self) -> None:
@@ -165,6 +166,15 @@ class Admission:
             if self._backlog == math.inf:
                 self._busy_since, self._backlog = self._now(), self._waiting_count
 
+    def _expire(self) -> None:
+        """These may have lain unread in a freeze, so they are no sign of an overload."""
+        before = self._now() - MAX_WAIT_S
+        for project_id, queue in list(self._waiting.items()):
+            self._shed_from(queue.deletes, before)
+            self._shed_from(queue.others, before)
+            if not queue:
+                del self._waiting[project_id]
+
     def _shed(self) -> None:
         now = self._now()
         if now - self._busy_since > STANDING_S:
@@ -176,17 +186,15 @@ class Admission:
         is_overloaded = now - self._busy_since > STANDING_S or now - self._shed_at < STANDING_S
         is_overloaded &= now >= self._relieved_by
         for project_id, queue in list(self._waiting.items()):
-            shed = self._shed_from(queue.deletes, now - MAX_WAIT_S)
-            shed |= self._shed_from(queue.others, now - MAX_WAIT_S)
             if self._is_held_back(project_id):
                 # A few clients that each await their answer are only slowed.
                 if is_overloaded or now - queue.since > STANDING_S:
                     self._shed_from(queue.others, now - SHORT_WAIT_S, MAX_TURNS_A_PROJECT)
-            # What ran out of time may have lain unread in a freeze, so it begins no overload.
-            elif is_overloaded and shed | self._shed_from(queue.others, now - SHORT_WAIT_S):
+            elif is_overloaded and self._shed_from(queue.others, now - SHORT_WAIT_S):
                 self._shed_at = now
             if not queue:
                 del self._waiting[project_id]
+        self._note_if_clear()
 
     def _shed_from(self, tickets: deque[Ticket], before: float, keep: int = 0) -> bool:
         count = len(tickets)
@@ -208,6 +216,9 @@ class Admission:
                 granted.set_result(None)
             if queue:
                 self._waiting[project_id] = queue
+        self._note_if_clear()
+
+    def _note_if_clear(self) -> None:
         if all(map(self._is_held_back, self._waiting)):
             self._busy_since, self._backlog = math.inf, 0
 
