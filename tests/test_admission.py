@@ -248,3 +248,17 @@ def test_no_request_is_refused_just_as_its_turn_comes(world):
     turns = range(limits.MAX_TURNS)
     fates = site.serve([(0, "abcd"[n % 4], kind) for kind in ("far", "launch") for n in turns])
     assert count_refused(fates) == 0
+
+
+@pytest.mark.parametrize("behind_s", [1.6, 2.0])
+def test_a_short_queue_outlasts_a_slow_spell(world, behind_s):
+    site = Site(world)
+    site.free_at = world.now + behind_s
+    assert count_refused(site.serve(steady(120, 5, "launch", "abcd"))) == 0
+
+
+def test_a_slight_overload_is_still_refused_quickly_in_the_end(world):
+    fates = Site(world).serve(steady(1040, 6, "launch", "abcdefghij"))
+    first = min(fate.sent + fate.took_s for fate in fates if not fate.is_served)
+    assert first < 2 * limits.STANDING_S + limits.MAX_WAIT_S
+    assert max(fate.took_s for fate in fates) < 5 * limits.SHORT_WAIT_S

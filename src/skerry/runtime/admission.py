@@ -15,6 +15,7 @@ and not by the one leader behind all entrances.
 A burst may wait for seconds. A queue that has stood for STANDING_S is no burst: whatever waits
 longer than SHORT_WAIT_S is then refused, until nothing has been for as long again. What an election
 held up remains a burst for as long as it shrinks, and so does what waits for workers to start.
+A short queue may stand for MAX_WAIT_S, as it shows slow turns rather than too many requests.
 """
 
 import asyncio
@@ -35,6 +36,8 @@ MAX_WAITING = 2048
 MAX_WAIT_S = 3.0
 SHORT_WAIT_S = 0.05
 STANDING_S = 1.0
+# So few are served in a moment once turns are quick again (journal/design/needless-refusals.md).
+SHORT_QUEUE = 4 * MAX_TURNS
 # For workers to start, and then to work off what has gathered.
 RELIEF_S = 3.0
 # Most requests end sooner than this, and then no marker is needed.
@@ -182,8 +185,9 @@ class Admission:
                 self._busy_since, self._backlog = now, self._waiting_count
             else:
                 self._backlog = 0
+        patience_s = STANDING_S if self._waiting_count > SHORT_QUEUE else MAX_WAIT_S
         # Shedding can empty the queue, which must not pass for the end of the overload.
-        is_overloaded = now - self._busy_since > STANDING_S or now - self._shed_at < STANDING_S
+        is_overloaded = now - self._busy_since > patience_s or now - self._shed_at < STANDING_S
         is_overloaded &= now >= self._relieved_by
         for project_id, queue in list(self._waiting.items()):
             if self._is_held_back(project_id):
