@@ -4,6 +4,7 @@ import pytest
 
 from simulation.faults import STUTTERS_S
 from simulation.fleet import COMPUTE
+from skerry.runtime.errors import Overloaded
 from tests.overload.loads import is_whole, refused, share, steadily, troubles
 
 HOME, PAGE = "site-001", f"{COMPUTE}/servers/detail"
@@ -76,3 +77,28 @@ def test_a_slow_node_refuses_its_own_clients_but_no_delete_and_no_operator(fleet
     assert share([tenant.begin_destroy(server_id) for server_id in doomed], 204) == 1
     for client, path in (fleet.admin, f"/fleet/v1/groups/{HOME}"), (fleet.anonymous, "/healthz"):
         assert not refused([client.at(slow).begin("GET", path) for _ in range(10)])
+
+
+def fill_queue(monkeypatch, node):
+    def refuse(_ticket):
+        node.runtime.counts["requests_shed"] += 1
+        raise Overloaded("This site is overloaded.")
+
+    monkeypatch.setattr(node.program.homes.rpc.admission, "enter", refuse)
+
+
+def test_a_node_that_works_off_a_freeze_is_gone_around(fleet, monkeypatch):
+    path = f"{COMPUTE}/servers/{fleet.tenant.boot(site=HOME)}"
+    clients = [fleet.tenant.at(node) for node in site_nodes(fleet, but=fleet.nodes(HOME))]
+    reads = []
+    for node in fleet.nodes(HOME):
+        node.pause()
+        fleet.world.run_for(2)
+        node.resume()
+        fleet.world.run_for(2)
+        with monkeypatch.context() as patch:
+            fill_queue(patch, node)
+            reads += [client.begin("GET", path) for client in clients]
+            fleet.world.run_for(15)
+    assert any(node.runtime.counts["requests_shed"] for node in fleet.nodes(HOME))
+    assert share(reads, 200) == 1

@@ -265,7 +265,8 @@ class Server:
             return await self._run(handler, peer, _request_in(body, handler.method))
         except Overloaded as error:
             self.admission.leave(turn, error)
-            if self.runtime.strain.late_s and turn.project_id not in self._paced:
+            is_behind = self.runtime.strain.is_behind(self.runtime.clock.monotonic())
+            if is_behind and turn.project_id not in self._paced:
                 error.details[SLOW] = self.name
             raise
         finally:

@@ -30,6 +30,8 @@ SHED_MOST_AT_S = 0.4
 MOST_SHED = 0.9
 # A shorter strain may be a burst, which is served in full.
 STANDING_S = 2.0
+# For this long after a stall, a process may still be working off what gathered in it.
+BEHIND_FOR_S = 10.0
 
 # Waiting this many times as long as it runs is ordinary sharing of a machine.
 FAIR_WAIT = 10
@@ -87,6 +89,10 @@ class Strain:
     def was_late_lately(self) -> bool:
         """If so, it does nothing that only saves time, and does not blame others for a delay."""
         return self.crowding > CROWDED or self.rest_s > 0 or any(self._samples)
+
+    def is_behind(self, now: float) -> bool:
+        """If so, its own full queue says nothing about the other members of its group."""
+        return self.late_s > 0 or any(now < due + late + BEHIND_FOR_S for due, late in self._stalls)
 
     def trouble(self, now: float) -> str | None:
         """In an operator's words, if it is short of CPU."""
