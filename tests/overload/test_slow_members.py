@@ -1,5 +1,7 @@
 """A node that runs a tenth of the time costs the other nodes' clients no error."""
 
+import asyncio
+
 import pytest
 
 from simulation.faults import STUTTERS_S
@@ -102,3 +104,21 @@ def test_a_node_that_works_off_a_freeze_is_gone_around(fleet, monkeypatch):
             fleet.world.run_for(15)
     assert any(node.runtime.counts["requests_shed"] for node in fleet.nodes(HOME))
     assert share(reads, 200) == 1
+
+
+def test_a_read_that_a_full_site_refuses_gets_429_although_one_member_is_silent(fleet, monkeypatch):
+    path = f"{COMPUTE}/servers/{fleet.tenant.boot(site=HOME)}"
+    clients = [fleet.tenant.at(node) for node in site_nodes(fleet, but=fleet.nodes(HOME))]
+
+    def keep_waiting(ticket):
+        ticket.granted = asyncio.get_running_loop().create_future()
+
+    reads = []
+    for silent in fleet.nodes(HOME):
+        for node in fleet.nodes(HOME):
+            fill_queue(monkeypatch, node)
+        monkeypatch.setattr(silent.program.homes.rpc.admission, "enter", keep_waiting)
+        reads += [client.begin("GET", path) for client in clients]
+        fleet.world.run_for(15)
+    assert took_s(reads, 100) > 1
+    assert sorted(read.result().status for read in reads) == [429] * len(reads)

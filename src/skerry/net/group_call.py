@@ -19,7 +19,7 @@ from typing import Any, Generic, TypeVar
 from skerry.net.channel import DOUBT_S, PATIENCE_S, Call
 from skerry.net.retries import KEPT_FOR_FAULTS, PERMITS_A_CALL
 from skerry.net.routes import THROUGH_DOORS, Routes
-from skerry.net.slow_members import may_ask_elsewhere, slow_member_in
+from skerry.net.slow_members import FULL, may_ask_elsewhere, slow_member_in
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.errors import (
@@ -65,7 +65,7 @@ class GroupCall(Generic[Reply]):
         # The refusals of members that do not know the request.
         self._outdated: dict[str | None, SkerryError] = {}
         self._may_land = self._is_worth_another_round = self._has_answer = False
-        self._is_hedge_next = self._has_permit = False
+        self._is_hedge_next = self._has_permit = self._is_full = False
         retries.give(PERMITS_A_CALL)
 
     async def run(self, group: str, timeout_s: float, has_effects: bool) -> tuple[str, Reply]:
@@ -183,6 +183,7 @@ class GroupCall(Generic[Reply]):
         if isinstance(error, Overloaded):
             if not self._may_go_around(call, error):
                 self._untried, self._members, self._next_at = [], [], math.inf
+                self._is_full = True
         elif isinstance(error, Elsewhere) and error.hint in self._untried:
             self._untried.remove(error.hint)
             self._untried.insert(0, error.hint)
@@ -219,7 +220,8 @@ class GroupCall(Generic[Reply]):
     def _verdict(self, group: str) -> SkerryError:
         failure = self._failure or Unavailable("No member answered in the time that was left.")
         if self._may_have_landed():
-            return OutcomeUnknown(f"{group} did not answer, so the outcome is unknown: {failure}")
+            message = f"{group} did not answer, so the outcome is unknown: {failure}"
+            return OutcomeUnknown(message, **({FULL: True} if self._is_full else {}))
         if isinstance(failure, Overloaded):
             return failure
         details = {name: value for name, value in failure.details.items() if name != "hint"}

@@ -11,6 +11,8 @@ from skerry.runtime.errors import Overloaded, SkerryError
 
 AVOID_FOR_S = 5.0
 SLOW = "slow"
+# Marks the unknown outcome of a call that was given up because its group is full.
+FULL = "is_full"
 
 
 def slow_member_in(error: SkerryError) -> str | None:

@@ -15,6 +15,7 @@ from typing import Generic, NamedTuple, TypeVar, cast
 
 from skerry.net.link_clock import HOP_MARGIN
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc
+from skerry.net.slow_members import FULL
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
 from skerry.runtime.charges import Ticket, ticket
@@ -190,6 +191,8 @@ class RoutingStore:
         try:
             outcome = await rpc.call_group(group, READ, request, timeout_s, HEDGE_AFTER_S)
         except OutcomeUnknown as error:
+            if error.details.get(FULL):
+                raise Overloaded(f"{group} is overloaded. Try again shortly.") from None
             raise Unavailable(f"Cannot read from {group}: {error}") from None
         return outcome.unwrap()
 
