@@ -1,11 +1,14 @@
 """A node runs as many workers as its load needs, and spreads its clients over them."""
 
+import asyncio
 import math
 from collections import Counter
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.workers import MOST_WORKERS
 from skerry.node.workers.pool import QUIET_FOR_S, REQUESTS_A_LOOK, SPARE_FOR_S
+from skerry.node.workers.worker import Worker
+from skerry.runtime.charges import Ticket
 
 NODE = "site-001/node-1"
 
@@ -100,3 +103,28 @@ def test_a_node_that_many_clients_fill_at_once_starts_all_its_workers_at_once(fl
             fleet.tenant.through(fleet[NODE]).begin("GET", f"{COMPUTE}/flavors")
         fleet.world.run_for(0.1)
     assert len(crew.serving) == MOST_WORKERS
+
+
+def test_what_waits_for_workers_is_a_burst_for_as_long_as_they_take_to_start(fleet, monkeypatch):
+    node, start = fleet[NODE], Worker.start
+    admission = node.program.homes.rpc.admission
+
+    async def start_slowly(*arguments):
+        await asyncio.sleep(9)
+        await start(*arguments)
+
+    async def queue_for_two_seconds():
+        admission.mark = lambda _: asyncio.sleep(0.1)
+        turns = [Ticket(name, False, node.runtime.clock.monotonic()) for name in "abcd" * 225]
+        for turn in turns:
+            admission.enter(turn)
+        await asyncio.gather(*(t.granted for t in turns if t.granted), return_exceptions=True)
+        return node.runtime.counts["requests_shed"]
+
+    monkeypatch.setattr(Worker, "start", start_slowly)
+    fleet.crews[NODE].processor.share = 0.9
+    ask_for(fleet, 6)
+    assert node.children and not fleet.crews[NODE].serving
+    assert node.run(queue_for_two_seconds()) == 0
+    fleet.world.run_for(8)
+    assert node.run(queue_for_two_seconds()) > 0

@@ -161,6 +161,9 @@ class Pool:
             self._relieve()
             self._spread(serving)
             await self._staff()
+            # On a crowded machine, the first take several times as long as usual to start.
+            if self.seats and not (self._pause_s or any(seat.is_ready for seat in self.seats)):
+                self._node.homes.rpc.admission.expect_relief()
             is_very_busy = sum(seat.waits_per_s for seat in serving) >= self.posting_waits_per_s
             self._post(is_very_busy)
             self._share_projects(is_very_busy)
