@@ -7,7 +7,7 @@ import pytest
 from simulation.faults import STUTTERS_S
 from simulation.fleet import COMPUTE
 from skerry.runtime.errors import Overloaded
-from tests.overload.loads import is_whole, refused, share, steadily, troubles
+from tests.overload.loads import is_whole, refused, share, steadily, took_s, troubles
 
 HOME, PAGE = "site-001", f"{COMPUTE}/servers/detail"
 

@@ -258,8 +258,8 @@ class Server:
         handler, turn = self._handler(peer, name), ticket.get()
         if not (turn and (handler.method.may_shed or self._is_paced_stranger(peer, turn))):
             return await self._run(handler, peer, _request_in(body, handler.method))
-        self.admission.enter(turn)
         try:
+            self.admission.enter(turn)
             if turn.granted:
                 await turn.granted
             return await self._run(handler, peer, _request_in(body, handler.method))
@@ -267,7 +267,7 @@ class Server:
             self.admission.leave(turn, error)
             is_behind = self.runtime.strain.is_behind(self.runtime.clock.monotonic())
             if is_behind and turn.project_id not in self._paced:
-                error.details[SLOW] = self.name
+                error.details.setdefault(SLOW, self.name)
             raise
         finally:
             self.admission.leave(turn)
