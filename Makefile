@@ -11,7 +11,9 @@ SLOW := $(BIN)/pytest -n $(CORES) --dist worksteal -m slow --durations 10
 
 .PHONY: setup demo check test test-fleets test-slow test-slow-real test-slow-simulated test-waits lint
 
+# Where Python may not write bytecode, each API worker would spend a second compiling as it starts.
 setup: .venv/installed
+	@$(BIN)/python -m compileall -q src
 
 .venv/installed: requirements.txt pyproject.toml setup.py $(wildcard src/native/*)
 	$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "Skerry needs Python 3.11 or later. Try: make PYTHON=python3.11")'
