@@ -114,8 +114,8 @@ def a_second_role(fleet):
         a_second_role,
     ],
 )
-@pytest.mark.parametrize("arrives_late", [False, True])
-def test_what_a_site_has_missed_gets_503_and_never_404(make_fleet, story, arrives_late):
+@pytest.mark.parametrize("arrives", ["never", "late", "from a keeper"])
+def test_what_a_site_has_missed_gets_503_and_never_404(make_fleet, story, arrives):
     """A short cut only delays what the region has sent. The site then holds it, and may show it."""
     fleet = make_fleet(sites=4, regions=1)
     next(steps := story(fleet))
@@ -130,12 +130,18 @@ def test_what_a_site_has_missed_gets_503_and_never_404(make_fleet, story, arrive
     client, url = next(steps)
     for node in fleet.nodes(REGION):
         node.kill()
-    fleet.world.run_for(0 if arrives_late else 60)
+    fleet.world.run_for(0 if arrives == "late" else 60)
     fleet.heal()
+    if arrives == "never":
+        keepers = [n.name for site in fleet.groups[REGION].housing for n in fleet.nodes(site)]
+        fleet.world.internet.partition([n.name for n in fleet.nodes(BEHIND)], keepers)
     fleet.world.run_for(11)
-    if not arrives_late:
+    if arrives == "never":
         assert reach() == missed_after
+    if arrives == "from a keeper":
+        assert reach() > missed_after
     client.at(BEHIND).get(url).expect(*(200, 204) * (reach() > missed_after), 503)
+    fleet.heal()
     for node in fleet.nodes(REGION):
         node.start()
     fleet.world.run_for(15)
@@ -157,7 +163,6 @@ def test_every_site_shows_a_confirmed_edit_though_its_home_dies(make_fleet, regi
         assert fleet.tenant.at(site).get(url).expect(200).json["project"]["description"] == "new"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/false-404-from-a-copy.md")
 def test_every_site_gets_an_edit_that_ends_no_access_though_the_only_region_dies(make_fleet):
     fleet = make_fleet(sites=6, regions=1)
     url = f"{IMAGES}/{new_image(fleet.tenant)}"

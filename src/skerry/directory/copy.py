@@ -14,7 +14,7 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.directory import endings, log, new_kinds, sweeping, unconfirmed
+from skerry.directory import endings, log, new_kinds, signed_batches, sweeping, unconfirmed
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch, Span
 from skerry.directory.nearby import unfenced
@@ -310,9 +310,12 @@ class Copy:
             if is_region:
                 self.cascades.before(tx, batch)
             is_own = is_region and (adopts or batch.origin == self._group.number)
+            before = log.position(tx, batch.origin) if batch.signature else None
             for entry in log.apply(tx, batch, keep_log=is_region, is_own=is_own):
                 if entry.kind == User.schema.name and entry.body is None:
                     self.cascades.after_deletion(tx, log.entry_key(entry)[0])
+            if before:
+                signed_batches.keep(tx, batch, before)
 
     def _drop(self, tx: Transaction, gone: list[Casualty]) -> None:
         for each in gone:

@@ -8,6 +8,8 @@ is not cut and only the leader is. It then hands over, as quotas and listings ne
 
 A region that does not hear another cannot know that nothing is new there. It says so to its sites,
 which may have a way of their own, and poll that region themselves meanwhile.
+
+A group that has no word from a home also asks that home's keepers (`passing_on.py`).
 """
 
 import asyncio
@@ -23,7 +25,9 @@ from skerry.directory import log, sweeping
 from skerry.directory.copy import Copy
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.nearby import first_answer, first_region, other_regions, unfenced
+from skerry.directory.passing_on import PassingOn
 from skerry.directory.procedures import READ_LOG
+from skerry.directory.signed_batches import signed_for
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition
 from skerry.models.moves import Fence
@@ -67,8 +71,8 @@ class FeedSource:
         homes.rpc.serve(POLL, self._poll, any_node)
         homes.watch(LogPosition, lambda changes: self._wake())
 
-    async def _poll(self, _peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
-        if batches := await self._read(cursors):
+    async def _poll(self, peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
+        if batches := await self._read(peer, cursors):
             return batches
         news: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._waiting[news] = cursors
@@ -76,9 +80,9 @@ class FeedSource:
             await asyncio.wait([news], timeout=HOLD_S)
         finally:
             del self._waiting[news]
-        return await self._read(cursors)
+        return await self._read(peer, cursors)
 
-    async def _read(self, cursors: list[Cursor]) -> list[LogBatch]:
+    async def _read(self, peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
         homes = self._homes
         if log.is_restoring(homes.local):  # Its own log is not whole until it is logged again.
             own = homes.topology.group(homes.group).number
@@ -86,6 +90,7 @@ class FeedSource:
         batches = sweeping.read_log(homes.topology, homes.local, cursors)
         if not (batches or homes.is_leader):
             raise Elsewhere(f"{homes.rpc.name} does not lead its region.", hint=homes.leader)
+        batches = signed_for(peer, homes, homes.local, cursors, batches)
         return await sweeping.lengthened(homes, batches)
 
     def _wake(self) -> None:
@@ -112,15 +117,23 @@ class _Subscription:
 class FeedReader:
     def __init__(self, homes: Homes, copy: Copy) -> None:
         self._homes, self._copy = homes, copy
+        self._passing_on = PassingOn(homes, copy)
         self._subscriptions: list[_Subscription] = []
         self._unheard: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
+        self._warned_at: dict[str, float] = {}
+        self._may_be_silent = asyncio.Event()
         may_differ = asyncio.Event()
         homes.topology.watch(lambda _: may_differ.set())
         homes.watch(Fence, lambda _: may_differ.set())
         homes.while_leading(partial(restarting, homes, self._follow_all, may_differ, self._origins))
-        homes.rpc.receive(_UNHEARD, lambda _, region: self._unheard[region].set(), regions)
+        homes.rpc.receive(_UNHEARD, self._take_warning, regions)
         homes.rpc.serve(_READ_FOR_LEADER, self._read_for_leader, homes.rpc.own_group)
         homes.runtime.gauges["directory_feed_silence_seconds"] = self._silence_s
+
+    def _take_warning(self, _peer: Identity, region: str) -> None:
+        self._warned_at[region] = self._now()
+        self._unheard[region].set()
+        self._may_be_silent.set()
 
     def _origins(self) -> list[str]:
         homes = self._homes
@@ -143,6 +156,8 @@ class FeedReader:
                         tasks.create_task(self._ask_survivors(subscription))
                 for subscription in at_home:
                     tasks.create_task((self._go_around if is_site else self._warn)(subscription))
+                if at_home:
+                    tasks.create_task(self._ask_keepers(at_home, wanted[0] if is_site else None))
         finally:
             if self._subscriptions is wanted:
                 self._subscriptions = []
@@ -184,6 +199,7 @@ class FeedReader:
         while True:
             while (wait_s := subscription.heard_at + OVERDUE_S - self._now()) > 0:
                 await asyncio.sleep(max(wait_s, PACE_S / 4))
+            self._may_be_silent.set()
             with suppress(SkerryError):
                 others = other_regions(homes, self._source(subscription))
                 region, ahead = await first_region(homes, others, origins)
@@ -212,6 +228,20 @@ class FeedReader:
                 await self._pull(subscription, read)
                 continue
             await self._pause()
+
+    async def _ask_keepers(self, at_home: list[_Subscription], own: _Subscription | None) -> None:
+        """A site hears a home through its `own` region, unless that is silent or warns of it."""
+
+        def silent() -> list[Group]:
+            due = self._now() - OVERDUE_S
+            unheard = [each.origins[0] for each in at_home if each.heard_at <= due]
+            if own and own.heard_at > due:
+                return [home for home in unheard if self._warned_at.get(home.name, due) > due]
+            return unheard
+
+        while await self._may_be_silent.wait():
+            self._may_be_silent.clear()
+            await self._passing_on.ask_while(silent)
 
     async def _lean_on_followers(self, subscription: _Subscription) -> None:
         homes, origins = self._homes, [origin.number for origin in subscription.origins]

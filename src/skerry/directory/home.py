@@ -26,6 +26,7 @@ from skerry.directory.procedures import (
     may_read,
 )
 from skerry.directory.right_of_way import RightOfWay
+from skerry.directory.signed_batches import signed_for
 from skerry.directory.taking_back import unheard_name_holders
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
@@ -51,7 +52,8 @@ class DirectoryHome:
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
             require_restored(reader)
-        return sweeping.read_log(self._topology, reader, cursors)
+        batches = sweeping.read_log(self._topology, reader, cursors)
+        return signed_for(reader.peer, self._homes, reader, cursors, batches)
 
     def _fetch(self, reader: Reader, address: Address) -> Stored:
         require_restored(reader)

@@ -167,6 +167,14 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
     kinds: list[str] = []
 
 
+class Signature(msgspec.Struct, frozen=True, array_like=True):
+    """A region node's, on a batch for a reader that was settled to `since`."""
+
+    since: int
+    credential: bytes
+    proof: bytes
+
+
 class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     """The entries of one log after a sequence, in order."""
 
@@ -194,6 +202,8 @@ class LogBatch(msgspec.Struct, frozen=True, array_like=True):
     span: Span | None = None
     forgotten: int | None = None
     """As in the source's LogTrim."""
+    signature: Signature | None = None
+    """For a site that may have to pass the batch on (`signed_batches.py`)."""
 
 
 def key_of(record: DirectoryRecord) -> Key:
@@ -328,12 +338,16 @@ def read(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
 
 def _confirmed_for(reader: Reader, cursor: Cursor) -> int:
     """Nothing, while the reader may still hold a change that a restore has undone."""
-    purges = reader.query(LogEntry).where(kind=PURGE)
-    if cursor.unconfirmed_after is not None and any(
-        purge.origin == cursor.origin and purge.sequence > cursor.settled for purge in purges
-    ):
+    is_in_doubt = cursor.unconfirmed_after is not None
+    if is_in_doubt and was_restored_after(reader, cursor.origin, cursor.settled):
         return 0
     return position(reader, cursor.origin).confirmed
+
+
+def was_restored_after(reader: Reader, origin: int, sequence: int) -> bool:
+    """At a region: whether a restore ends later in that log."""
+    purges = reader.query(LogEntry).where(kind=PURGE)
+    return any(purge.origin == origin and purge.sequence > sequence for purge in purges)
 
 
 def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:

@@ -1,7 +1,7 @@
 """A change that may end access is confirmed only once no connected site needs its home to learn it.
 
-Sites pass nothing on, as a stolen one could then make anybody an admin. So either another region
-has the change, or every site that answers its home
+The few sites that pass changes on (`passing_on.py`) may fail with the home, whose nodes they house.
+So either another region has the change, or every site that answers its home
 (journal/bugs/revocation-stayed-at-its-homes-sites.md).
 """
 

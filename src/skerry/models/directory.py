@@ -364,6 +364,23 @@ class LogPosition(Record, kw_only=True, frozen=True):
         return self.reach if self.unconfirmed_after is None else self.unconfirmed_after
 
 
+@model("directory_signed", home="site", key=("origin", "settled", "sequence"))
+class SignedBatch(Record, kw_only=True, frozen=True):
+    """One of a log's latest batches as a region signed it, under the position that it led to."""
+
+    origin: int
+    settled: int
+    sequence: int
+    since: int
+    """How far a copy must be settled to take it."""
+    horizon: int
+    statement: bytes
+    credential: bytes
+    proof: bytes
+    bytes_before: int
+    """The size of all earlier batches of this log, dropped ones included."""
+
+
 @model("directory_former", home="site", key=("key", "sequence"), indexes=[("origin", "sequence")])
 class Former(Record, kw_only=True, frozen=True):
     """What a key of the store held before an unconfirmed change: a row, or an index's entry."""

@@ -211,6 +211,9 @@ class Topology:
     def site_by_number(self, number: int) -> Group | None:
         return self._by_number.get(("site", number))
 
+    def region_by_number(self, number: int) -> Group | None:
+        return self._by_number.get(("region", number))
+
     def member(self, name: str) -> Member | None:
         group = self._groups.get(group_of(name))
         if group is not None and not group.retired:

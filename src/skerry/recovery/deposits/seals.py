@@ -8,13 +8,12 @@ from collections.abc import Iterable
 from hashlib import shake_256
 
 import msgspec
-from cryptography.exceptions import InvalidSignature
 
 from skerry.models.recovery import Deposit
 from skerry.net.channel import MALFORMED
 from skerry.net.link import Network
+from skerry.net.signatures import signer_of
 from skerry.net.topology import group_of
-from skerry.runtime.errors import Invalid
 
 # MuHash's modulus, the largest safe prime of this length.
 _BITS, _SHORTFALL = 3072, 1103717
@@ -54,11 +53,10 @@ def sealed_digest(network: Network, region: str, head: Deposit) -> Digest | None
     """What the copy's rows must come to, or None if no node of that region signed this head."""
     try:
         found = msgspec.msgpack.decode(head.seal, type=_Seal)
-        signer, key = network.holder_of(found.credential)
-        key.verify(found.signature, _statement(head, found.digest))
-    except (*MALFORMED, Invalid, InvalidSignature):
+    except MALFORMED:
         return None
-    is_own = signer.role == "region" and group_of(signer.name) == region == head.region
+    signer = signer_of(network, found.credential, found.signature, _statement(head, found.digest))
+    is_own = signer and signer.role == "region" and group_of(signer.name) == region == head.region
     return found.digest if is_own else None
 
 

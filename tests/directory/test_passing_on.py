@@ -1,0 +1,167 @@
+"""A confirmed edit reaches every connected site though its home dies, and nothing else does."""
+
+import pytest
+
+from simulation.fleet.images import IMAGES
+from skerry.directory import log, passing_on, signed_batches
+from skerry.directory.placement import home_of
+from skerry.mapper import replace
+from skerry.models.directory import SignedBatch
+from tests.directory.test_missed_changes import PATCH
+from tests.images.owner import new_image
+
+BOUND_S = 5
+
+
+class Scene:
+    """An image named "old" at every site. `behind` houses no node of any region."""
+
+    def __init__(self, fleet):
+        self.fleet, self.run_for, image_id = fleet, fleet.world.run_for, new_image(fleet.tenant)
+        self.home = home_of(self.homes(fleet.sites[0]).topology, image_id)
+        self.url, self.keepers = f"{IMAGES}/{image_id}", self.home.housing
+        self.owner, self.behind = fleet.tenant.at(self.keepers[0]), fleet.sites[-1]
+        self.rename("old").expect(200)
+        self.run_for(BOUND_S)
+
+    def homes(self, group):
+        return self.fleet.leader(group).program.homes
+
+    def rename(self, name):
+        change = [{"op": "replace", "path": "/name", "value": name}]
+        return self.owner.request("PATCH", self.url, change, PATCH)
+
+    def feed_only(self, *sites):
+        """The others do not hear the home, and have had no time to notice."""
+        others = self.fleet.groups.keys() - {self.home.name, *sites}
+        deaf = [node.name for group in sorted(others) for node in self.fleet.nodes(group)]
+        self.fleet.world.internet.block([member.name for member in self.home.members], deaf)
+
+    def kill(self, *groups):
+        for node in (node for group in groups for node in self.fleet.nodes(group)):
+            node.kill()
+
+    def shown(self, *sites):
+        replies = (self.owner.at(site).get(f"{IMAGES}?visibility=shared") for site in sites)
+        return {",".join(each["name"] for each in r.expect(200).json["images"]) for r in replies}
+
+
+@pytest.mark.parametrize("regions", [1, 2])
+@pytest.mark.parametrize("how", ["kill", "pause"])
+@pytest.mark.parametrize("change", ["edit", "deletion"])
+def test_a_change_that_only_its_keepers_have_reaches_every_site(make_fleet, regions, how, change):
+    scene = Scene(fleet := make_fleet(sites=4 * regions, regions=regions, replicas=1, hosts=1))
+    scene.feed_only(*scene.keepers[:2])
+    (scene.rename("new") if change == "edit" else scene.owner.delete(scene.url)).expect(200, 204)
+    for node in fleet.nodes(scene.home.name):
+        getattr(node, how)()
+    scene.run_for(BOUND_S)
+    assert scene.shown(*fleet.sites) == {"new" if change == "edit" else ""}
+
+
+def test_another_region_fetches_it_for_sites_whose_turn_is_far_off(wide, monkeypatch):
+    scene, take = Scene(wide), passing_on.PassingOn._take
+
+    async def only_at_regions(self, home, keeper):
+        if not self._is_site:
+            await take(self, home, keeper)
+
+    monkeypatch.setattr(passing_on.PassingOn, "_take", only_at_regions)
+    scene.feed_only(*scene.keepers)
+    scene.rename("new").expect(200)
+    scene.kill(scene.home.name)
+    scene.run_for(BOUND_S)
+    assert scene.shown(*wide.sites) == {"new"}
+
+
+def miss_edits_in_a_cut(scene):
+    scene.fleet.cut(scene.behind)
+    scene.run_for(30)
+    for name in ("first", "second", "third", "new"):
+        scene.rename(name).expect(200)
+    scene.run_for(2)
+    scene.kill(scene.home.name, *scene.keepers[1:])
+    scene.run_for(60)
+    scene.fleet.heal()
+    scene.run_for(2 * BOUND_S)
+
+
+def test_one_keeper_gives_a_healed_site_all_that_it_missed(make_fleet, monkeypatch):
+    monkeypatch.setattr(passing_on, "BATCHES_AT_ONCE", 3)
+    miss_edits_in_a_cut(scene := Scene(make_fleet(sites=4)))
+    assert scene.shown(scene.behind) == {"new"}
+    assert not scene.homes(scene.behind).local.query(SignedBatch).first()
+
+
+def test_a_site_that_missed_more_than_is_kept_skips_nothing(make_fleet, monkeypatch):
+    monkeypatch.setattr(signed_batches, "KEPT_BYTES", 1)
+    miss_edits_in_a_cut(scene := Scene(make_fleet(sites=4, replicas=1)))
+    assert len(scene.homes(scene.keepers[0]).local.query(SignedBatch).all()) == 1
+    assert scene.shown(scene.behind) == {"old"}
+
+
+def test_a_change_that_is_not_confirmed_is_not_passed_on(make_fleet):
+    scene = Scene(fleet := make_fleet(sites=4, replicas=1))
+    scene.feed_only(scene.keepers[0])
+    scene.rename("new").expect(504)
+    scene.kill(scene.home.name)
+    scene.run_for(20)
+    first, *rest = (log.position(scene.homes(s).local, scene.home.number) for s in fleet.sites)
+    assert all(held.reach < first.reach for held in rest)
+    assert scene.shown(*fleet.sites) == {"old"}
+
+
+def signed_by(network, rows):
+    proofs = ((row, network.key.sign(row.statement)) for row in rows)
+    return [replace(row, credential=network.credential, proof=proof) for row, proof in proofs]
+
+
+@pytest.mark.parametrize(
+    ("lie", "shown"),
+    [("none", "newer"), ("alters", "old"), ("signs", "old"), ("revoked", "old"), ("skips", "old")],
+)
+def test_a_stolen_keeper_can_only_hold_changes_back(make_fleet, monkeypatch, lie, shown):
+    honest = passing_on.PassingOn._confirmed_past
+
+    def stolen(self, reader, cursor):
+        rows = honest(self, reader, cursor)
+        forged = [replace(row, statement=row.statement.replace(b"new", b"bad")) for row in rows]
+        return {
+            "none": rows,
+            "alters": forged,
+            "signs": signed_by(self._homes.rpc.network, forged),
+            "revoked": signed_by(regions_network, forged),
+            "skips": [replace(row, since=0) for row in rows[1:]],
+        }[lie]
+
+    monkeypatch.setattr(passing_on.PassingOn, "_confirmed_past", stolen)
+    scene = Scene(make_fleet(sites=4, replicas=1))
+    regions_network = scene.fleet.followers(scene.home.name)[0].program.homes.rpc.network
+    topology = scene.homes(scene.behind).topology
+    revoked = topology.group(scene.home.name).revoking(regions_network.identity.name)
+    scene.fleet.leader(scene.behind).call(topology.put, revoked)
+    scene.feed_only(*scene.keepers)
+    for name in ("new", "newer"):
+        scene.rename(name).expect(200)
+    scene.kill(scene.home.name)
+    scene.run_for(2 * BOUND_S)
+    assert scene.shown(scene.behind) == {shown}
+
+
+def test_keepers_are_asked_only_while_the_home_is_silent_and_at_a_set_rate(make_fleet, monkeypatch):
+    asked = []
+    monkeypatch.setattr(passing_on, "CALLS_A_KEEPER_PER_S", 1)
+    monkeypatch.setattr(
+        passing_on.PassingOn, "_confirmed_past", lambda at, *_: asked.append(at._homes.group) or []
+    )
+    scene = Scene(fleet := make_fleet(sites=8, replicas=1, hosts=1))
+    assert not asked
+    scene.kill(scene.home.name)
+    scene.run_for(32)
+    assert all(16 <= asked.count(keeper) <= 32 for keeper in scene.keepers)
+    for node in fleet.nodes(scene.home.name):
+        node.start()
+    scene.run_for(20)
+    asked.clear()
+    scene.run_for(20)
+    assert not asked
