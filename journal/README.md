@@ -54,6 +54,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A directory change is confirmed only once a restore is sure to find it](design/confirm-once-copied.md)
 - [A copy sweeps out missed deletions a range of keys at a time](design/swept-in-pages.md)
 - [A site acts on a directory change at once, and shows it once it is confirmed](design/shown-once-confirmed.md)
+- [A silent home's keepers pass its changes on, under a region's signature](design/keepers-pass-changes-on.md)
 - [The operator's machine carries the directory to a site that it restores in a cut](design/carried-directory.md)
 
 ## Quota

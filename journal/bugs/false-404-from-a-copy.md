@@ -3,7 +3,7 @@
 **Fixed.** A 404 over anything in the directory's copy now needs the word of the record's home (`Copy.without_false_404`).
 
 In a recorded run (seed 5100), a project's edit was confirmed 0.13 s before the only region died, and a healthy site showed the old text 11 s later.
-That stale read is [fixed too](#a-site-held-the-change-and-did-not-show-it), but [one like it is open](#open-a-site-never-gets-the-change). It also raised the question of what else a site says about changes that it has missed.
+That stale read is [fixed too](#a-site-held-the-change-and-did-not-show-it), as is [one like it](#a-site-never-got-the-change). It also raised the question of what else a site says about changes that it has missed.
 In the simulator, a site was cut during each kind of change, and healed once its region was dead.
 
 | What it missed | Its answer then | Now |
@@ -17,11 +17,11 @@ In the simulator, a site was cut during each kind of change, and healed once its
 **Cause.** A look-up asked the home only if the copy lacked the whole record. One that was there, but hidden or without the wanted part, was denied from the copy.
 The fix costs a round trip to the region for each such 404. It also stops a cut site from telling another project's image from one that does not exist.
 
-## Open: a site never gets the change
+## A site never got the change
 
-The reference promised every change within 5 s at every connected site. If its home loses every node before the feed has run, only a few sites have it, and sites pass nothing on.
+The reference promised every change within 5 s at every connected site. If its home loses every node before the feed has run, only a few sites have it, and sites passed nothing on.
 Making every change wait for another region, or else for every site, is one line. At 10 sites, it broke 73 rows of the table of waits. In a fleet of one region, each new key pair would call every site, and the first after a cut would take 2 s more.
-So it was not kept, and such a site shows the old record until a region that has the change runs. Taking an image or a flavor away from a project is such a change too.
+So it was not kept. The sites that confirm a change now [pass it on](../design/keepers-pass-changes-on.md).
 
 ## A site held the change, and did not show it
 
@@ -42,6 +42,6 @@ In a lab of six sites, one of them retired, the region was killed straight after
 If too few of those groups answer, the site cannot tell that from its own cut, and shows the old record.
 
 The test of missed changes healed its cut at once, so in 9 of 11 cases the region's last batch still arrived, and the 503 came from the missing confirmation.
-It now also runs with a long cut, and checks that the site lacks the change.
+It now also runs with a long cut, and checks that the site lacks the change unless it reaches a keeper.
 
-**Tests.** `tests/directory/test_missed_changes.py`, whose last test is expected to fail, and `tests/operations/test_unconfirmed_changes.py`.
+**Tests.** `tests/directory/test_missed_changes.py` and `tests/operations/test_unconfirmed_changes.py`.

@@ -30,7 +30,7 @@ the feed had reached a site, that site honoured the access until the home return
 | Option | Verdict |
 |---|---|
 | The answer waits out that window. | Every logout in a small fleet takes a second, and that proves nothing about a site that is electing. |
-| Sites pass on entries that the home has signed. | Not built. Each entry needs a stored signature, and sites need a second feed. It alone would also reach a site whose cut heals while no region runs. |
+| Sites pass on entries that the home has signed. | [Built later](../design/keepers-pass-changes-on.md), beside the wait. Each entry needs a stored signature, and sites need a second feed. It alone would also reach a site whose cut heals while no region runs. |
 | The home hurries every site, and waits for those that answer. | **Chosen.** Requests share each call to a site. |
 
 The home waits for a site until it has been silent for 2 s, or for 4 s in all if it keeps answering without copying. It then goes on hurrying that site in the background,

@@ -1,0 +1,48 @@
+# A silent home's keepers pass its changes on, under a region's signature
+
+**Decision.** A home's keepers are the sites where its nodes stand. A region signs each batch of that home's log that it sends to them, and they store
+the last 4 MiB. A group that has had no word from the home for 2.5 s asks them for the confirmed batches that it lacks
+(`directory/signed_batches.py`, `directory/passing_on.py`).
+
+## The problem
+
+A change is confirmed once half of the keepers have it. The feed pauses for 0.4 s after a batch, so the home could answer and die before any other group
+had the change. Those sites then [showed the old record](../bugs/false-404-from-a-copy.md#a-site-never-got-the-change) for as long as it was down.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Every answer waits for another region, or else every site | Built. It broke 73 rows of the table of waits. |
+| Read a keeper's records as a log, as a restore does | Not built. A keeper's site certificate could then make anybody an admin. A site keeps no deletions, so one missed edit would also cost each reader a list of every record. |
+| Believe what two keepers agree on | Not built. With two keepers, a confirmed change is at only one. |
+| Sign each entry | Not built. A thief could leave one out, and the reader would settle past it for good. |
+| Every site stores signed batches, and sites gossip | Not built. It would also cover the loss of all keepers, if the change entered elsewhere. But every site would store every batch twice while nothing is wrong. |
+| **Sign whole batches, for the keepers only** | Chosen. To its reader, such a batch is a late answer from a region, which the log already had to bear. |
+
+## What makes it safe
+
+- **Only confirmed batches are passed on.** The first sketch passed on everything, and left the counting to the reader. But a restore may have heard two keepers that
+  lack a change. If one of them then copied it from the third, half would hold it, and sites would show a change that the restore undoes.
+- **Only whole batches are.** A log keeps just the last edit of a record. The confirmed part of a batch can thus lack an edit that an unconfirmed one replaced, and would take its reader past it.
+- **The signature names how far the first reader was settled.** A reader that is further behind refuses the batch, so no gap or trimmed deletion is skipped.
+- **Nothing crosses a restore,** as the reader may hold changes that it undid. Nor is a former home's log passed on, since all of it ends up marked as confirmed.
+
+That a batch is confirmed is the keeper's own word. So a stolen keeper can have a genuine change shown before it is confirmed, or hold changes back, but can forge none.
+
+## Load
+
+While the home answers, nobody makes a further call. Each batch to a keeper carries a signature and a certificate, and adds one row to the transaction that stores it.
+
+While it is silent, each group asks twice a second, or less often so that a keeper gets 100 calls a second from all sites and 100 from all regions.
+At 5,000 sites a site's turn comes every 50 s. But the 250 regions' turns come every 2.5 s, and their feeds carry the change to the sites. Those are computed, and were not measured at that size.
+
+No older mechanism could go. A change that ends access still waits until it has spread, since the keepers house the home's nodes and may fail with them.
+Sites still poll the surviving replicas of other regions, which may hold a change that no keeper has.
+
+## What remains
+
+[The guarantees](../../docs/guarantees.md#3-a-cut-off-site-keeps-serving) list three cases. No design helps if the silent groups were the only ones that held the change, or knew that it was confirmed.
+The rest is the price of signing only for keepers and of storing only 4 MiB: some site has the change, but cannot prove it.
+
+**Tests.** `tests/directory/test_passing_on.py`, `tests/directory/test_missed_changes.py` and `tests/lab/test_dead_home.py`.
