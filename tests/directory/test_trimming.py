@@ -5,7 +5,7 @@ import pytest
 from benchmarks import large_directory as large
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import log, sweeping, trimming
+from skerry.directory import log, passing_on, sweeping, trimming
 from skerry.models.directory import Flavor, Grant, LogEntry, Project, User
 from tests.directory.test_copies import V3, create_project, name_homed_in
 from tests.directory.test_restore import back_up_then_change_then_restore, everywhere
@@ -164,6 +164,7 @@ def heal_into_a_long_sweep(wide, monkeypatch, sites):
     monkeypatch.setattr(sweeping, "PAGE_RECORDS", 1)
     monkeypatch.setattr(sweeping, "PAGES_A_POLL", 2)
     monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 500)
+    monkeypatch.setattr(passing_on, "BATCHES_AT_ONCE", 0)  # Or the keepers spare it the sweep.
     names = [name_homed_in(wide, "region-01", stem) for stem in "ab"]
     gone, kept = (wide.new_tenant(name).at(sites[-1]) for name in names)
     swept_first = (f"{number:032}" for number in range(1000))
