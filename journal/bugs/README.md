@@ -210,6 +210,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Other sites did not list an aggregate that was made during its site's cut](aggregate-made-in-a-cut-not-listed.md)
 - [Pages of images and flavors had no bound in bytes](pages-without-a-bound.md)
 - [Parallel edits of one record got 409](parallel-edits.md)
+- [Polls got 400 for what was only not known yet](polls-refused-in-doubt.md)
 - [Polls were told to start over for a loss that was older than they were](polls-refused-after-lost-indexes.md)
 - [Publishing never ended against a region on 0.5.0](publish-loops-beside-old-region.md)
 - [Real guests took disk that no claim counted](disk-that-no-claim-counted.md)
