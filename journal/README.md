@@ -149,6 +149,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [What broke only at 300 sites](design/full-peak.md). *Partly superseded.*
 - [A fleet that ran short of CPU stayed down](design/collapse.md). *Partly superseded.*
 - [Why a fleet that lacks CPU collapsed](design/short-of-cpu.md)
+- [Refusals by nodes that were only catching up](design/needless-refusals.md)
 - [Everyday faults under the peak load, in 0.7.0](design/faults-of-0.7.0.md)
 - [Going around a slow member](design/slow-members.md)
 - [A window for pages on each link](design/thin-links.md)
