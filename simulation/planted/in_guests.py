@@ -2,6 +2,7 @@
 
 from unittest.mock import patch
 
+from simulation.checks.silence import POWER_UNKNOWN
 from simulation.planted import Bugs
 from skerry.compute import claims
 from skerry.compute.steps import found
@@ -35,3 +36,8 @@ def charge_a_guest_only_for_its_flavor(reconcile, *arguments):
     note, (*before, _kept) = found.note, arguments
     with patch.object(found, "note", note_carelessly):
         return reconcile(*before, {})
+
+
+@plant("compute.site.silence.put_host", POWER_UNKNOWN)
+def take_a_host_down_without_its_servers(put_host, tx, host):
+    return put_host(tx, host) if host.up else tx.put(host)

@@ -2,7 +2,7 @@
 
 from simulation.planted import Bugs
 from simulation.scenarios.hosts import ASKED_FOR, CAPPED, ONCE, ONLY_THE_DEAD
-from skerry.compute.site import hosts
+from skerry.compute import claims
 
 BUGS = Bugs("hosts")
 plant = BUGS.plant
@@ -25,4 +25,4 @@ def fence_without_a_cap(*_):
 
 @plant("compute.fencing.rescues.awaiting_rescue", ASKED_FOR)
 def evacuate_every_server(awaiting, reader, name):
-    return awaiting(reader, name) and hosts.servers_on(reader, name)
+    return awaiting(reader, name) and claims.servers_on(reader, name)

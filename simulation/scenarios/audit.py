@@ -46,6 +46,7 @@ class Audit:
         if astray := self._still(self._members_away_from_their_pins, RECOVERY_S):
             raise Violation("server groups hold", f"the next member could go elsewhere: {astray}")
         self.eventually("guests match their servers", self._stray_guests)
+        self.eventually("a host's servers are all marked", lambda: records.half_marked)
         self.eventually("listings catch up", self._stale_listings)
 
     def check_books(self, tenants: list[Client], effects: Effects) -> None:

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from simulation.checks import Violation
 from simulation.checks.disks import Disks
+from simulation.checks.silence import check_marks_at
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.client import IMAGE_ID, flavor_id
 from simulation.fleet.desk import Desk
@@ -126,6 +127,7 @@ class GuestsScenario:
     def _wait(self, seconds: float) -> None:
         self._world.run_for(seconds)
         self._disks.check()
+        check_marks_at(self._fleet, SITE)
         if seconds >= max(PAUSES_S):
             self._disks.check_at_rest()
 

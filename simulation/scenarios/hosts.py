@@ -8,6 +8,7 @@ import logging
 from collections import Counter
 
 from simulation.checks import Violation
+from simulation.checks.silence import check_marks_at
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from simulation.fleet.racks import RackHost, add_rack, modelled_bmcs
@@ -67,6 +68,7 @@ class HostsScenario:
                 log.info("TURN %s: %s", turn.__name__, turn())
                 tally[f"turns: {turn.__name__[1:]}"] += 1
                 self._wait(self._chance.choice(PAUSES_S))
+                check_marks_at(self._fleet, SITE)
             self._wait(UNATTENDED_S)
             self._check_unattended()
             # Twice, as a host may be mended just while its BMC is being told.

@@ -11,7 +11,6 @@ from functools import partial
 from skerry.compute import claims
 from skerry.compute.agents.sessions import Sessions
 from skerry.compute.server_groups import groups
-from skerry.compute.site import hosts
 from skerry.compute.site.settings import may_hide_guests
 from skerry.compute.steps import boot, engine
 from skerry.compute.steps.books import Books
@@ -48,7 +47,7 @@ class DeadBoots:
             step_s = ROUND_S * ROUNDS_BETWEEN_DEADLINES
             down_s = {host.name: down_s.get(host.name, -step_s) + step_s for host in down}
             for name in [name for name, waited_s in down_s.items() if waited_s >= DEADLINE_S]:
-                if any(each.status == "BUILD" for each in hosts.servers_on(homes.local, name)):
+                if any(each.status == "BUILD" for each in claims.servers_on(homes.local, name)):
                     with suppress(SkerryError):
                         while ended := await homes.write_now(partial(self._give_up, name)):
                             self._counts["boots_given_up"] += ended
@@ -91,7 +90,7 @@ class DeadBoots:
         host, ended = tx.get(Host, name), 0
         if host is None or host.up or host.fenced or may_hide_guests(tx, host):
             return 0
-        for server in tx.while_room(hosts.servers_on(tx, name)):
+        for server in tx.while_room(claims.servers_on(tx, name)):
             claim = claims.claim_on(tx, name, server.id)
             if server.status == "BUILD" and is_awaited(server, claim) and not claim.is_removal:
                 self._sessions.reattach(name)

@@ -7,7 +7,7 @@ refused before it has listed a guest or had an instruction, and its host is down
 
 from skerry.compute import claims
 from skerry.compute.agents.protocol import Inventory
-from skerry.compute.site import hosts
+from skerry.compute.site import hosts, silence
 from skerry.compute.steps.stage import is_awaited
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Host, Refusal
@@ -97,9 +97,9 @@ def _existed_at(reader: Reader, claim: Claim) -> int | None:
 def believe(tx: Transaction, name: str, directory: str) -> None:
     host = claims.host_named(tx, name)
     if directory and (host.directory, host.accepted_at) != (directory, 0):
-        # A leader of 0.6.0 drops both fields, so its servers may still be marked as unheard.
-        may_be_marked = host.is_shown_silent or host.guests > 0
-        tx.put(replace(host, directory=directory, accepted_at=0, is_shown_silent=may_be_marked))
+        tx.put(replace(host, directory=directory, accepted_at=0))
+        # A leader of 0.6.0 drops the directory, and takes a host up with its servers still marked.
+        silence.mark_servers(tx, name)
 
 
 def note_steps(tx: Transaction, steps: dict[str, int]) -> list[str]:
@@ -116,7 +116,7 @@ def note_refusal(tx: Transaction, names: list[str], refusal: Refusal | None) -> 
     """With None, a host that was refused is up again once it has attached."""
     for name in tx.while_room(names):
         if (host := tx.get(Host, name)) and host.refusal != refusal:
-            tx.put(replace(host, refusal=refusal, up=False))
+            silence.put_host(tx, replace(host, refusal=refusal, up=False))
 
 
 def accept_disk(tx: Transaction, name: str) -> Host:

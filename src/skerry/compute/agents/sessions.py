@@ -102,6 +102,7 @@ class Sessions:
         homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
         homes.rpc.on_disconnect(self._note_closed)
         homes.while_leading(self._watch_liveness)
+        silence.finish_marking(homes)
 
     def reattach(self, host: str) -> None:
         """Make the host's agent compare its guests with their claims afresh."""
@@ -131,9 +132,8 @@ class Sessions:
             if name not in self._probed:
                 raise Postponed(hold)
             if not self._probed[name]:
-                tx.put(
-                    replace(host, up=False, hypervisor=machine and replace(machine, trouble=None))
-                )
+                machine = machine and replace(machine, trouble=None)
+                silence.put_host(tx, replace(host, up=False, hypervisor=machine))
                 self.reattach(name)
 
     async def _answers(self, host: str, newcomer: tuple[str, int] = ("", -1)) -> bool:
@@ -296,7 +296,6 @@ class Sessions:
         while pairs != []:
             guests, pairs = await self._homes.write_now(reconcile)
             due |= {(host, guest.server_id): guest for guest in guests}
-        await self._show_silence(host)
         session.reconciled.add(host)
         session.unsent |= due
         self.boots.note_due(host, due.values())
@@ -409,12 +408,11 @@ class Sessions:
                 if down:
                     self._end([s for s in sessions if not s.hosts.isdisjoint(down)])
                     with suppress(SkerryError):
-                        await self._homes.write_now(partial(_mark_down, down))
+                        while down:
+                            down = await self._homes.write_now(partial(self._mark_down, down))
                 with suppress(SkerryError):
                     await self._write_steps(list(self._steps))
                     await self._forget_refusals()
-                    for host in self._homes.local.query(Host).keep(silence.is_behind).all():
-                        await self._show_silence(host.name)
         finally:
             self._end_all()
             self._latest.clear()
@@ -422,6 +420,17 @@ class Sessions:
             self._steps.clear()
             self._standing.end_term()
             self.boots.unsent.clear()
+
+    def _mark_down(self, names: list[str], tx: Transaction) -> list[str]:
+        """It takes no new guests. Its claims stay, as silence is no proof that guests have stopped.
+
+        Returns those that are left for another batch, by when their agents may have returned.
+        """
+        rest = (name for name in names if name not in self._of_host)
+        for name in tx.while_room(rest):
+            if host := tx.get(Host, name):
+                silence.put_host(tx, replace(host, up=False))
+        return list(rest)
 
     async def _write_steps(self, names: list[str]) -> None:
         left = {name: self._steps[name] for name in names}
@@ -440,12 +449,6 @@ class Sessions:
             )
             for name in gone:
                 self.reattach(name)
-
-    async def _show_silence(self, name: str) -> None:
-        host = self._homes.local.get(Host, name)
-        is_behind = host is not None and silence.is_behind(host)
-        while is_behind:
-            is_behind = await self._homes.write_now(partial(silence.show, name=name))
 
 
 def is_agent_of(site: str) -> Allow:
@@ -466,10 +469,3 @@ def speaks_for(peer: Identity, names: frozenset[str]) -> bool:
 def require_hosts(peer: Identity, names: frozenset[str]) -> None:
     if not speaks_for(peer, names):
         raise Forbidden(f"The certificate of {peer.name} is not for those hosts.")
-
-
-def _mark_down(names: list[str], tx: Transaction) -> None:
-    """It takes no new guests. Its claims stay: silence is no proof that its guests have stopped."""
-    for name in tx.while_room(names):
-        if host := tx.get(Host, name):
-            tx.put(replace(host, up=False))

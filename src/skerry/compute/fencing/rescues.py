@@ -3,7 +3,7 @@
 from skerry.compute import claims
 from skerry.compute.orders import Emptied
 from skerry.compute.server_groups import groups
-from skerry.compute.site import emptying, hosts
+from skerry.compute.site import emptying
 from skerry.compute.steps.books import Books
 from skerry.mapper import Reader, Transaction
 from skerry.models.hosts import Host
@@ -19,7 +19,7 @@ def awaiting_rescue(reader: Reader, name: str) -> list[Server]:
     host = reader.get(Host, name)
     if host is None or host.bmc_state != "off" or host.up or host.trouble:
         return []
-    servers = hosts.servers_on(reader, name) if claims.is_declared_off(reader, host) else []
+    servers = claims.servers_on(reader, name) if claims.is_declared_off(reader, host) else []
     here = [server for server in servers if server.host == name]
     # If part of an affinity group left, the host could return only by losing the others' disks.
     staying = {

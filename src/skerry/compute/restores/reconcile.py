@@ -26,7 +26,7 @@ from skerry.compute.restores.keepsakes import Kept
 from skerry.compute.restores.strays import unknown_copies
 from skerry.compute.servers import history, left_copies
 from skerry.compute.servers.lifecycle import DELETING, NO_GUEST, STATUS_AT_REST
-from skerry.compute.site import hosts
+from skerry.compute.site import hosts, silence
 from skerry.compute.steps import boot, confirm, delete, engine, found, power, rebuild
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, in_error, is_awaited
@@ -123,7 +123,7 @@ class Reconciler:
         if all((held := tx.get(Claim, host, each)) and held.is_removal for each in unfinished):
             heard = replace(heard, reconciled_restore=tx.restored_at)
         if not left and heard != record:
-            tx.put(heard)
+            silence.put_host(tx, heard)
         return due, left
 
     def _check(

@@ -172,7 +172,7 @@ def _action(tx: Transaction, batch: EmptyingOrder, verb: str) -> PastAction:
 
 
 def _servers_on(reader: Reader, names: tuple[str, ...]) -> list[Server]:
-    return list({s.id: s for name in names for s in hosts.servers_on(reader, name)}.values())
+    return list({s.id: s for name in names for s in claims.servers_on(reader, name)}.values())
 
 
 def _is_busy(reader: Reader, server: Server) -> bool:

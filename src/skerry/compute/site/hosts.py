@@ -9,6 +9,7 @@ from skerry.compute import claims
 from skerry.compute.attachments.pins.books import note_layout
 from skerry.compute.orders import HostChange, HostDetail, HostSpec
 from skerry.compute.server_groups import groups
+from skerry.compute.site import silence
 from skerry.compute.site.settings import may_hide_guests, next_serial, region_doubt, settings_of
 from skerry.compute.steps import engine
 from skerry.compute.steps.books import Books
@@ -74,7 +75,8 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
         told = replace(host, real_guests=spec.real_guests, hypervisor=spec.hypervisor)
         told = replace(told, physical=spec.shape, ip=spec.ip or host.ip)
         told = replace(told, capacity=told.capacity_at(ratios), up=host.up and not told.trouble)
-        registered.append(note_layout(tx, host if told == host else tx.put(told), spec.layout))
+        host = host if told == host else silence.put_host(tx, told)
+        registered.append(note_layout(tx, host, spec.layout))
     return registered
 
 
@@ -120,7 +122,7 @@ def detail(reader: Reader, wanted: str) -> HostDetail:
     """`wanted` is the host's name, its UUID or its number."""
     by_id = reader.query(Host).keep(lambda host: host.answers_to(wanted))
     host = reader.get(Host, wanted) or by_id.first() or existing(reader, wanted)
-    return HostDetail(host, tuple((s.id, s.name) for s in servers_on(reader, host.name)))
+    return HostDetail(host, tuple((s.id, s.name) for s in claims.servers_on(reader, host.name)))
 
 
 def change(tx: Transaction, books: Books, name: str, wanted: HostChange) -> Host:
@@ -141,7 +143,7 @@ def change(tx: Transaction, books: Books, name: str, wanted: HostChange) -> Host
         is_up = host.up and (wanted.fenced or not host.fenced)
         host = replace(host, fenced=wanted.fenced, up=is_up, fenced_restore=tx.restored_at)
         host = replace(host, gives_up_disks=wanted.fenced and wanted.gives_up_disks)
-    tx.put(host)
+    silence.put_host(tx, host)
     if wanted.fenced:
         write_off_tasks(tx, books, name)
     return existing(tx, name)
@@ -165,7 +167,7 @@ def awaiting_fenced(reader: Reader, name: str) -> list[Server]:
     """The servers that wait for a report from that host, if it is fenced."""
     if not claims.is_declared_off(reader, existing(reader, name)):
         return []
-    servers = servers_on(reader, name)
+    servers = claims.servers_on(reader, name)
     return [s for s in servers if is_awaited(s, claims.claim_on(reader, name, s.id))]
 
 
@@ -215,8 +217,3 @@ def remove_unknown_guest(tx: Transaction, books: Books, name: str, server_id: st
         books.strays.release(tx, claim)
     else:
         claims.instruct(tx, claim, claims.removal_of(tx, claim.guest))
-
-
-def servers_on(reader: Reader, name: str) -> list[Server]:
-    held = reader.query(Claim).where(host=name).keep(lambda c: not (c.tombstone or c.unknown))
-    return [server for _, server in held.join("server_id", Server)]

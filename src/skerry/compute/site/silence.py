@@ -1,29 +1,69 @@
 """Telling tenants that nothing is known of their guests, as their host is down.
 
-It is written on each server, so that every listing and every poll shows it too.
+It is written on each server, so that every listing and every poll shows it too. A server has that
+mark exactly while its host is down, so whatever changes a server's host, or a host's `up`, writes
+the marks in the same transaction. Those that do not fit in it follow at once.
 """
 
-from skerry.compute.site import hosts
-from skerry.mapper import Transaction, replace
-from skerry.models.hosts import Host
+import asyncio
+from functools import partial
+
+from skerry.compute import claims
+from skerry.mapper import Homes, Reader, Transaction, replace
+from skerry.models.hosts import Host, UnmarkedHost
+from skerry.models.servers import Server
+from skerry.runtime.errors import SkerryError
+
+RETRY_S = 1.0
 
 
-def is_behind(host: Host) -> bool:
-    return host.is_shown_silent == host.up and bool(host.guests or host.is_shown_silent)
+def marked(reader: Reader, server: Server) -> Server:
+    mark = _mark_of(reader, server.host)
+    return server if server.silent_host == mark else replace(server, silent_host=mark)
 
 
-def show(tx: Transaction, name: str) -> bool:
-    """One batch of the host's servers. Returns whether any are left."""
-    host = tx.get(Host, name)
-    if host is None or not is_behind(host):
-        return False
-    mark = None if host.up else name
-    servers = hosts.servers_on(tx, name)
+def put_host(tx: Transaction, host: Host) -> Host:
+    """For any change that may take it up or down."""
+    was_up = claims.host_named(tx, host.name).up
+    host = tx.put(host)
+    if host.up != was_up:
+        mark_servers(tx, host.name)
+    return host
+
+
+def mark_servers(tx: Transaction, name: str) -> None:
+    """One batch of that host's. The leader sees to any that are left."""
+    mark, servers = _mark_of(tx, name), claims.servers_on(tx, name)
     behind = iter([each for each in servers if each.host == name and each.silent_host != mark])
     for server in tx.while_room(behind):
         tx.put(server.stamped(tx.now_ms), silent_host=mark)
-    is_unfinished = next(behind, None) is not None
-    # Halfway, it must count as behind whichever way the host then turns.
-    if not is_unfinished or not host.up:
-        tx.put(replace(host, is_shown_silent=not host.up))
-    return is_unfinished
+    if next(behind, None):
+        tx.put(UnmarkedHost(name=name))
+    elif finished := tx.get(UnmarkedHost, name):
+        tx.delete(finished)
+
+
+def finish_marking(homes: Homes) -> None:
+    async def run() -> None:
+        # A leader of an older version may have left a host's servers unmarked.
+        names = [host.name for host in homes.local.query(Host) if host.guests and not host.up]
+        while True:
+            has_news.clear()
+            names = names or [each.name for each in homes.local.query(UnmarkedHost)]
+            if not names:
+                await has_news.wait()
+                continue
+            try:
+                await homes.write_now(partial(mark_servers, name=names[-1]))
+                names.pop()
+            except SkerryError:
+                await asyncio.sleep(RETRY_S)
+
+    has_news = asyncio.Event()
+    homes.watch(UnmarkedHost, lambda _: has_news.set())
+    homes.while_leading(run)
+
+
+def _mark_of(reader: Reader, name: str | None) -> str | None:
+    host = reader.get(Host, name) if name else None
+    return name if host and not host.up else None

@@ -4,6 +4,7 @@ from skerry.compute import claims
 from skerry.compute.agents.protocol import Report
 from skerry.compute.servers import left_copies
 from skerry.compute.servers.lifecycle import AWAITING_IMAGE
+from skerry.compute.site import silence
 from skerry.compute.steps import (
     boot,
     confirm,
@@ -46,9 +47,7 @@ def save(tx: Transaction, books: Books, server: Server) -> Server:
     server = metered(tx, server)
     if server.status == "DELETED":
         return delete.erase_records(tx, books, server)
-    if server.silent_host not in (None, server.host):
-        server = replace(server, silent_host=None)
-    return tx.put(server.stamped(tx.now_ms))
+    return tx.put(silence.marked(tx, server).stamped(tx.now_ms))
 
 
 def take_report(tx: Transaction, books: Books, report: Report) -> None:

@@ -1,0 +1,28 @@
+"""Whether each server says that its power is not known, exactly while its host is down."""
+
+from collections.abc import Container, Iterable, Mapping
+
+from simulation.checks import Violation
+from simulation.fleet import Fleet
+from skerry.models.hosts import Host, UnmarkedHost
+from skerry.models.servers import Server
+
+POWER_UNKNOWN = "power is unknown exactly while the host is down"
+
+
+def check_marks(
+    servers: Iterable[Server], hosts: Mapping[str, Host], half_marked: Container[str | None]
+) -> None:
+    for server in servers:
+        host = hosts.get(server.host or "")
+        mark = host.name if host and not host.up else None
+        if server.silent_host != mark and server.host not in half_marked:
+            raise Violation(POWER_UNKNOWN, f"{server} on {host}")
+
+
+def check_marks_at(fleet: Fleet, site: str) -> None:
+    """For a scenario that does not follow every commit."""
+    if leader := fleet.current_leader(site):
+        store = leader.program.homes.local
+        hosts = {host.name: host for host in store.query(Host)}
+        check_marks(store.query(Server), hosts, {each.name for each in store.query(UnmarkedHost)})

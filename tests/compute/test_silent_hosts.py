@@ -1,0 +1,125 @@
+"""While a host is down, and only then, each of its servers shows that its power is not known."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from skerry.models.servers import Server
+from skerry.runtime import batches
+from tests.compute.sites import HOST_1, HOST_2
+from tests.compute.test_erasing_last import migrate
+from tests.compute.test_host_identity import RACK, Machine, boot
+
+UNKNOWN, RUNNING = {(0, "UNKNOWN")}, {(1, None)}
+
+
+@pytest.fixture(params=[batches.BATCH_BYTES, 1], ids=["one batch", "many batches"])
+def site(make_site, monkeypatch, request):
+    monkeypatch.setattr(batches, "BATCH_BYTES", request.param)
+    site = make_site(hosts=2)
+    site.change(HOST_2, disabled=True)
+    site.ids = [site.tenant.boot(1, site.name) for _ in range(3)]
+    site.change(HOST_2, disabled=False)
+    return site
+
+
+def shown(site, ids=None):
+    ids = ids or site.ids
+    listed = site.tenant.get(f"{COMPUTE}/servers/detail").expect(200).json["servers"]
+    rows = [row for row in listed if row["id"] in ids]
+    assert len(rows) == len(ids)
+    rows += [site.tenant.show(each).server for each in ids]
+    return {(row["OS-EXT-STS:power_state"], row.get("host_status")) for row in rows}
+
+
+def test_every_server_follows_its_host_down_and_up(site):
+    site.switch_off(HOST_1)
+    site.world.run_for(21)
+    assert shown(site) == UNKNOWN
+    site.switch_on(HOST_1)
+    site.world.run_for(1)
+    assert shown(site) == RUNNING
+
+
+@pytest.mark.parametrize("after_s", [0, 2])
+def test_a_fence_that_finds_the_host_dead_shows_at_once(site, after_s):
+    site.switch_off(HOST_1)
+    site.world.run_for(after_s)
+    site.change(HOST_1, fenced=True, gives_up_disks=False)
+    assert not site.host(HOST_1).up
+    site.world.run_for(0.1)
+    assert shown(site) == UNKNOWN
+
+
+@pytest.mark.parametrize("after_s", [0, 2])
+def test_so_does_the_end_of_a_fence(site, after_s):
+    site.switch_off(HOST_1)
+    site.change(HOST_1, fenced=True)
+    site.world.run_for(after_s)
+    site.change(HOST_1, fenced=False)
+    assert not site.host(HOST_1).up
+    site.world.run_for(0.1)
+    assert shown(site) == UNKNOWN
+
+
+def test_so_does_the_refusal_of_its_agent(site):
+    (machine := Machine(site, "first")).agent.start()
+    site.world.run_for(3)
+    server_id = boot(site)
+    machine.agent.kill()
+    Machine(site, "blank").agent.start()
+    while site.host(RACK.name).up:
+        site.world.run_for(0.05)
+    assert site.admin.show(server_id).server["OS-EXT-STS:power_state"] == 0
+
+
+def test_a_move_that_ends_on_a_host_that_is_down_shows_no_power(site):
+    """The new host has lost its copy, so the server falls back to the one that it left."""
+    moved = site.ids[0]
+    migrate(site, moved)
+    site.switch_off(HOST_1)
+    site.world.run_for(25)
+    assert shown(site, [moved]) == RUNNING
+    site.switch_off(HOST_2)
+    site.switch_on(HOST_2, is_wiped=True)
+    site.world.run_for(30)
+    assert (site.host_of(moved), shown(site)) == (HOST_1, UNKNOWN)
+
+
+def test_nor_does_a_revert_that_a_fence_ends(site):
+    """Both hosts die while the newer copy is being erased."""
+    moved = site.ids[0]
+    migrate(site, moved)
+    site.misbehave(remove_ms=5000)
+    site.admin.act(moved, "revertResize", None).expect(202)
+    site.world.run_for(2)
+    site.agent.kill()
+    site.world.run_for(25)
+    site.change(HOST_2, fenced=True)
+    site.world.run_for(30)
+    assert (site.host_of(moved), shown(site)) == (HOST_1, UNKNOWN)
+
+
+def test_a_new_leader_gives_a_silent_host_15_s_to_reach_it(site):
+    site.agent.kill()
+    site.world.run_for(14)
+    site.fleet.leader(site.name).kill()
+    site.world.run_for(14)
+    assert shown(site) == RUNNING
+    site.world.run_for(3)
+    assert shown(site) == UNKNOWN
+
+
+def test_a_new_leader_marks_what_an_older_version_left_unmarked(site):
+    async def unmark():
+        await leader.program.homes.write_now(
+            lambda tx: tx.put(tx.get(Server, site.ids[0]), silent_host=None)
+        )
+
+    site.switch_off(HOST_1)
+    site.world.run_for(25)
+    leader = site.fleet.leader(site.name)
+    leader.run(unmark())
+    leader.kill()
+    leader.start()
+    site.world.run_for(15)
+    assert shown(site) == UNKNOWN
