@@ -22,6 +22,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A deleted marker skipped the rest of a listing](deleted-marker.md)
 - [A deleted server's spare copy shared its address with a new server](address-of-a-spare-copy.md)
 - [A directory change was confirmed after a restore had lost it](restore-during-a-directory-change.md)
+- [A down host's server showed its power](down-hosts-server-showed-its-power.md)
 - [A drain ended well while unknown guests ran on its host](drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](drain-counts-unmoved-servers.md)
 - [A failed evacuation split an affinity group over two sites](affinity-split-by-evacuation.md)

@@ -58,10 +58,10 @@ running servers. `skerry fleet import` now asks every node's version first. It p
 
 I expected `listing/` to shrink. The split replaces no rule, and added about 300 lines.
 
-## The split can come before a part's first region runs
+## The split could come before a part's first region runs
 
-The index splits once each part has an enrolled region. If that region has yet to start, the older regions drop its part, and a third of the projects' listings get 503 until it does.
-No answer is wrong. `test_lists_go_on_until_a_parts_only_region_has_started` shows it, and is expected to fail.
+The index split once each part had an enrolled region. If that region had yet to start, the older regions dropped its part, and a third of the projects' listings got 503 until it did.
+No answer was wrong.
 
 We first took it for a fault of one large import into a fleet with fewer than three index regions. By the code, a fleet that is imported whole and then built a region at a time passes through the same state. We did not run that case.
 
@@ -74,7 +74,8 @@ These fixes were weighed by reading, and none was built.
 | Let the region write a record in the directory, as a site does when it opens. | A node that starts has the map before it has the directory, so it would see the split come and go. |
 
 The last two would let a split be undone, and an index node that had dropped two parts would then list one as the whole. That trades a refusal for a wrong answer.
-A sound fix needs a mark that only rises, in both the map and the register.
+So the register now sets `awaits_start` in the change that enrols a region, and the operator's publishing clears it for good once an index node there has a leader.
+A map stored without the field stays split, and an old copy of the register takes the start from the fleet. If nobody publishes after that start, the index stays whole.
 
 ## A site's messages miss their target
 

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from simulation.fleet.desk import Desk
 from simulation.fleet.layout import member
 from skerry.directory.membership import Memberships
 from skerry.listing.parts import part_of
@@ -167,12 +168,13 @@ def test_a_second_opinion_does_not_blame_the_sound_link_of_a_parts_other_node(fl
     assert not collection.lateness.failed_others_at
 
 
-@pytest.mark.xfail(strict=True, reason="The split waits for a part's region to enrol, not to run.")
 def test_lists_go_on_until_a_parts_only_region_has_started(whole):
     nodes = tuple(replace(member(f"region-04/node-{n}", FAR), keeps_index=True) for n in (1, 2, 3))
     parts = ("region-01", 0), ("region-02", 1), ("region-03", 1), ("region-04", 2)
     region = Group("region-04", "region", 4, "region-04", nodes, index_parts=parts)
-    whole.operator.run(Memberships(whole.operator.program).put(None, region))
+    with Desk.opened(whole, on_restore=None) as desk:
+        desk.register.put_group(region)
+        whole.operator.run(desk.crew(print).publish())
     whole.world.run_for(10)
     assert found(whole.tenants[2].at(FAR).list()) == both(2)
 

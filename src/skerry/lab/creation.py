@@ -94,9 +94,10 @@ def enrol(
     with register.transaction():
         asyncio.run(enrol_each())
         # No map of a new lab has shown these sites as unbuilt, so they have nobody to tell.
-        for site in () if folder.fleet_map.exists() else register.groups():
-            if site.must_open:
-                register.put_group(replace(site, must_open=False))
+        # Its regions start together, so none has to keep the whole index meanwhile.
+        for group in () if folder.fleet_map.exists() else register.groups():
+            if group.must_open or group.awaits_start:
+                register.put_group(replace(group, must_open=False, awaits_start=False))
     # One map for all: a copy each would grow with the square of the fleet.
     save_fleet_map(folder.fleet_map, register.groups())
     plan.save(folder)

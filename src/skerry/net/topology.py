@@ -75,6 +75,9 @@ class Group(msgspec.Struct, frozen=True):
     # Of a region in a large fleet: its part of the index, and that of each older region that had
     # none. It never changes. One new entry thus splits the index, and no map is half split.
     index_parts: tuple[tuple[str, int], ...] = ()
+    # Of a region that enrolled in such a fleet, until the operator has seen it run. The register
+    # sets it together with `has_enrolled`, and clears it for good.
+    awaits_start: bool = False
 
     @property
     def housing(self) -> tuple[str, ...]:
@@ -87,6 +90,11 @@ class Group(msgspec.Struct, frozen=True):
         if self.has_enrolled is not None:
             return self.has_enrolled
         return bool(self.revoked or self.valid_from) or self.has_enough_keys
+
+    @property
+    def has_started(self) -> bool:
+        """It is true of every later version too, so a split of the index is never undone."""
+        return self.is_enrolled and not self.awaits_start
 
     @property
     def has_enough_keys(self) -> bool:
@@ -287,8 +295,8 @@ class Topology:
         self._regions = [g for g in groups if g.kind == "region" and not g.retired]
         self._index_regions = [r for r in self._regions if any(m.keeps_index for m in r.members)]
         parts: dict[str, int] = dict(chain.from_iterable(map(attrgetter("index_parts"), groups)))
-        # Until each part has a region that can run, the older regions keep the whole index.
-        kept = {parts[r.name] for r in filter(None, map(self.find, parts)) if r.is_enrolled}
+        # Until each part has a region that has run, the older regions keep the whole index.
+        kept = {parts[r.name] for r in filter(None, map(self.find, parts)) if r.has_started}
         self._index_parts = parts if len(kept) == INDEX_PARTS else {}
         self._around: dict[str, list[str]] = {}
         founders = [g for g in groups if g.kind == "region" and g.founding] or self._regions

@@ -65,6 +65,23 @@ class Operator:
 
         Whatever can be published is, before the first failure is raised. It is safe to repeat.
         """
+        published = await self._publish_changes()
+        # Once only, or an admin who was removed on purpose would come back.
+        if not (marker := self.register.path / HAS_RUN).exists():
+            await bootstrap(self.homes, self.register.admin_password)
+            marker.touch()
+        awaited = [region for region in self.topology.regions() if region.awaits_start]
+        await _all(map(self._look_for_start, awaited))
+        return published + await self._publish_changes()
+
+    async def _look_for_start(self, region: Group) -> None:
+        """An index node must run, and have a leader from which it can learn of the split."""
+        keepers = [member for member in region.members if member.keeps_index] or region.members
+        statuses = await self.statuses(member.name for member in keepers)
+        if any(isinstance(status, Status) and status.leader for status in statuses.values()):
+            self.register.note_started(region.name)
+
+    async def _publish_changes(self) -> list[Group]:
         published: list[Group] = []
         # Machines may enrol while a round is under way.
         while changed := self.register.groups(unpublished=True):
@@ -74,10 +91,6 @@ class Operator:
             # Regions first, so that no node hears of a site in a region that it does not know.
             for kind in ("region", "site"):
                 published += await _all(self._publish(g.name) for g in changed if g.kind == kind)
-        # Once only, or an admin who was removed on purpose would come back.
-        if not (marker := self.register.path / HAS_RUN).exists():
-            await bootstrap(self.homes, self.register.admin_password)
-            marker.touch()
         return published
 
     async def _publish(self, name: str) -> Group:
@@ -86,6 +99,9 @@ class Operator:
         def overwrite(current: Group | None) -> Group:
             if current and not self._even_if_old:
                 refuse_old_register(self.register, [current])
+            if current and current.has_started:
+                # An old copy of the register must not undo a split of the index.
+                self.register.note_started(name)
             group = self.register.group(name)
             sent[group.version] = group
             return group

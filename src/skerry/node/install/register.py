@@ -179,10 +179,13 @@ class Register:
         return [msgspec.json.decode(body, type=Group) for (body,) in rows]
 
     def group(self, name: str) -> Group:
-        row = self.db.execute("SELECT body FROM groups WHERE name = ?", (name,)).fetchone()
-        if row is None:
+        if (group := self._find(name)) is None:
             raise NotFound(f"The fleet has no site or region {name}. See `skerry fleet list`.")
-        return msgspec.json.decode(row[0], type=Group)
+        return group
+
+    def _find(self, name: str) -> Group | None:
+        row = self.db.execute("SELECT body FROM groups WHERE name = ?", (name,)).fetchone()
+        return msgspec.json.decode(row[0], type=Group) if row else None
 
     def put_group(self, group: Group) -> None:
         # By the clock too, so that a register restored from its own backup still moves forward.
@@ -190,6 +193,7 @@ class Register:
         with self.transaction():
             has_enrolled = group.has_enough_keys or self._has_enrolled(group.name)
             group = replace(group, has_enrolled=has_enrolled)
+            group = replace(group, awaits_start=self._awaits_start(group))
             group = replace(group, former_housings=self._former_housings(group))
             self._note_former_version(group.name)
             with contextlib.suppress(NotFound):
@@ -209,19 +213,27 @@ class Register:
         return msgspec.json.decode(row[0], type=list[str])
 
     def _former_housings(self, group: Group) -> tuple[tuple[str, ...], ...]:
-        try:
-            old = self.group(group.name)
-        except NotFound:
+        if (old := self._find(group.name)) is None:
             return ()
         housings = {*old.former_housings, old.housing} - {group.housing}
         return tuple(sorted(housings)) if group.kind == "region" and old.is_enrolled else ()
 
-    def _has_enrolled(self, name: str) -> bool:
-        try:
-            group = self.group(name)
-        except NotFound:
+    def _awaits_start(self, group: Group) -> bool:
+        if group.kind != "region" or not group.is_enrolled:
             return False
-        return group.is_enrolled and not self.is_taken_for_enrolled(group)
+        if (old := self._find(group.name)) and old.is_enrolled:
+            return old.awaits_start and group.awaits_start
+        # The import that first gives out parts checks that the regions enrolled by then run.
+        return any(each.index_parts for each in (group, *self.groups()))
+
+    def note_started(self, name: str) -> None:
+        with self.transaction():
+            if (region := self.group(name)).awaits_start:
+                self.put_group(replace(region, awaits_start=False))
+
+    def _has_enrolled(self, name: str) -> bool:
+        group = self._find(name)
+        return group is not None and group.is_enrolled and not self.is_taken_for_enrolled(group)
 
     def is_taken_for_enrolled(self, group: Group) -> bool:
         """Whether 0.5.0 left a map in which it counts, though most founders have yet to enrol."""
