@@ -19,6 +19,8 @@ at every down host once, which mends what older versions stored. The `fleet` sce
 
 We did not look the host up at each read, as an index has no host records and no poll would see the change. We did not watch the host records either, as every launch writes one.
 
-**What remains.** A new leader counts a host's silence from its own start, as the agent must first find it. The manual said 15 to 20 s without that exception, and now names it.
-With the leader killed 14 s after the agent, the servers were marked between 28 and 31 s. A stored count would shorten that, but could take a live host down
-because of an election, and a site may switch a down host off. It was not built.
+**Still open.** A new leader counts a host's silence from its own start, so elections under 15 s apart would put the mark off for ever. The rebuilt outside check
+met this on real processes: the leader was killed 14 s into a silence, and power showed until 29.1 s. `test_a_change_of_leader_does_not_put_off_the_marks` is expected to fail.
+
+A stored count of silent rounds would shorten that, but would still lose part of a round and the election. To keep 20 s, every replica must know when each host was last heard.
+A new leader must also give live agents time to find it, as a site may switch a down host off. Neither was built.

@@ -99,13 +99,12 @@ def test_nor_does_a_revert_that_a_fence_ends(site):
     assert (site.host_of(moved), shown(site)) == (HOST_1, UNKNOWN)
 
 
-def test_a_new_leader_gives_a_silent_host_15_s_to_reach_it(site):
+@pytest.mark.xfail(strict=True, reason="journal/bugs/down-hosts-server-showed-its-power.md")
+def test_a_change_of_leader_does_not_put_off_the_marks(site):
     site.agent.kill()
     site.world.run_for(14)
     site.fleet.leader(site.name).kill()
-    site.world.run_for(14)
-    assert shown(site) == RUNNING
-    site.world.run_for(3)
+    site.world.run_for(7)
     assert shown(site) == UNKNOWN
 
 
