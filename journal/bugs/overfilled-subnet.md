@@ -44,3 +44,9 @@ We did not trace the remaining ones. A site that holds no address still depends 
 | Serve the oldest request first | While more wait than addresses are freed, the end of that queue still runs out of time. |
 | A holder promises its next freed address to a far request that is overdue | The address is then on its way again, which spoils everybody else's readings. |
 | Holders delay deletes during a long search | That would give a true 409. But a tenant's deletes, which make room, would wait for another site. |
+
+## A search with nobody left to serve crashed its node
+
+The outside check saw site leaders stop with a `KeyError` in two of six runs, once with no fault. A freed address had answered the only waiter
+before its search began, so the search ran no round, and then looked for its last one. It now allows for having none.
+The simulated races had never met that order, so the test in `tests/networks/test_overfilled_subnets.py` starts the search late.

@@ -154,9 +154,10 @@ class Copier:
             for waiter in _in_turn(due):
                 waiter.outcome.set_result(refusal)
         del self._next_rounds[project_id, kind]
-        last = self._awaited[project_id, kind]
+        # There was no round if freed addresses had served every waiter before this began.
+        last = self._awaited.get((project_id, kind))
         await asyncio.sleep(KEEP_S)
-        if self._awaited.get((project_id, kind)) is last:
+        if last and self._awaited.get((project_id, kind)) is last:
             del self._awaited[project_id, kind]
 
     async def _gain_room(self, token: str, project_id: str, kind: Allowed, count: int) -> None:
