@@ -10,7 +10,7 @@ It did so even if another node knew better and was only slow, or had not been as
 | Way | Now |
 |---|---|
 | A restarted or untold node asked a dozen keepers for the notices, five times, and then gave up for good. | Before a refusal it asks every keeper again. |
-| With over six index nodes nobody else kept notices, so a restart of them all lost those. | Six other region nodes always keep them. |
+| With over six index nodes nobody else kept notices, so a restart of them all lost those. | Six other region nodes keep them, until the index is split. |
 | A node whose own site was cut for 1.5 s marked all the others as untold, and they marked it. Only an answer from every index node can mend that. | A node marks nobody new for 2.4 s after its own cut or stall. |
 | A node that had restarted or slept could date a loss only by asking its site, and took silence for a recent loss. | It also asks its peers, and takes silence for no answer. |
 | A node with no copy of a silent site gave notice of it from the first revision. Every other node then refused too. | It gives none while a peer may have a copy. |
@@ -44,6 +44,7 @@ A node first took itself to be at fault if most keepers were silent. That refuse
 A node with no copy of a silent site answers no poll for as long, if a peer is silent too.
 
 **Open.** After every index node has restarted at once, an earlier poll gets 400 if any site was ever retired, or if one has had 10,000 deletions since. Only the index's memory had the retirement's time and those deletions.
-Both have a test that is expected to fail.
+A split index also loses its notices then. Six more keepers for each part were meant to mend that, but raised a region node's traffic at 5,000 sites from 5,870 to 6,740 bytes a second, which failed `verification.scale`.
+Each of the three has a test that is expected to fail.
 
 **Tests.** `tests/listing/test_doubted_polls.py`.

@@ -39,8 +39,12 @@ def poller_that_is_owed_a_deletion(fleet, lose=delete_more_than_is_kept):
     return poller, gone
 
 
-def test_a_large_fleets_notices_outlast_a_restart_of_every_index_node(make_fleet):
-    fleet = make_fleet(sites=12, regions=4, replicas=1)
+@pytest.mark.parametrize(
+    "is_split",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="Only index nodes keep them."))],
+)
+def test_a_large_fleets_notices_outlast_a_restart_of_every_index_node(make_fleet, is_split):
+    fleet = make_fleet(sites=12, regions=4, replicas=1, splits_index=is_split)
     poller, gone = poller_that_is_owed_a_deletion(fleet)
     reboot_every_index_node(fleet)
     poller.poll().expect(200)

@@ -10,7 +10,6 @@ import math
 import zlib
 from collections.abc import Iterable
 from contextlib import suppress
-from itertools import islice
 from typing import NamedTuple
 
 from skerry.listing.copies.site_copy import SiteCopy
@@ -32,7 +31,8 @@ MARKING_S = 2 * SILENT_S
 EVERYBODY = ""
 # A time that is further ahead came from clocks that have since been mended, and is ignored.
 MAX_SET_BACK_S = 86_400.0
-# Index nodes may all restart or fall behind together, so each part has more keepers of notices.
+# Index nodes may all restart together, so other region nodes keep notices too. In a large split
+# index that would cost them too much traffic (journal/bugs/polls-refused-in-doubt.md).
 OTHER_KEEPERS = 6
 
 Until = dict[str, int]
@@ -49,10 +49,9 @@ class Keepers(NamedTuple):
     def of(cls, topology: Topology) -> "Keepers":
         members = [m for region in topology.regions() for m in region.members if m.token_keys]
         indexes = [m.name for m in members if m.keeps_index]
-        rest = [m.name for m in members if not (m.keeps_index or m.awaits_promotion)]
-        others: list[str] = []
-        for part in topology.index_parts():
-            others += islice((n for n in rest if topology.index_part_at(n) == part), OTHER_KEEPERS)
+        others = [m.name for m in members if not (m.keeps_index or m.awaits_promotion)]
+        is_cheap = len(topology.index_parts()) == 1 or len(indexes) <= OTHER_KEEPERS
+        others = others[:OTHER_KEEPERS] if is_cheap else []
         digest = zlib.crc32(" ".join(indexes + others).encode(), len(topology.index_parts()) - 1)
         return cls(indexes, others, digest)
 
