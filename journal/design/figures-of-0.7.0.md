@@ -1,6 +1,6 @@
 # What 0.7.0 gained and cost
 
-**Result.** One site holds 800 launches a second for ten minutes, and a poll takes a quarter of the time. The launch p99 at 30 sites is no better: on the last source it was 56 ms against 51, and the ranges overlap.
+**Result.** One site holds 800 launches a second for ten minutes, and a poll takes a quarter of the time. The launch p99 at 30 sites is no better: in the latest runs it was 56 ms against 51, and the ranges overlap.
 A quiet site is dearer than in 0.6.0: its median launch takes 1 ms more, and the fleet needs a fifth to a third more cores. On six cores a busy site gained nothing.
 
 Each table sets a commit beside 0.6.0 (`d69bfba`), unless it names another. The two ran in turn on a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host.
@@ -44,7 +44,7 @@ I guessed that the fill starts workers, which then linger. That was wrong: both 
 waited 165 to 1,017 s, which spoiled their timings. They used 7.63, 6.16 and 7.86 cores against 5.19, 6.31 and 5.38, with a p99 of 245, 64 and 213 against 55, 925 and 47.
 The new version's user time was highest in the first 10 s after the fill in each run, so a short warm-up may overstate its cost. What it does then is not known.
 
-### The last source
+### Just before the last fixes
 
 `8ce12c95` ran the same commands on Python 3.11, with seed 63029, which no run had used. In each run one launch was rightly refused at its tenant's limit, and no call failed.
 
@@ -128,6 +128,52 @@ A dash means that the search found no rate, down to its lowest.
 | Nomad 1.11.3 | -, 70, 83 | 33, 64, 106 | 95, 86, 56 |
 
 Preparing writes at workers moves work off the leader, and adds to the total. With only six cores for three nodes, that gains nothing. The site's memory also rose, from 630 MB to 1,150.
+
+## Races, an idle site and the network API
+
+Each run made a lab of four sites with 1% loss and seed 63030, and let it rest for 15 s. It then read the processes' CPU time and the relay's bytes over 20 s.
+The new version next ran `network_routes.py --servers 10 --rounds 3` there, which times 30 launches of each kind. Last, `races.py` ran on a new lab of 50 sites, with the same loss and seed. Both versions used Python 3.11, and every count was exact.
+
+| | `8ce12c95` | 0.6.0 |
+|---|---|---|
+| Waiting, s | 27, 10, 8 | 52, 10, 7 |
+| 1,500 launches race for 500 cores, s | **1.76**, 0.88, **1.23** | 0.91, 1.05, 0.93 |
+| The same 500 cores from one site, s | 0.71, 0.49, 0.46 | 0.66, 0.48, 0.53 |
+| 50 launches race for a host's last ten slots, s | 0.19, 0.18, 0.19 | 0.19, 0.18, 0.18 |
+| An idle site's three nodes, ms of CPU a second | 13.7, 14.1, 12.6 | 12.2, 12.1, 10.7 |
+| Its agent's | 1.5, 1.2, 1.0 | 0.6, 0.6, 0.2 |
+| An idle node's resident MB | 64, 64, 64 | 55, 55, 55 |
+| An idle site's WAN kB/s | 0.79, 0.77, 0.75 | 0.78, 0.78, 0.75 |
+| A plain launch, p50 | 5.2, 5.0, 4.8 | |
+| With a group and a network | 6.2, 6.1, 5.4 | |
+| Making a network | 192, 229, 219 | |
+| Deleting it | 421, 479, 468 | |
+| Making a port | 35, 35, 33 | |
+| A page of 100 ports | 73, 97, 95 | |
+
+**The race for 500 cores missed its 1.2 s twice, and 0.6.0 never did.** That target was to stay met. The new version also had the fastest run, so three runs do not settle whether it is slower. The cause was not traced.
+
+## Cuts, floods and a large directory
+
+Each is one run of `8ce12c95`'s source, on one core of a busy machine. 0.6.0 was not run beside it.
+
+`cuts.py --seed 63031` ran on eight sites in three regions, with 1% loss. All 64 launches of tenants with no server at the cut site were accepted. All 20 tenants with 24 of 100 cores reserved launched 24 at the cut site and 76 at another.
+With 1 of 500 cores in use at the lost site, four tenants each launched 372 elsewhere. With 100 in use, they launched 200, 200, 200 and 204.
+
+`python -m benchmarks.large_directory` gave longest turns of 10.3 ms after a long cut, 11.2 in a site's restore and **40.4** in a region's. The copies were level after 11.0, 1.2 and 103 s.
+
+`python -m benchmarks.floods --scale 3 --jobs 1` ran 26 floods, and none caused an election. These rows include the worst of each column.
+
+| Flood | Longest turn | The neighbour's status p99 | Its launch p99 | Its failed calls, of 750 |
+|---|---|---|---|---|
+| None | 5 | 2 | 5 | 0 |
+| Single launches | 28 | 9 | 25 | 0 |
+| Launches of 500 at a time | 33 | 26 | 34 | 0 |
+| Detailed pages of servers | 47 | 160 | 255 | 0 |
+| The audit log | 61 | 71 | 112 | 0 |
+| An admin makes 1,000 projects and users at once | 40 | 548 | 548 | **83** |
+
+No flood failed a neighbour's call when [work was first bounded](bounded-work.md), at a scale of 10. The script does not keep the statuses of the 83, and their cause was not traced.
 
 ## With most of the fixes
 
