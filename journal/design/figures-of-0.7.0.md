@@ -1,6 +1,6 @@
 # What 0.7.0 gained and cost
 
-**Result.** One site holds 800 launches a second for ten minutes, and a poll takes a quarter of the time. The launch p99 at 30 sites is no better: in the latest runs it was 56 ms against 51, and the ranges overlap.
+**Result.** One site holds 800 launches a second for ten minutes, and a poll takes a quarter of the time. The launch p99 at 30 sites is no better: in the latest runs it was 52 ms against 49, and the ranges overlap.
 A quiet site is dearer than in 0.6.0: its median launch takes 1 ms more, and the fleet needs a fifth to a third more cores. On six cores a busy site gained nothing.
 
 Each table sets a commit beside 0.6.0 (`d69bfba`), unless it names another. The two ran in turn on a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host.
@@ -73,6 +73,26 @@ The new version's user time was highest in the first 10 s after the fill in each
 
 **The median p99 is a tenth above 0.6.0's, and above its whole range.** The new version's runs rank as their waiting does, and in the one pair with a quiet host the two p99s were equal.
 So these runs cannot tell a worse tail from a busier host. The median launch, the p99.9, the cores and the WAN's bytes were worse in every pair.
+
+More fixes then landed, so `a1dde513` ran the same way on the new seed 63047, and had a quieter host. No call failed, and two or three launches in each run were rightly refused at their limit.
+
+| | `a1dde513` | 0.6.0 |
+|---|---|---|
+| Waiting, s | 1, 7, 6 | 7, 9, 12 |
+| Launch at its own site, p50 | 5.4, 5.4, 5.4 | 4.3, 4.5, 4.7 |
+| Its p99 | 53.5, 51.9, 51.9 | 47.5, 49.4, 53.5 |
+| Its p99.9 | 100, 99, 98 | 97, 107, 114 |
+| Alone with rights in hand, p50 | 5.1, 5.2, 5.2 | 4.1, 4.3, 4.4 |
+| In a burst of about 24 with rights in hand, p50 | 14.7, 16.0, 15.6 | 12.8, 12.1, 15.8 |
+| A poll's first page, p50 | 34.8, 34.8, 34.8 | 119, 113, 120 |
+| A page of 100, p50 | 32.5, 32.5, 32.5 | 32.1, 32.1, 32.5 |
+| A full page of 1,000, p50 | 213, 187, 159 | 193, 134, 187 |
+| Listing age, p99 | 846, 788, 796 | 907, 907, 788 |
+| The greatest age | 1,451, 1,033, 1,064 | 1,012, 1,023, 1,033 |
+| WAN kB/s for each of 30 sites | 90, 88, 90 | 82, 83, 84 |
+| Cores | 6.06, 6.14, 6.18 | 4.83, 5.04, 5.20 |
+
+The poll and the page of 100 meet their targets only on this seed. 0.6.0's page gained as much, so the likely cause is the seed's geography.
 
 ## Against the baseline
 
@@ -174,6 +194,10 @@ With 1 of 500 cores in use at the lost site, four tenants each launched 372 else
 | An admin makes 1,000 projects and users at once | 40 | 548 | 548 | **83** |
 
 No flood failed a neighbour's call when [work was first bounded](bounded-work.md), at a scale of 10. The script does not keep the statuses of the 83, and their cause was not traced.
+
+Run alone on the later `6fbb1207`, the admin's flood failed no call, with a status p99 of 100. Alone on `8ce12c95` it failed 212, with 789. That looked like a fix, and was not.
+The whole script on `a1dde513` failed **295** calls in that flood, with 673, and **153** in the audit log's, with 515. Its other 24 floods failed none, no flood caused an election, and the longest turn was 77.
+Most floods served fewer calls in that run, so its core was probably slower.
 
 ## With most of the fixes
 
