@@ -3,8 +3,9 @@
 **Decision.** Clients of real processes are recorded while nodes fail under load. A checker that shares no code with Skerry then judges the
 record against the promises. The check runs again after the fixes.
 
-**Result.** No run of four checks lost a change that Skerry promises to keep, or passed a host's room or a quota. The first check found wrong rows in a restored site's listing,
+**Result.** No run of five checks lost a change that Skerry promises to keep, or passed a host's room or a quota. The first check found wrong rows in a restored site's listing,
 [the second](#the-second-check) found refusals, [the third](#the-third-check) found a revoked token that still worked, and [the fourth](#the-fourth-check) found a stale read after a region's death. All are mended but the cases that the README lists as known issues.
+[The fifth](#the-fifth-check) found a crash, two stale reads of the directory, and servers that showed their power on a silent host. Its table has the state of each.
 The runs were small and short, so rarer faults may remain.
 
 ## The first check
@@ -338,6 +339,75 @@ We also read the changes to existing tests and checkers from `b1fd8ea6` to `903c
 
 Four stay looser, each by what the manual now says. A download's body may take 30 s more than its start. The first ending of access after sites fall silent may take 2 s more.
 A site may refuse after it loses a replica and its witnesses within 2 s. The 404 for a project's tag may cost a round trip.
+
+## The fifth check
+
+Three earlier runs had left findings that nobody had traced.
+
+| Run | Commit | Seed | Found |
+|---|---|---|---|
+| The fourth check's eleven scenarios | `cf6cbd63` | 91377 | Ten held. In `fences`, **a silent host's server showed its power, once.** That record is lost. |
+| `verification/one_machine` | `6d76b2fa` | 760080400 | **328 violations:** 268 [needless 429s](needless-refusals.md), and 60 [polls that got 400](../bugs/polls-refused-in-doubt.md) |
+| The same | `8ce12c95` | 760080400 | **49 violations** |
+
+The fourth check's additions were lost too, and were written again from the manual. They are not part of this repository. Seven scenarios have the faults and clients that are described above.
+Two more, `all` and `grey`, use the checker of 0.6.0 unchanged. We spoiled real records in 33 ways, at least one for each added check of an answer, and the checker found each.
+One of those is a promise of time, and was found only once the record also said that the cores were idle.
+
+The rule for hosts is stricter than the first check's. After 20.5 s of silence, each of a host's servers must show power state 0 and keep its status, whatever its site's leader does meanwhile.
+
+### The runs of the fifth check
+
+Two or three runs shared six cores. "Idle" is the median share of a run's cores. No promise of time is judged in the added scenarios while that share is under 15%.
+
+| Commit | Scenario | Seed | Calls | Idle | Found |
+|---|---|---|---|---|---|
+| `8ce12c95` | `fences`, with only the checks of hosts added | 1, 91383, 91384 | 83,629 | 7 to 9% | All three failed, by faults of the checker. |
+| | `fences` | 2, 3 | 65,651 | 13% | Nothing |
+| | `fences` | 4 | 34,221 | 24% | **Power was shown after an election.** |
+| | `fences`, with an election aimed at a silence from here on | 91383 | 33,942 | 26% | **The same,** and a site was held up. |
+| | `access`, `resume` | 1 | 55,246 | 6%, 11% | Nothing |
+| | `restores` | 1 | 29,033 | 8% | **One stale read** |
+| | `regions` | 1 | 27,488 | 11% | **Two stale reads** |
+| | `homes` | 1 | 33,084 | 20% | **Three nodes crashed.** |
+| | `writes` | 1 | 86,439 | 56% | **One node crashed.** |
+| | `writes`, with a longer crowd | 91389 | 29,910 | 17% | Nothing |
+| `71f64217` | `all`, `grey` | 7007, 7008 | 59,060 | 27%, 29% | Nothing |
+| | `homes`, `regions`; the source was updated in their last minute | 7001, 7002 | 60,001 | 24%, 34% | Nothing |
+| `6fbb1207` | `restores`, `access`, `resume` | 7103 to 7105 | 82,528 | 18 to 35% | Nothing |
+| | `fences` | 7100 | 32,257 | 39% | **Power was shown after an election.** |
+| `a1dde513` with the fix for elections | `fences` | 4, 7100, 7200 | 95,566 | 10 to 13% | Nothing |
+| | `fences` | 91383 | 30,183 | 8% | **One server showed its power.** |
+
+Clients went on calling the nodes that had crashed, so the closing checks of those two runs failed too, and say nothing.
+
+| Finding | Cause | State |
+|---|---|---|
+| Sites' leaders crashed while a tenant raced for addresses. | A search for addresses began after all its waiters had been served. | Mended |
+| A silent host's servers showed their power for up to 29 s. | [Each new leader counted the silence from zero.](../bugs/down-hosts-server-showed-its-power.md) We cannot say whether the lost record had this cause. | The four runs with the fix did not show it. |
+| One server showed its power on a host that was down and fenced. | It was deleted in a move to a dead host, and its old host had removed its copy. By our reading, only servers with a claim on a host are marked. | Open |
+| A node answered a project's edit with 200, and then twice showed the old description. | Not traced. A whole region had rebooted 4 s before. | Open |
+| A connected site showed a project's old description after 10 s. | Not traced. Of the three sites with the region's nodes, one was cut and one was being restored. A later edit had just got 504. | Open |
+
+The checker was wrong in four ways. Each was mended for that case alone.
+
+| Report | Cause |
+|---|---|
+| An admin's lists lacked servers. | The client had not sent `all_tenants`. |
+| A frozen host was shown as down after 11 to 13 s. | A fence asks the agent, and marks a silent one at once. A last heartbeat may also be 2.2 s older than the fault. |
+| A live host was shown as down, once. | Its fence was being lifted, and the guide says that it is then down until it has listed its guests. |
+| A site refused for 12 s. | It lost its leader and half of its witnesses within 0.3 s, which the guarantees allow. |
+
+**Not checked:** all that the fourth check left out but keys across a restore, and also images, routers and security groups. `skerry lab chaos` was not among these runs.
+
+### Tests that had changed since the fourth check
+
+We read the changes to existing tests and checkers from `903cc188` to `6fbb1207`. The fix to the peak's digest makes it stricter about missed changes, and its two new tests fail without it.
+Three tests now switch off or cut off the keepers to keep their old premise, and assert what they did before. One new case is too loose: a split index's test of notices is
+expected to fail in any way, so a lost deletion would pass for the 400 that it gets today.
+
+A read that a full group refuses now gets 429 in place of 503, even if another attempt is unanswered. That answer is true, since a member did refuse and a read does nothing.
+But the chaos check excuses a 429 on crowded cores, so fewer violations after that change do not mean that more calls were served.
 
 ## Whether the faults of 0.6.0 are closed
 
