@@ -8,6 +8,7 @@ from skerry.directory.placement import home_of
 from skerry.mapper import replace
 from skerry.models.directory import SignedBatch
 from tests.directory.test_missed_changes import PATCH
+from tests.directory.test_restore import back_up_then_change_then_restore
 from tests.images.owner import new_image
 
 BOUND_S = 5
@@ -26,6 +27,9 @@ class Scene:
 
     def homes(self, group):
         return self.fleet.leader(group).program.homes
+
+    def held(self, group):
+        return log.position(self.homes(group).local, self.home.number)
 
     def rename(self, name):
         change = [{"op": "replace", "path": "/name", "value": name}]
@@ -93,11 +97,68 @@ def test_one_keeper_gives_a_healed_site_all_that_it_missed(make_fleet, monkeypat
     assert not scene.homes(scene.behind).local.query(SignedBatch).first()
 
 
+def test_a_site_that_was_half_way_through_a_backlog_gets_the_rest(make_fleet, monkeypatch):
+    """It cannot settle before the backlog's end, which is several of a keeper's answers away."""
+    monkeypatch.setattr(passing_on, "BATCHES_AT_ONCE", 3)
+    monkeypatch.setattr(log, "MAX_BATCH_ENTRIES", 3)
+    monkeypatch.setattr(log, "PREVIEW_BYTES_A_TENANT", 0)
+    scene = Scene(fleet := make_fleet(sites=4, replicas=1))
+    fleet.cut(scene.behind)
+    scene.run_for(30)
+    for _ in range(15):
+        scene.owner.delete(f"{IMAGES}/{new_image(scene.owner)}").expect(204)
+    scene.rename("new").expect(200)
+    fleet.heal()
+    while (held := scene.held(scene.behind)).settled == held.sequence:
+        scene.run_for(0.001)
+    scene.kill(scene.home.name)
+    scene.run_for(BOUND_S)
+    assert scene.shown(scene.behind) == {"new"}
+    assert scene.held(scene.behind).settled == scene.held(scene.keepers[0]).settled
+
+
 def test_a_site_that_missed_more_than_is_kept_skips_nothing(make_fleet, monkeypatch):
     monkeypatch.setattr(signed_batches, "KEPT_BYTES", 1)
     miss_edits_in_a_cut(scene := Scene(make_fleet(sites=4, replicas=1)))
     assert len(scene.homes(scene.keepers[0]).local.query(SignedBatch).all()) == 1
     assert scene.shown(scene.behind) == {"old"}
+
+
+def every_keeper_dies(scene, _monkeypatch):
+    scene.owner = scene.owner.at(entry := scene.fleet.sites[-2])
+    scene.feed_only(entry, *scene.keepers)
+    scene.rename("new").expect(200)
+    scene.kill(scene.home.name, *scene.keepers)
+
+
+def more_is_missed_than_is_kept(scene, monkeypatch):
+    monkeypatch.setattr(signed_batches, "KEPT_BYTES", 1)
+    miss_edits_in_a_cut(scene)
+
+
+def a_restore_is_missed(scene, _monkeypatch):
+    scene.fleet.cut(scene.behind)
+    back_up_then_change_then_restore(scene.fleet)
+    miss_edits_in_a_cut(scene)
+
+
+class OldRecordShown(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=OldRecordShown, reason="journal/design/keepers-pass-changes-on.md"
+)
+@pytest.mark.parametrize(
+    "story", [every_keeper_dies, more_is_missed_than_is_kept, a_restore_is_missed]
+)
+def test_a_site_gets_a_change_that_a_site_in_its_reach_shows(make_fleet, monkeypatch, story):
+    story(scene := Scene(fleet := make_fleet(sites=5, replicas=1, hosts=1)), monkeypatch)
+    scene.run_for(2 * BOUND_S)
+    assert scene.shown(fleet.sites[-2]) == {"new"}
+    if (shown := scene.shown(scene.behind)) == {"old"}:
+        raise OldRecordShown
+    assert shown == {"new"}
 
 
 def test_a_change_that_is_not_confirmed_is_not_passed_on(make_fleet):
@@ -106,7 +167,7 @@ def test_a_change_that_is_not_confirmed_is_not_passed_on(make_fleet):
     scene.rename("new").expect(504)
     scene.kill(scene.home.name)
     scene.run_for(20)
-    first, *rest = (log.position(scene.homes(s).local, scene.home.number) for s in fleet.sites)
+    first, *rest = map(scene.held, fleet.sites)
     assert all(held.reach < first.reach for held in rest)
     assert scene.shown(*fleet.sites) == {"old"}
 

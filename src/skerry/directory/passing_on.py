@@ -6,6 +6,7 @@ pass for a confirmation, though a restore may have looked there already (`confir
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -33,6 +34,7 @@ _PASS_ON = Procedure[Cursor, list[SignedBatch]]("directory.pass_on", Cursor, lis
 class PassingOn:
     def __init__(self, homes: Homes, copy: Copy) -> None:
         self._homes, self._copy = homes, copy
+        self._followed_to = Counter[str]()
         self._is_site = homes.topology.group(homes.group).kind == "site"
         if self._is_site:
             homes.serve_read(_PASS_ON, self._confirmed_past, any_node)
@@ -59,17 +61,25 @@ class PassingOn:
     async def _take(self, home: Group, keeper: str) -> None:
         homes, asked = self._homes, None
         with suppress(SkerryError):
-            while (cursor := Cursor.at(homes.local, home.number)) != asked:
+            while (cursor := self._cursor(home)) != asked:
                 rows = await homes.read(keeper, _PASS_ON, asked := cursor, STEP_TIMEOUT_S)
                 if not (batches := self._usable(home, rows[:BATCHES_AT_ONCE])):
                     return
                 await self._copy.store(batches)
                 await homes.sync(STEP_TIMEOUT_S)
+                ends = (batch.settled or 0 for batch in batches)
+                self._followed_to[home.name] = max(self._followed_to[home.name], *ends)
+
+    def _cursor(self, home: Group) -> Cursor:
+        """A copy cannot settle short of its horizon, which may be many answers away."""
+        cursor = Cursor.at(self._homes.local, home.number)
+        ahead = max(cursor.sequence - self._followed_to[home.name], 0)
+        return replace(cursor, unsettled=min(cursor.unsettled, ahead))
 
     def _usable(self, home: Group, rows: list[SignedBatch]) -> list[LogBatch]:
         """Those that are genuine, as far as they follow this copy and each other with no gap."""
-        held, batches = log.position(self._homes.local, home.number), list[LogBatch]()
-        sequence, settled, horizon = held.sequence, held.settled, held.horizon
+        cursor, batches = self._cursor(home), list[LogBatch]()
+        sequence, settled = cursor.sequence, cursor.settled
         is_keeper = self._homes.group in self._homes.topology.group(home.name).housing
         for row in rows:
             if (found := signed_batches.opened(self._homes, row)) is None:
@@ -78,10 +88,8 @@ class PassingOn:
             if batch.origin != home.number or signature.since > settled or batch.after > sequence:
                 break
             batches.append(replace(batch, signature=signature) if is_keeper else batch)
-            end = batch.settled or 0
-            sequence = max(sequence, end, *(entry.sequence for entry in batch.entries[-1:]))
-            settled = max(settled, end) if end >= horizon else settled
-            horizon = max(horizon, batch.horizon)
+            settled = max(settled, batch.settled or 0)
+            sequence = max(sequence, settled, *(entry.sequence for entry in batch.entries[-1:]))
         return batches
 
     def _confirmed_past(self, reader: Reader, cursor: Cursor) -> list[SignedBatch]:
