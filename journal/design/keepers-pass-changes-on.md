@@ -42,9 +42,22 @@ At 5,000 sites a site's turn comes every 50 s. But the 250 regions' turns come e
 No older mechanism could go. A change that ends access still waits until it has spread, since the keepers house the home's nodes and may fail with them.
 Sites still poll the surviving replicas of other regions, which may hold a change that no keeper has.
 
+## A reader that was half-way got stuck
+
+The first version asked a keeper from where the copy was settled. A copy that had read part of a backlog from the home cannot settle before that backlog's end.
+If the end was more than one answer away, the copy got the same first answer for as long as the home was down.
+It now asks from the end of the signed batches that it has followed, as those prove that no restore or trim lies between. It still settles only at its horizon.
+
 ## What remains
 
-[The guarantees](../../docs/guarantees.md#3-a-cut-off-site-keeps-serving) list three cases. No design helps if the silent groups were the only ones that held the change, or knew that it was confirmed.
-The rest is the price of signing only for keepers and of storing only 4 MiB: some site has the change, but cannot prove it.
+No design helps if the silent groups were the only ones that held the change, or knew that it was confirmed. [The guarantees](../../docs/guarantees.md#3-a-cut-off-site-keeps-serving) list those two cases.
+In the others, some site has the change but cannot prove it. A dearer design could close them, so they are a known issue. None of these designs was built.
+
+| Case | What would close it | Has a failing test |
+|---|---|---|
+| Every keeper is silent, and the site that took the edit runs | Every site stores signed batches, and a reader searches all sites, as it cannot know which one took the edit. | Yes |
+| The reader missed over 4 MiB, or a restore | The region signs a digest of all its records with each batch, so that a keeper can prove its whole copy. Any other bound only moves the case. | Yes, both |
+| A batch went through a node of 0.6.0, or its signer has been revoked | The same digest, once a later batch is signed. | No |
+| One batch has a confirmed edit and an unconfirmed one, and the other keepers are silent | The region signs the confirmed part too, and its log keeps the edits that unconfirmed ones replace. | No |
 
 **Tests.** `tests/directory/test_passing_on.py`, `tests/directory/test_missed_changes.py` and `tests/lab/test_dead_home.py`.
