@@ -8,9 +8,14 @@ SPECS = "/compute/v2.1/flavors/c1/os-extra_specs"
 
 
 @pytest.mark.slow
-def test_a_site_that_missed_an_edit_shows_it_while_the_only_region_is_dead(make_real_fleet):
+@pytest.mark.parametrize(("site", "is_keeper"), [("site-004", True), ("site-002", False)])
+def test_a_site_that_missed_an_edit_shows_it_while_the_only_region_is_dead(
+    make_real_fleet, site, is_keeper
+):
     fleet = make_real_fleet(sites=4, hosts=1)
-    lab, behind = fleet.lab, fleet.admin.at(fleet.api("site-004"))
+    keepers = {node["site"] for node in fleet.lab.cluster["regions"][0]["nodes"]}
+    assert (site in keepers) == is_keeper
+    lab, behind = fleet.lab, fleet.admin.at(fleet.api(site))
 
     def shows(value):
         reply = behind.get(SPECS)
@@ -18,8 +23,8 @@ def test_a_site_that_missed_an_edit_shows_it_while_the_only_region_is_dead(make_
 
     fleet.admin.send("POST", SPECS, {"extra_specs": {"note": "old"}}).expect(200)
     eventually(lambda: shows("old"))
-    lab.kill("site-004")
+    lab.kill(site)
     fleet.admin.send("POST", SPECS, {"extra_specs": {"note": "new"}}).expect(200)
     lab.kill("region-01")
-    lab.start("site-004")
+    lab.start(site)
     eventually(lambda: shows("new"))
