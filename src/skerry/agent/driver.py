@@ -5,6 +5,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
+from skerry.agent.serial_port import SerialPort
 from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.orders import HostSpec
 from skerry.models.hosts import Guest, Ratios
@@ -82,6 +83,9 @@ class Driver(Protocol):
 
     async def console(self, host: str, server_id: str) -> bytes:
         """The end of the guest's log."""
+
+    def serial_port(self, host: str, server_id: str) -> SerialPort:
+        """It is not open yet, and the guest need not exist."""
 
     async def apply(
         self,

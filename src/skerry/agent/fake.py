@@ -9,6 +9,7 @@ import msgspec
 
 from skerry.agent.driver import GuestFailure, fits, pins_lacked
 from skerry.agent.fake_layout import fake_layout
+from skerry.agent.fake_serial import FakePort
 from skerry.agent.record import Event, RecordFile, read_events
 from skerry.compute.agents.protocol import Blueprint, Setup
 from skerry.compute.orders import HostSpec
@@ -108,6 +109,9 @@ class FakeHypervisor:
 
     async def console(self, host: str, server_id: str) -> bytes:
         return b""
+
+    def serial_port(self, host: str, server_id: str) -> FakePort:
+        return FakePort(lambda: self.guest(host, server_id))
 
     async def apply(
         self,

@@ -19,6 +19,7 @@ MAX_PIPELINED = 16
 # Each chunk and trailer costs a call, before anybody can be charged for it.
 MAX_SMALL_PARTS, SMALL_PART_BYTES = 2048, 64
 MAX_KNOWN_HEADS, MAX_KNOWN_HEAD_BYTES = 2048, 2048
+OFFERED_UPGRADE = "offered-upgrade"
 
 # What a reply's head says of its connection. HTTP/1.0 closes one unless it is told otherwise.
 STAYS_OPEN, KEPT_ALIVE, CLOSES = "", "Connection: keep-alive\r\n", "Connection: close\r\n"
@@ -131,13 +132,13 @@ class RequestReader:
     def _parse(self, data: bytes) -> bytes:
         """Returns what a new parser must read.
 
-        The parser stops at the head of an offer to upgrade. Skerry declines those, so the request
-        is read again without the offer (RFC 9110, 7.8).
+        The parser stops at the head of an offer to upgrade. Most routes decline those, so the
+        request is read again with the offer under another name (RFC 9110, 7.8).
         """
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserUpgrade as stop:
-            del self.headers["upgrade"]
+            self.headers[OFFERED_UPGRADE] = self.headers.pop("upgrade")
             method, version = self._parser.get_method(), self._parser.get_http_version().encode()
             lines = "".join(f"{name}: {value}\r\n" for name, value in self.headers.items())
             head = b"%b %b HTTP/%b\r\n%b\r\n" % (method, self._url, version, lines.encode("latin1"))

@@ -28,7 +28,7 @@ from skerry.api.request_reader import (
     KnownHeads,
     RequestReader,
 )
-from skerry.api.streams import Inflow, Outflow
+from skerry.api.streams import Inflow, Occupant, Outflow, Successor, Switch
 from skerry.api.unread_time import UnreadTime
 from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue
@@ -147,9 +147,11 @@ class HttpServer:
         connections = self._connections
         connections.is_draining, connections.told_at = True, connections.loop.time()
         within_s = DRAIN_TIMEOUT_S if is_hurried else IDLE_TIMEOUT_S + 4 * SWEEP_EVERY_S
-        for _ in range(round(within_s / DRAIN_STEP_S)):
+        for steps_left in reversed(range(round(within_s / DRAIN_STEP_S))):
             await asyncio.sleep(DRAIN_STEP_S)
-            if is_hurried and connections.loop.time() - connections.told_at >= DRAIN_SILENCE_S:
+            is_silent = connections.loop.time() - connections.told_at >= DRAIN_SILENCE_S
+            # A websocket never expires, so it is told just before the end.
+            if (is_hurried and is_silent) or steps_left == 1:
                 for connection in list(connections.open):
                     connection.close_if_idle()
             if not (connections.open or self._adopting):
@@ -161,7 +163,7 @@ class _Connections:
 
     def __init__(self, project_of: ProjectOf) -> None:
         self.loop = asyncio.get_running_loop()
-        self.open: set[_Connection] = set()
+        self.open: set[Occupant] = set()
         self.holdings, self.project_of = Holdings(), project_of
         self.known_heads: KnownHeads = {}
         self.unread_time = UnreadTime()
@@ -180,7 +182,7 @@ class _Connections:
         """The projects with the most connections lose some, the longest idle first."""
         seen: Counter[str] = Counter()
         ranks = {}
-        for connection in sorted(self.open, key=_Connection.worth, reverse=True):
+        for connection in sorted(self.open, key=lambda each: each.worth(), reverse=True):
             seen[project_id := connection.project_id] += 1
             ranks[connection] = seen[project_id]
         for connection in sorted(ranks, key=ranks.__getitem__)[-(self._most // 16 or 1) :]:
@@ -369,6 +371,8 @@ class _Connection(asyncio.Protocol):
             pouring = self._pour(arrival, response, may_write := asyncio.Event())
             self._pouring = connections.loop.create_task(pouring, context=Context()), may_write
             return
+        if type(response) is Switch:
+            return self._switch(response.successor)
         request, self._serving = arrival.request, None
         if request.inflow and (reader.inflow is request.inflow or not reader.is_open):
             reader.end_input()
@@ -401,6 +405,14 @@ class _Connection(asyncio.Protocol):
         if is_large_read and connections.holdings.total and not self._hold():
             self._reply = _as_bytes(_refusal(429, _HOLDS_TOO_MUCH, request), arrival)
         self._send_on()
+
+    def _switch(self, successor: Successor) -> None:
+        occupants, self._serving = self._connections.open, None
+        if self._has_hung_up or not self._is_writable:
+            self.drop()
+        self.connection_lost(None)
+        occupants.add(successor)
+        successor.take_over(self._transport, lambda: occupants.discard(successor))
 
     async def _pour(self, arrival: Arrival, outflow: Outflow, may_write: asyncio.Event) -> None:
         transport, is_whole = self._transport, False

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, Awaitable, Callable
+from typing import Protocol
 
 from skerry.api.errors import HttpRefusal
 from skerry.api.messages import Response
@@ -67,3 +68,30 @@ class Outflow(Response, kw_only=True):
 
     length: int
     rest: AsyncGenerator[bytes, None]
+
+
+class Occupant(Protocol):
+    """Whatever has one of a server's connections."""
+
+    @property
+    def project_id(self) -> str: ...
+
+    def worth(self) -> tuple[bool, float]:
+        """Whether it is in use, and when it last was. The least is dropped first."""
+
+    def expire(self, now: float) -> None: ...
+
+    def close_if_idle(self) -> None: ...
+
+    def drop(self) -> None: ...
+
+
+class Successor(Occupant, Protocol):
+    def take_over(self, transport: asyncio.Transport, on_lost: Callable[[], None]) -> None:
+        """It writes the reply itself. The transport may be closed already."""
+
+
+class Switch(Response, kw_only=True):
+    """A handler's word that the connection speaks another protocol from now on."""
+
+    successor: Successor

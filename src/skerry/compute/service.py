@@ -31,6 +31,7 @@ from skerry.compute.prepared.finishing import finish_write
 from skerry.compute.prepared.preparer import Preparer
 from skerry.compute.prepared.reports import Rehearsers
 from skerry.compute.restores.reconcile import Reconciler
+from skerry.compute.serial.switchboard import Switchboard
 from skerry.compute.server_groups.affinity import Affinity
 from skerry.compute.servers import actions
 from skerry.compute.servers.actions import About, Act, Actions, no_such_server
@@ -117,6 +118,7 @@ class Compute:
         FilterFeed(homes)
         serve_images(homes, gate, books)
         Consoles(homes, tokens)
+        Switchboard(homes, tokens, sessions)
         serve_usage(homes, tokens)
         homes.while_leading(lambda: UsageUpkeep(homes).run())
         Upkeep(homes, books)
@@ -246,7 +248,7 @@ class Compute:
             except Unavailable:
                 if not self._homes.replica.is_stuck:
                     raise
-        home = await self._home_of(server_id)
+        home = await self.site_of(server_id)
         about = About(caller.token, server_id)
         try:
             server = await self._homes.read(home, actions.SHOW, about, SHOW_TIMEOUT_S)
@@ -258,11 +260,11 @@ class Compute:
 
     async def user_data(self, caller: Caller, server_id: str) -> str | None:
         about = About(caller.token, server_id)
-        return await self._homes.read(await self._home_of(server_id), actions.USER_DATA, about)
+        return await self._homes.read(await self.site_of(server_id), actions.USER_DATA, about)
 
     async def console(self, caller: Caller, server_id: str) -> bytes | None:
         """The end of its console's log; None if its driver is the fake one."""
-        home, about = await self._home_of(server_id), About(caller.token, server_id)
+        home, about = await self.site_of(server_id), About(caller.token, server_id)
         homes = self._homes
         try:
             return await homes.rpc.call_group(home, CONSOLE, about, time_left(homes.runtime.clock))
@@ -272,10 +274,10 @@ class Compute:
     async def history(self, caller: Caller, server_id: str) -> list[PastAction]:
         """Newest first."""
         about = About(caller.token, server_id)
-        return await self._homes.read(await self._home_of(server_id), actions.HISTORY, about)
+        return await self._homes.read(await self.site_of(server_id), actions.HISTORY, about)
 
     async def act(self, caller: Caller, server_id: str, action: Action, request_id: str) -> Server:
-        home = await self._home_of(server_id)
+        home = await self.site_of(server_id)
         act = Act(caller.token, request_id, server_id, action)
         if isinstance(action, Resize):
             act = replace(act, flavor=await self._flavor(caller, action.flavor_id))
@@ -292,7 +294,7 @@ class Compute:
         return server
 
     async def delete(self, caller: Caller, server_id: str, request_id: str) -> None:
-        home = await self._home_of(server_id)
+        home = await self.site_of(server_id)
         is_here = home == self._homes.site
         await self._act_at(
             caller, home, Act(caller.token, request_id, server_id, Delete(), is_brief=is_here)
@@ -388,7 +390,7 @@ class Compute:
             return await self._siting.launch(launch, caller.project_id)
         return await self._siting.launch_at(wanted, launch)
 
-    async def _home_of(self, server_id: str) -> str:
+    async def site_of(self, server_id: str) -> str:
         number, topology = site_number_of(server_id), self._homes.topology
         if number is None:
             raise no_such_server(server_id)

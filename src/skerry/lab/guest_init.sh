@@ -1,6 +1,6 @@
 #!/bin/busybox sh
 # All that the lab's guest runs. It prints what it was given, takes its address, runs its user
-# data, and waits for the power button.
+# data, offers a shell on its serial console, and waits for the power button.
 /bin/busybox --install -s /bin
 mount -t devtmpfs none /dev
 mount -t proc none /proc
@@ -36,4 +36,5 @@ echo "boot $boots: $(nproc) vCPUs, $(($(cat /sys/block/vda/size) / 2097152)) GB"
 
 user_data=/config/openstack/latest/user_data
 [ "$(head -c 2 $user_data 2>/dev/null)" = '#!' ] && sh $user_data
+while :; do setsid sh -c 'exec sh <>/dev/ttyS0 >&0 2>&0'; sleep 1; done &
 wait

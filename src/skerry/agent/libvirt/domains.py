@@ -345,7 +345,7 @@ def _domain_xml(kind: str, identity: str, vcpus: int, ram_mb: int, devices: str,
           <features><acpi/><apic/></features>
           <on_crash>destroy</on_crash>
           <devices>{devices}
-            <serial type="file"><source path={quoteattr(str(log))} append="on"/></serial>
+            <serial type="pty"><log file={quoteattr(str(log))} append="on"/></serial>
             <rng model="virtio"><backend model="random">/dev/urandom</backend></rng>
             <panic model="isa"/>
             <controller type="usb" model="none"/>

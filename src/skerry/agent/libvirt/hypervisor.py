@@ -37,6 +37,7 @@ from skerry.agent.libvirt.ports import Ports
 from skerry.agent.libvirt.power import Key, PowerSwitch
 from skerry.agent.libvirt.records import Records
 from skerry.agent.libvirt.room import Room
+from skerry.agent.libvirt.serial import LibvirtPort
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.snapshots import read_copy
 from skerry.agent.libvirt.staging import Staging
@@ -202,6 +203,9 @@ class LibvirtHypervisor:
         if (host, server_id) not in self._guests:
             return b""
         return await in_thread(self._files((host, server_id)).read_console)
+
+    def serial_port(self, host: str, server_id: str) -> LibvirtPort:
+        return LibvirtPort(self._settings, self._daemon, (host, server_id))
 
     async def read_disk(self, host: str, server_id: str) -> AsyncGenerator[bytes, None]:
         key = host, server_id

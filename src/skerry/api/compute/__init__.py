@@ -17,6 +17,7 @@ from skerry.api.compute import (
     providers,
     quotas,
     security_groups,
+    serial_consoles,
     server_groups,
     server_lists,
     servers,
@@ -32,6 +33,7 @@ from skerry.api.services import Services
 def add_routes(routes: Routes, services: Services) -> None:
     versions.add_routes(routes)
     providers.add_routes(routes, services)
+    serial_consoles.add_routes(routes, services)
     compute_routes = ComputeRoutes(routes, services)
     for resource in (
         *(launches, servers, server_lists, actions, labels, history, interfaces),

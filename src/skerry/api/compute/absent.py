@@ -21,7 +21,6 @@ _COLLECTIONS = {
     "/servers/{id}/diagnostics": "guest diagnostics",
     "/servers/{id}/migrations": "live migration",
     "/servers/{id}/os-server-password": "guest passwords",
-    "/servers/{id}/remote-consoles": "consoles",
     "/servers/{id}/topology": "NUMA topology",
 }
 _READ_ONLY = ("/os-floating-ips", "/os-floating-ip-pools")

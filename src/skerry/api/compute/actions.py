@@ -7,7 +7,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from msgspec import UNSET, Raw, UnsetType, field
 
-from skerry.api.compute import snapshots
+from skerry.api.compute import serial_consoles, snapshots
 from skerry.api.compute.calls import Call, ComputeRoutes, after
 from skerry.api.compute.fields import (
     DiskConfig,
@@ -193,7 +193,7 @@ UNSUPPORTED_ACTIONS = {
         "live migration": "os-migrateLive",
         "guest passwords": "changePassword",
         "crash dumps": "trigger_crash_dump",
-        "consoles": "os-getVNCConsole os-getSPICEConsole os-getSerialConsole os-getRDPConsole",
+        serial_consoles.OTHER_CONSOLES: "os-getVNCConsole os-getSPICEConsole os-getRDPConsole",
         "changing a server's network": "addFloatingIp removeFloatingIp addFixedIp removeFixedIp "
         "resetNetwork injectNetworkInfo",
     }.items()
@@ -212,6 +212,8 @@ async def run_action(call: Call) -> Response:
     ((name, argument),) = body.items()
     if name == "os-getConsoleOutput":
         return await _console_output(call, argument)
+    if name == "os-getSerialConsole":
+        return await serial_consoles.get_serial_console(call, _read(argument, serial_consoles.Kind))
     if name == "createImage":
         return await snapshots.create(call, _read(argument, snapshots.NewSnapshot))
     if name in ("addSecurityGroup", "removeSecurityGroup"):

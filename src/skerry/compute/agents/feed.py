@@ -10,6 +10,7 @@ from skerry.compute.agents.protocol import (
     HOLD_S,
     Keepsake,
     News,
+    SerialAsk,
 )
 from skerry.compute.agents.session import Session, has_ended
 from skerry.compute.restores import keepsakes, recalled_deletes
@@ -68,6 +69,8 @@ class Feed:
             reply.set_result(self._news([], []))
         elif not self._is_pacing and ((found := session.instructions(after)) or session.unkept):
             reply.set_result(self._news_for(session, found))
+        elif session.serial_asks:
+            reply.set_result(self._news_for(session, session.instructions(after)))
         else:
             session.contact.due_by, session.contact.is_attached = math.inf, True
             if self._is_pacing and session.may_have_news(after):
@@ -94,12 +97,18 @@ class Feed:
     def _news_for(self, session: Session, instructions: list[tuple[str, Guest]]) -> News:
         session.contact.due_by, session.contact.is_attached = self._now() + ASKS_AGAIN_S, True
         self._boots.note_sent(instructions)
-        return self._news(instructions, self._keepsakes_for(session))
+        asks, session.serial_asks = session.serial_asks, ()
+        return self._news(instructions, self._keepsakes_for(session), asks)
 
-    def _news(self, instructions: list[tuple[str, Guest]], kept: list[Keepsake]) -> News:
+    def _news(
+        self,
+        instructions: list[tuple[str, Guest]],
+        kept: list[Keepsake],
+        asks: tuple[SerialAsk, ...] = (),
+    ) -> News:
         homes, local = self._homes, self._homes.local
         ratios = settings_of(local, homes.site).ratios
-        return News(local.revision, instructions, ratios, homes.replica.last_written, kept)
+        return News(local.revision, instructions, ratios, homes.replica.last_written, kept, asks)
 
     def _keepsakes_for(self, session: Session) -> list[Keepsake]:
         """As many of those that it lacks as suit one reply."""

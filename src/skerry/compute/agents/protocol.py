@@ -31,6 +31,8 @@ class Greeting(HostSpec, frozen=True, omit_defaults=True):
     run: int = 0
     # The revision of the first session in which that process attached, if it has.
     since: int = 0
+    # It answers a SerialAsk, which one of 0.7.0 does not.
+    has_serial: bool = False
 
 
 class Welcome(msgspec.Struct, frozen=True):
@@ -118,6 +120,16 @@ class Exchange(msgspec.Struct, frozen=True, array_like=True):
     stepped_at: int = 0
 
 
+class SerialAsk(msgspec.Struct, frozen=True):
+    """Asks an agent to join a guest's serial port to that line at its leader."""
+
+    line: bytes
+    host: str
+    server_id: str
+    # It is only to say whether it could.
+    is_trial: bool
+
+
 class News(msgspec.Struct, frozen=True, array_like=True):
     revision: int
     instructions: list[tuple[str, Guest]]
@@ -125,6 +137,7 @@ class News(msgspec.Struct, frozen=True, array_like=True):
     # The last transaction's revision. Elections take revisions too, and again after a loss.
     written: int = 0
     keepsakes: list[Keepsake] = []
+    serial_asks: tuple[SerialAsk, ...] = ()
 
 
 class Setup(msgspec.Struct, frozen=True):

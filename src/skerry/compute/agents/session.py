@@ -8,6 +8,7 @@ import msgspec
 from skerry.compute.agents.protocol import (
     Deleted,
     News,
+    SerialAsk,
 )
 from skerry.compute.site.standing import Contact
 from skerry.models.hosts import Claim, Guest
@@ -48,6 +49,9 @@ class Session:
     unkept: dict[tuple[str, str], Deleted | None] = field(default_factory=dict)
     # The bodies that each host has given back, by server, until it attaches.
     given_back: dict[str, dict[str, bytes]] = field(default_factory=dict)
+    has_serial: bool = False
+    # For its next news.
+    serial_asks: tuple[SerialAsk, ...] = ()
 
     def may_have_news(self, after: int) -> bool:
         for claim in self.changed.values():

@@ -26,6 +26,7 @@ from skerry.compute.agents.protocol import (
     Inventory,
     Keepsake,
     News,
+    SerialAsk,
     Setup,
     Welcome,
 )
@@ -54,6 +55,8 @@ RECHECK_WAIT_S = 4.0
 RECHECK_POLL_S = 0.05
 # An agent that is connected has this long to show that it is alive. It is less than a hello's time.
 PROBE_S, PROBE_POLL_S = 2.5, 0.02
+# Kept for an agent that does not come for them. One that is still wanted is made again.
+MAX_SERIAL_ASKS = 64
 
 # Makes every agent attach again, so that the claims are compared with the guests afresh.
 # Returns the hosts that count as up but did not.
@@ -108,6 +111,14 @@ class Sessions:
         """Make the host's agent compare its guests with their claims afresh."""
         if session := self._of_host.get(host):
             self._end([session])
+
+    def ask_for_serial(self, ask: SerialAsk) -> Session | None:
+        """Returns the session of its host, if that has one."""
+        session = self._of_host.get(ask.host)
+        if session and session.has_serial and ask not in session.serial_asks:
+            session.serial_asks = (*session.serial_asks, ask)[-MAX_SERIAL_ASKS:]
+            self._feed.release_held(session)
+        return session
 
     def check_liveness(self, tx: Transaction, name: str) -> None:
         """Postpones the transaction until the host's `up` is exact, and not 20 s late.
@@ -226,6 +237,7 @@ class Sessions:
         self.boots.note_hello(names)
         session = Session(number, peer.name, revision, names, set(names), contact, directory, run)
         session.since = specs[0].since or revision
+        session.has_serial = specs[0].has_serial
         self._sessions[number] = session
         self._of_host |= dict.fromkeys(sorted(names), session)
         self._latest |= dict.fromkeys(sorted(names), session)

@@ -14,6 +14,7 @@ from typing import Protocol
 
 import msgspec
 
+from skerry.api.compute import serial_consoles
 from skerry.api.compute.ages import states_an_age
 from skerry.api.errors import error_response
 from skerry.api.gateway import GRACE_S, out_of_time
@@ -147,7 +148,8 @@ class Worker:
     ) -> None:
         if failure:
             return respond(_refusal(failure, request))
-        if not self._replica.has_standing:
+        # A websocket cannot be passed on, and the server's site judges its secret.
+        if not self._replica.has_standing and not request.path.startswith(serial_consoles.PATH):
             if IMAGE_FILE.match(request.path):  # Its data cannot be passed on.
                 return respond(_refusal(Unavailable(_NOT_LEVEL), request))
             return self._pass_on(request, respond, began_at)
