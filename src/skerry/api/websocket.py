@@ -151,6 +151,7 @@ class WebSocket(asyncio.Protocol):
             self._heard_at = self._loop.time()
             if isinstance(event, events.Message):
                 self._held += event.data.encode() if isinstance(event.data, str) else event.data
+                self._wake()
             elif isinstance(event, events.Ping) and self._is_writable:
                 self._send(event.response())
 

@@ -1,6 +1,6 @@
 # Runs in a lab machine's own mount namespace, and in its directory. It gives libvirt's system
 # daemon its own files and no control groups, so that the daemon changes nothing else.
-mkdir -p etc/libvirt lib log/libvirt cache run/libvirt data devices
+mkdir -p etc/libvirt lib log/libvirt cache run/libvirt run/lock data devices
 chmod 755 run
 { cat /etc/passwd; echo libvirt-qemu:x:64055:64055::/:/bin/false; } > etc/passwd
 { cat /etc/group; echo libvirt-qemu:x:64055:; } > etc/group
