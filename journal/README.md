@@ -88,6 +88,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [One file for each kind of step](design/steps.md)
 - [One interface for what a server holds](design/attachments.md)
 - [Real guests](design/real-guests.md)
+- [The serial console](design/serial-console.md)
 - [Keeping guests apart](design/isolation.md)
 - [Tenants' networks](design/tenant-networks.md)
 - [A tenant's network at many sites](design/networks-at-many-sites.md)

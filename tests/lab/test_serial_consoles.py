@@ -81,8 +81,8 @@ def guests(make_real_fleet):
 
 
 def shell(guests, server_id):
-    guests.wait_for(server_id, "ACTIVE", "built-in shell")
     console = Console(guests.tenant.at(SITE), server_id)
+    console.run("", "# ")
     console.run("echo $((6 * 7000))", "42000")
     return console
 

@@ -36,5 +36,6 @@ echo "boot $boots: $(nproc) vCPUs, $(($(cat /sys/block/vda/size) / 2097152)) GB"
 
 user_data=/config/openstack/latest/user_data
 [ "$(head -c 2 $user_data 2>/dev/null)" = '#!' ] && sh $user_data
-while :; do setsid sh -c 'exec sh <>/dev/ttyS0 >&0 2>&0'; sleep 1; done &
+# It waits for Enter, so that its prompt stays out of the log until then.
+while :; do setsid sh -c 'exec <>/dev/ttyS0 >&0 2>&0; read -r _ && exec sh'; sleep 1; done &
 wait
