@@ -17,6 +17,8 @@ chosen ones were built, so there are no figures to compare.
 
 - The endpoint did not wake its reader when a frame came, so keys waited up to 2 s for the next heartbeat. The lab's
   patient tests passed. The simulator's, which allow a fixed time, failed.
+- Asking another site for a URL took more than the one round trip that the table of waits allows, as a follower sent the
+  caller on to its leader. It now asks the leader itself.
 - libvirt locks a pty with a file in `/var/lock`, which the lab's machines lacked.
 - The lab's guest first started its shell at boot, and the banner replaced the log's last line, which the guide shows. It
   now waits for Enter.

@@ -57,6 +57,10 @@ class Switchboard:
 
     async def _issue(self, peer: Identity, about: About) -> str:
         """The agent is tried first, as few websocket clients show why a handshake was refused."""
+        rpc, leader = self._homes.rpc, self._homes.leader
+        if leader and leader != rpc.name and not rpc.own_group(peer):
+            # Sending the caller there would cost another trip across the WAN.
+            return await rpc.call(leader, ISSUE, about, ANSWER_WITHIN_S + HOLD_S)
         require_leader(self._homes)
         await self._tokens.authenticate(about.token)
         await self._homes.sync()
