@@ -1,4 +1,13 @@
-from tests.operations.rights.callers import ADMIN, NODES, OPERATOR, PEER, REGIONS, SITES, USER
+from tests.operations.rights.callers import (
+    ADMIN,
+    NODES,
+    OPERATOR,
+    OWN_AGENT,
+    PEER,
+    REGIONS,
+    SITES,
+    USER,
+)
 
 RIGHTS = {
     # Inside one group.
@@ -12,6 +21,12 @@ RIGHTS = {
     "compute.act": NODES | USER,
     "compute.show": NODES | USER,
     "compute.console": NODES | USER,
+    "serial.issue": NODES | USER,
+    "serial.open": NODES,
+    "serial.answer": OWN_AGENT,
+    "serial.send": NODES | OWN_AGENT,
+    "serial.receive": NODES | OWN_AGENT,
+    "serial.hang_up": NODES | OWN_AGENT,
     "compute.user_data": NODES | USER,
     "compute.history": NODES | USER,
     "compute.proven_pins": REGIONS,
