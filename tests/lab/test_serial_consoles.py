@@ -1,6 +1,8 @@
 """A stock websocket client at the consoles of a lab's fake and real guests."""
 
+import re
 import time
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -118,3 +120,32 @@ def test_a_real_guest_that_reads_nothing_leaves_no_threads_at_its_agent(guests):
     eventually(lambda: agent.num_threads() <= threads + 1 and agent.num_fds() <= files + 3)
     guests.act(server_id, "unpause").expect(202)
     console.run("\recho $((6 * 8000))", "48000")
+
+
+def test_a_chatty_real_guest_waits_for_nobody(guests):
+    server_id = guests.launch("#!/bin/sh\nseq 1000000000 2000000000 &")
+    guests.wait_for(server_id, "ACTIVE", "\n10000")
+
+    def last_number():
+        return int(re.findall(r"(\d{10})\n", guests.console(server_id))[-1])
+
+    def log_size():
+        return sum(path.stat().st_size for path in guests.directory.glob("*/console.log*"))
+
+    def outwrite_every_buffer():
+        enough = log_size() + (400 << 10)
+        eventually(lambda: log_size() > enough)
+
+    outwrite_every_buffer()
+    console, before = Console(guests.tenant.at(SITE), server_id), last_number()
+    console.socket.recv()
+    guests.lab.pause(AGENT)
+    outwrite_every_buffer()
+    (relay,) = psutil.Process(guests.lab.processes(AGENT)[0].pid).children()
+    guests.lab.kill(AGENT)
+    with suppress(psutil.NoSuchProcess):
+        eventually(lambda: relay.status() == psutil.STATUS_ZOMBIE)
+    outwrite_every_buffer()
+    guests.lab.start(AGENT)
+    guests.wait_for(server_id, "ACTIVE", "\n10")
+    assert last_number() > before

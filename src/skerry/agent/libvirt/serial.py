@@ -1,23 +1,26 @@
 """A real guest's serial port, through libvirt's daemon, so that the agent needs no right to it.
 
-An open port has a connection and a thread of its own. That thread always reads, because QEMU makes
-a guest wait while its output is not taken.
+An open port has a process of its own, `serial_relay`, so that its guest never waits for the agent.
 """
 
 import asyncio
 import logging
+import subprocess
+import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from typing import IO
 from xml.etree import ElementTree
 
 import libvirt
 
 from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt import serial_relay
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.settings import LibvirtSettings
-from skerry.agent.serial_port import NOT_RUNNING, STOPPED, Backlog
+from skerry.agent.serial_port import GAP, NOT_RUNNING, STOPPED, Backlog
 
 READ_BYTES = 64 << 10
 _NO_DAEMON = "The hypervisor of the server's host does not answer."
@@ -29,57 +32,59 @@ log = logging.getLogger(__name__)
 
 
 class _Consoles(Domains):
-    def with_port(self, host: str, server_id: str) -> libvirt.virDomain:
+    def require_port(self, host: str, server_id: str) -> None:
         domain = self._own(host, server_id)
         if domain is None or not domain.isActive():
             raise GuestFailure(NOT_RUNNING)
         if ElementTree.fromstring(domain.XMLDesc()).find("devices/serial[@type='pty']") is None:
             raise GuestFailure(_ONLY_A_LOG)
-        return domain
 
 
 class LibvirtPort:
     def __init__(self, settings: LibvirtSettings, daemon: Daemon, key: tuple[str, str]) -> None:
         self._settings, self._daemon, self._key = settings, daemon, key
-        self._stream: libvirt.virStream | None = None
+        self._relay: subprocess.Popen[bytes] | None = None
         self._is_closed = False
 
     async def check(self) -> None:
-        await self._call(lambda: _Consoles(self._settings).with_port(*self._key))
+        await self._call(lambda: _Consoles(self._settings).require_port(*self._key))
 
     async def open(self, output: Backlog) -> None:
         loop = asyncio.get_running_loop()
+        command = sys.executable, "-P", "-m", serial_relay.__name__
+        arguments = str(self._settings.socket), self._key[1], GAP.decode()
 
-        def read(consoles: _Consoles, stream: libvirt.virStream) -> None:
+        def read(relay: subprocess.Popen[bytes], pipe: IO[bytes]) -> None:
             with suppress(RuntimeError):  # The agent's loop has ended.
-                with suppress(libvirt.libvirtError):
-                    while data := stream.recv(READ_BYTES):
-                        loop.call_soon_threadsafe(output.put, data)
-                reason = STOPPED if consoles.is_connected() else _NO_DAEMON
-                loop.call_soon_threadsafe(output.end, reason)
+                while data := pipe.read(READ_BYTES):
+                    loop.call_soon_threadsafe(output.put, data)
+                loop.call_soon_threadsafe(output.end, _NO_DAEMON if relay.wait() else STOPPED)
 
-        def connect() -> None:
-            consoles = _Consoles(self._settings)
-            domain, stream = consoles.with_port(*self._key), consoles.connection.newStream()
-            domain.openConsole(None, stream, libvirt.VIR_DOMAIN_CONSOLE_FORCE)
-            threading.Thread(target=read, args=(consoles, stream), daemon=True).start()
-            self._stream = stream
+        def start() -> None:
+            self._relay = relay = subprocess.Popen(
+                [*command, *arguments], bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
             if self._is_closed:
                 self.close()
+            assert relay.stdout is not None
+            if relay.stdout.read(1) != serial_relay.READY:
+                raise OSError(f"its relay exited with {relay.wait()}")
+            threading.Thread(target=read, args=(relay, relay.stdout), daemon=True).start()
 
-        await self._call(connect)
+        await self.check()
+        await self._call(start)
 
     async def write(self, data: bytes) -> None:
         with suppress(GuestFailure):
-            while data and (stream := self._stream):
-                data = data[await in_thread(stream.send, data) :]
+            while data and (relay := self._relay) and relay.stdin:
+                data = data[await in_thread(relay.stdin.write, data) :]
 
     def close(self) -> None:
-        """The connection ends with the last thread that uses it."""
+        """Each pipe closes with the last thread that uses it."""
         self._is_closed = True
-        stream, self._stream = self._stream, None
-        if stream is not None:
-            threading.Thread(target=_abort, args=(stream,), daemon=True).start()
+        relay, self._relay = self._relay, None
+        if relay is not None:
+            relay.kill()
 
     async def _call(self, work: Callable[[], object]) -> None:
         def run() -> None:
@@ -93,8 +98,3 @@ class LibvirtPort:
         if self._daemon.trouble:
             raise GuestFailure(_NO_DAEMON)
         await in_thread(run)
-
-
-def _abort(stream: libvirt.virStream) -> None:
-    with suppress(libvirt.libvirtError):
-        stream.abort()
