@@ -21,8 +21,9 @@ chosen ones were built, so there are no figures to compare.
   caller on to its leader. It now asks the leader itself.
 - A thread of the agent first read the stream. With a console open and the agent frozen, an emulated guest that wrote
   about 300 KB a second fell to nothing until the agent woke. Each console now has a process that always reads, and drops
-  what the agent does not take. libvirt's keepalive was not tried: it would end the stream only after a wait, and needs an
-  event loop for all of the agent's connections.
+  what the agent does not take. It costs 17 MB. In one run on a busy machine, the guest then wrote 120 to 165 KB a second
+  with a console open, whether or not the agent was frozen. libvirt's keepalive was not tried: it would end the stream only
+  after a wait, and needs an event loop for all of the agent's connections.
 - libvirt locks a pty with a file in `/var/lock`, which the lab's machines lacked.
 - The lab's guest first started its shell at boot, and the banner replaced the log's last line, which the guide shows. It
   now waits for Enter.
