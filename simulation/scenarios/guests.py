@@ -69,6 +69,9 @@ class GuestsScenario:
         self._servers: list[str] = []
         self._elsewhere: list[str] = []
         self._backup: bytes | None = None
+        self._wiped_since_backup: set[str] = set()
+        # A restore has undone the operator's acceptance of these hosts' wiped disks.
+        self._wiped_unknown_to_site: set[str] = set()
 
     def run(self) -> Counter[str]:
         with Desk.opened(self._fleet, lambda *_: None) as desk:
@@ -138,6 +141,8 @@ class GuestsScenario:
             self._switch(host)
         self._wait(SETTLING_S)
         for host in self._run(self._hosts.at_site(None, SITE)):
+            if host.refusal == "incomplete_disk" and host.name in self._wiped_unknown_to_site:
+                self._run(self._hosts.accept_disk(None, host))
             self._run(self._hosts.change(None, host, HostChange(fenced=False)))
         self._wait(SETTLING_S)
         findings = self._run(self._hosts.cross_check(None, SITE))
@@ -230,12 +235,14 @@ class GuestsScenario:
             return None
         rpc = self._crew.rpc
         self._backup = self._run(download_backup(rpc.runtime, rpc, SITE))
+        self._wiped_since_backup.clear()
         return "taken"
 
     def _restore(self) -> object:
         if self._backup is None:
             return None
         self._disks.restored()
+        self._wiped_unknown_to_site |= self._wiped_since_backup
         self._run(backups.restore(self._crew, SITE, self._backup, even_if_serving=True))
         return "done"
 
@@ -320,6 +327,7 @@ class GuestsScenario:
         if host := self._host_that_is_off():
             self._run(self._hosts.accept_disk(None, self._host(host)))
             self._disks.wipe(host)
+            self._wiped_since_backup.add(host)
         return host
 
     def _host_that_is_off(self) -> str | None:
