@@ -50,8 +50,34 @@ The test is `tests/quota/test_use_beside_limit_changes.py`.
 - Only the home's feed told a site that a change was confirmed, so a dead home left the old record on show. The site now
   [finds that out itself](../bugs/false-404-from-a-copy.md#a-site-held-the-change-and-did-not-show-it).
 
+## Changes that got 200 and did not show
+
+Two recorded runs on real processes, with little idle CPU, each had a wrong read. In one, a project's edit did not show at its own node, 4 s after its region
+had rebooted. In the other, a connected site showed the older value after 10 s, while one keeper was cut and another had stopped as the edit ended.
+The rule now is that whoever confirms a change passes that fact on, and that the confirmed version stays available. There were five ways to break it.
+Each has a test in `tests/operations/test_confirmed_changes_show.py`, which fails without its fix.
+
+| Cause | Fix |
+|---|---|
+| The node had not heard of the restore, so it took its count of copies for void, fetched the record and answered. It never marked the change as confirmed. This fits the first run. | A change that has outlived a restore or a move goes through the whole confirmation again. |
+| The home counted the copies itself, every 0.2 s. A keeper that stopped in between had been counted only by the entry node. This fits the second run. A limit had the same fault. | The last call, which asked the home about restores, is now a write that also tells it the count. |
+| The home could die before its feed ran, along with one of the two keepers that held the change. | The entry node also tells the keepers, without waiting. A site in doubt takes the word of any keeper that knows. |
+| The log keeps only a record's last change. A site that missed a confirmed edit, and then got a later one that had ended in 504, showed neither. | The home keeps a replaced entry, and sends it in its place, until its successor is confirmed. |
+| A change of over 1,500 keys was shown only in part, as one step releases no more. | The node repeats the step. |
+
+The 504 in the second run suggested the fourth cause. But that site had caught up with the home between the two edits, and still showed the old value.
+Our first word to the keepers repeated an old mistake: a keeper that was behind a restore took it to cover an undone change. A keeper now takes it only if it is settled that far.
+
+We did not build two other options. A home could learn the count from its sites' cursors, but that comes after the answer, and a cursor of 0.6.0 claims everything.
+A home could refuse to edit a record whose last change is unconfirmed, but then a user could not be disabled while two keepers are away.
+
+The price is one more small entry in the region's store for each change or refusal, and one call to each keeper. The home and the keepers must take a site's word
+for the count, since the holders that could prove it may be gone. So a stolen site can make a change show before it is safe. It cannot make another site answer 200.
+
 ## What remains
 
 - A login goes by the newest state, or a cut at the wrong moment would refuse both the old password and the new. So a login confirms nothing.
 - Whatever a restore has found counts as confirmed at once. That region has just heard most of its sites, which copy it next.
+- A transaction keeps replaced entries only for its first 2 MiB, so that a large cascade still fits. And a preview can carry a tenant's small unconfirmed edit without the
+  large one before it. In both cases a site that missed the earlier edit shows the version before that, until the later one is confirmed.
 - Nothing is held back until the upgrade from 0.6.0 has ended.

@@ -9,11 +9,11 @@ from skerry.cli.fleet import fleet_option
 from skerry.cli.output import json_option
 from skerry.cli.repairs import confirm, finish, with_crew, yes_option
 from skerry.directory.bootstrap import ADMIN, bootstrap
-from skerry.directory.copied import await_copy
+from skerry.directory.copied import await_copy, tell_home
 from skerry.directory.placement import home_of
 from skerry.node.private_files import write_private
 from skerry.node.repair.crew import Crew
-from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
 
 
 @click.command()
@@ -42,9 +42,10 @@ def admin(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
                 f"{error} Run the command again. While {home} is lost, give another NAME."
             ) from None
         write_private(path := operator.register.path / f"{name}-password", f"{password}\n".encode())
+        home = home_of(operator.topology, name).name
         try:
-            await await_copy(operator.homes, home_of(operator.topology, name).name)
-        except OutcomeUnknown as error:
+            await tell_home(operator.homes, home, await await_copy(operator.homes, home))
+        except SkerryError as error:
             raise OutcomeUnknown(f"{error} The password is in {path}.") from None
         return path
 

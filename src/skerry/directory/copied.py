@@ -9,18 +9,19 @@ from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory.log import END, Cursor, confirmed_to, position
+from skerry.directory.log import END, Cursor, confirm_own, position
 from skerry.directory.nearby import abandon, first_answer
 from skerry.directory.new_kinds import can_confirm
-from skerry.directory.procedures import COPY_NOW, POSITION, READ_LOG
-from skerry.mapper import Homes, Transaction
+from skerry.directory.procedures import CONFIRM, CONFIRMED, COPY_NOW, POSITION, READ_LOG
+from skerry.mapper import Homes
 from skerry.mapper.ages import some_of
-from skerry.models.directory import LogPosition
+from skerry.models.directory import LogPosition, ReplacedEntry
 from skerry.net.topology import Group, Topology
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import OutcomeUnknown, SkerryError
+from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError
 
 ASK_EVERY_S, WATCH_AFTER_S = 0.2, 0.5
+TELL_FOR_S = 3.0
 SLOW_AFTER_S = 1.0
 """Then another node of that group is asked. The regions come second, as two may be lost at once."""
 
@@ -48,20 +49,19 @@ def confirm_own_log(homes: Homes) -> None:
     home = homes.topology.group(homes.group)
     origin, has_moved = home.number, asyncio.Event()
 
-    def note(copied: int, tx: Transaction) -> None:
-        held = position(tx, origin)
-        tx.put(confirmed_to(held, max(copied, held.confirmed)))
-
     async def run() -> None:
         while True:
             has_moved.clear()
-            if (held := position(homes.local, origin)).unconfirmed_after is None:
+            held = position(homes.local, origin)
+            is_in_doubt = held.unconfirmed_after is not None
+            if not (is_in_doubt or homes.local.query(ReplacedEntry).first()):
                 await has_moved.wait()
                 continue
             with suppress(SkerryError):
-                until_held = partial(_until_held, homes, home, held.sequence)
-                await _await_holders(homes, homes.group, until_held)
-                await homes.write_now(partial(note, held.sequence))
+                if is_in_doubt:
+                    until_held = partial(_until_held, homes, home, held.sequence)
+                    await _await_holders(homes, homes.group, until_held)
+                await homes.write_now(partial(confirm_own, origin=origin, copied=held.sequence))
             await asyncio.sleep(ASK_EVERY_S)
 
     homes.watch(LogPosition, lambda _: has_moved.set())
@@ -71,10 +71,36 @@ def confirm_own_log(homes: Homes) -> None:
 async def await_copy(homes: Homes, region: str) -> int:
     """Wait until enough groups hold all that the region has logged, and return how far that is.
 
-    That proves nothing if it has been restored meanwhile, which the caller must ask it afterwards.
+    That proves nothing if it has been restored meanwhile, which `tell_home` then finds out.
     """
     copy_at = partial(_copy_at, homes, homes.topology.group(region))
     return await _await_holders(homes, region, copy_at)
+
+
+async def tell_home(homes: Homes, region: str, copied: int) -> int:
+    """Before a client is told, as the holders may fail before the home has counted them itself.
+
+    Returns the last sequence that a restore of the home may have undone.
+    """
+    try:
+        return await homes.write(region, CONFIRM, copied)
+    except SkerryError as error:
+        if OTHER_VERSION in error.message:
+            return 0  # A home of 0.6.0 holds nothing back, and the operator restores none.
+        raise
+
+
+def tell_keepers(homes: Homes, region: str, confirmed: int) -> None:
+    """They speak for a home that dies before its feed has run. Nobody waits for this."""
+
+    async def tell(keeper: str) -> None:
+        with suppress(SkerryError):
+            word = region, confirmed
+            await homes.rpc.call_group(keeper, CONFIRMED, word, TELL_FOR_S, SLOW_AFTER_S)
+
+    keepers = keepers_of(homes.topology, homes.topology.group(region).housing)
+    for keeper in sorted(keepers):
+        homes.runtime.spawn(tell(keeper), f"tell {keeper} what is confirmed")
 
 
 async def _await_holders(homes: Homes, region: str, ask: Callable[[str], Awaitable[int]]) -> int:

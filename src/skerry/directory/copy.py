@@ -220,10 +220,13 @@ class Copy:
             raise Lagging(_in_doubt(self._group), partial(self.await_confirmed, key[0]))
 
     async def note_confirmed(self, home: Group, sequence: int) -> None:
-        held = log.position(self._homes.local, home.number)
-        if held.confirmed < (sequence := min(sequence, held.reach)):
+        """It may take several steps. They get nowhere once the home is declared lost."""
+        held, before = log.position(self._homes.local, home.number), -1
+        sequence = min(sequence, held.reach)
+        while before < held.confirmed < sequence:
+            before = held.confirmed
             await self.store([LogBatch(home.number, 0, [], None, confirmed=sequence)])
-            await self._homes.sync(STEP_TIMEOUT_S)
+            held = log.position(await self._homes.sync(STEP_TIMEOUT_S), home.number)
 
     async def _copy_now(self, _: Identity, region: str) -> int:
         await self.read_to_the_end(home := self._homes.topology.group(region))

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
 from skerry.directory import endings
-from skerry.directory.copied import await_copy
+from skerry.directory.copied import await_copy, tell_home, tell_keepers
 from skerry.directory.log import Key, key_of, position
 from skerry.directory.nearby import abandon
 from skerry.directory.placement import home_of
@@ -22,7 +22,6 @@ from skerry.directory.procedures import (
     CLAIM,
     CLAIMANT,
     FETCH,
-    RESTORED_PAST,
     Address,
     Change,
     Claim,
@@ -35,7 +34,6 @@ from skerry.net.slots import Slots
 from skerry.net.topology import Group
 from skerry.runtime.errands import deadline_within
 from skerry.runtime.errors import (
-    OTHER_VERSION,
     Conflict,
     NotFound,
     OutcomeUnknown,
@@ -182,17 +180,19 @@ class Editor:
     ) -> Callable[[Callable[[R | None], bool]], Awaitable[None]]:
         """Returns what to call once the home has stored it, with a test for the changed record.
 
-        That waits until this node's copy has the change, and a restore would find it. An operator's
+        That waits until this node shows the change, and a restore would find it. An operator's
         machine has no copy and waits for none, as it must work before any site does.
         """
-        home = self._home(key[0])
-        known, slots = self._positions([home]), self._homes.topology.slots
+        home, before = self._home(key[0]), self._known_of(key[0])
         must_spread = kind in _MAY_END_ACCESS and not only_adds
 
         async def confirm(shows_it: Callable[[R | None], bool]) -> None:
+            since, is_lost = before, False
             try:
-                is_safe = await self._is_copied(key[0], known, slots, must_spread)
-                is_lost = not is_safe and not shows_it((await self.fetch(kind, key))[0])
+                # A change that has outlived a restore or a move is confirmed afresh.
+                while not (is_lost or await self._is_copied(key[0], *since, must_spread)):
+                    since = self._known_of(key[0])
+                    is_lost = not shows_it((await self.fetch(kind, key))[0])
             except SkerryError as error:
                 raise OutcomeUnknown(
                     f"{home.name} has stored the change, but cannot confirm it: {error}"
@@ -237,6 +237,9 @@ class Editor:
                 if await stands(refusal):
                     raise
 
+    def _known_of(self, homed_with: str) -> tuple[dict[str, int], Slots]:
+        return self._positions([self._home(homed_with)]), self._homes.topology.slots
+
     def _positions(self, homes: list[Group]) -> dict[str, int]:
         if self._copy is None:
             return {}
@@ -268,18 +271,11 @@ class Editor:
             abandon([copying])
             abandon(spreads)
         # A restored home logs everything again, so a copy of its log proves nothing.
-        if await self._was_restored(home, known.get(home.name, 0)):
+        if await tell_home(self._homes, home.name, copied) >= max(known.get(home.name, 0), 1):
             return False
         await self._copy.note_confirmed(home, copied)
+        tell_keepers(self._homes, home.name, copied)
         return True
-
-    async def _was_restored(self, home: Group, since_sequence: int) -> bool:
-        try:
-            return await self._homes.read(home.name, RESTORED_PAST, None) >= max(since_sequence, 1)
-        except Unavailable as error:
-            if OTHER_VERSION in error.message:
-                return False  # The operator restores no region that runs 0.6.0.
-            raise
 
     async def _commit(
         self,

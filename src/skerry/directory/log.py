@@ -8,6 +8,9 @@ An edit moves its record's entry to the end, so a reader that is half-way has pa
 without it. A slower source still has it there, behind the reader. So a copy settles only at a
 source that is settled as far as any of its earlier sources had got, which is its horizon.
 
+A site shows only confirmed changes. So a home goes on sending an entry until the change that has
+replaced it is confirmed, or a site that missed both would show neither.
+
 Old deletions are trimmed. A copy that may have missed some is not settled past them until it has
 been told which records survive, and has dropped every other that is as old (`sweeping.py`).
 
@@ -18,7 +21,9 @@ So is a little of what each tenant writes, so that one who writes much holds up 
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from heapq import merge
 from itertools import chain
+from operator import attrgetter
 
 import msgspec
 
@@ -31,6 +36,7 @@ from skerry.models.directory import (
     LogEntry,
     LogPosition,
     LogTrim,
+    ReplacedEntry,
     Republication,
 )
 from skerry.models.endings import Ending
@@ -297,9 +303,35 @@ def append(
         body = encode_record(replace(record, sequence=sequence, revision=0))
         if old_row := tx.row(kind, *key):
             body = carried_over(body, old_row)
+    old = tx.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key)) if tx.has_room else None
     _store(tx, kind, key, body)
     _log(tx, origin, sequence, kind.schema.name, key, body)
+    if old and old.origin == origin and old.kind not in _NOT_READ_BY_CLIENTS:
+        _keep_replaced(tx, old, sequence)
     return body
+
+
+def _keep_replaced(tx: Transaction, old: LogEntry, replaced_at: int) -> None:
+    if position(tx, old.origin).confirmed < replaced_at:
+        kept = ReplacedEntry(
+            sequence=old.sequence,
+            replaced_at=replaced_at,
+            origin=old.origin,
+            kind=old.kind,
+            key=old.key,
+            body=old.body,
+        )
+        tx.put(kept)
+
+
+def confirm_own(tx: Transaction, origin: int, copied: int) -> None:
+    """At a home whose log is safely copied that far."""
+    held = position(tx, origin)
+    if (moved := confirmed_to(held, max(copied, held.confirmed))) != held:
+        tx.put(moved)
+    spent = tx.query(ReplacedEntry).where(replaced_at__lte=moved.confirmed)
+    for entry in spent.limit(MAX_BATCH_ENTRIES).all():
+        tx.delete(entry)
 
 
 def append_purge(tx: Transaction, origin: int, floor: int) -> None:
@@ -350,9 +382,23 @@ def was_restored_after(reader: Reader, origin: int, sequence: int) -> bool:
     return any(purge.origin == origin and purge.sequence > sequence for purge in purges)
 
 
+def _entries_after(reader: Reader, origin: int, sequence: int) -> Iterable[LogEntry]:
+    held = position(reader, origin)
+    logged = reader.query(LogEntry).where(origin=origin, sequence__gt=sequence)
+    if held.unconfirmed_after is None:
+        return logged
+    kept = reader.query(ReplacedEntry).where(origin=origin, sequence__gt=sequence)
+    replaced = (
+        LogEntry(kind=e.kind, key=e.key, origin=origin, sequence=e.sequence, body=e.body)
+        for e in kept
+        if e.replaced_at > held.confirmed
+    )
+    return merge(replaced, logged, key=attrgetter("sequence"))
+
+
 def _preview(reader: Reader, cursor: Cursor, through: int) -> LogBatch:
     origin, start = cursor.origin, cursor.sequence + (cursor.previewed or 0)
-    logged = reader.query(LogEntry).where(origin=origin, sequence__gt=start)
+    logged = _entries_after(reader, origin, start)
     ahead = reader.query(EarlyEntry).where(origin=origin, sequence__gt=start)
     entries: Iterable[LogEntry | EarlyEntry] = chain(logged, ahead)
     early: list[EarlyEntry] = []
@@ -399,8 +445,7 @@ def _in_order(reader: Reader, cursors: list[Cursor]) -> list[LogBatch]:
             continue
         floor = _floor_for(reader, cursor)
         batch = begin_batch(held, cursor, floor)
-        whole = reader.query(LogEntry).where(origin=held.origin)
-        for entry in whole.where(sequence__gt=cursor.sequence):
+        for entry in _entries_after(reader, held.origin, cursor.sequence):
             if room_entries <= 0 or room_bytes <= 0:
                 return [*batches, batch]
             batch.entries.append(entry)

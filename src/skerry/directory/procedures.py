@@ -72,8 +72,11 @@ DROP = Procedure[list[Casualty], None]("directory.drop", list[Casualty], None)
 POSITION = Procedure[int, LogPosition]("directory.position", int, LogPosition)
 # It returns once the group's copy has all that the named region had logged, with its end.
 COPY_NOW = Method[str, int]("directory.copy_now", str, int)
-# Every change that a region has made since its latest restore has a later sequence than this.
-RESTORED_PAST = Procedure[None, int]("directory.restored_past", None, int)
+# It tells a home how far its log is safely copied. Every change that the home has made since its
+# latest restore has a later sequence than the answer.
+CONFIRM = Procedure[int, int]("directory.confirm", int, int)
+# It tells a keeper how far the named region's log is confirmed.
+CONFIRMED = Method[tuple[str, int], None]("directory.confirmed", tuple[str, int], None)
 
 
 def may_read(peer: Identity) -> bool:

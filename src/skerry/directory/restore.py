@@ -18,7 +18,7 @@ from skerry.directory.copy import Copy
 from skerry.directory.home import require_restored
 from skerry.directory.moves.giving import close_again
 from skerry.directory.placement import home_of
-from skerry.directory.procedures import RESTORED_PAST, may_read
+from skerry.directory.procedures import CONFIRM, may_read
 from skerry.directory.taking_back import RETRY_S, Search, search_of, unheard_name_holders
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.directory import (
@@ -49,7 +49,14 @@ class Restorer:
         # A region has no hosts, and only a silent site may know that its disks went back.
         homes.replica.take_blackouts_for_losses()
         homes.while_leading(self._run)
-        homes.serve_read(RESTORED_PAST, _restored_past, may_read)
+        homes.serve_write(CONFIRM, self._confirm, may_read)
+
+    def _confirm(self, tx: Transaction, copied: int) -> int:
+        """A count from before a restore confirms nothing, as every later sequence is past it."""
+        require_restored(tx)
+        log.confirm_own(tx, self._region.number, copied)
+        republication = tx.get(Republication, tx.restored_at)
+        return republication.floor if republication else 0
 
     async def _run(self) -> None:
         homes = self._homes
@@ -209,9 +216,3 @@ def _put_in_turn(tx: Transaction, early: EarlyEntry) -> None:
     origin, kind, key = early.origin, early.kind, early.key
     tx.put(LogEntry(kind=kind, key=key, origin=origin, sequence=early.sequence, body=early.body))
     tx.delete(early)
-
-
-def _restored_past(reader: Reader, _: None) -> int:
-    require_restored(reader)
-    republication = reader.get(Republication, reader.restored_at)
-    return republication.floor if republication else 0

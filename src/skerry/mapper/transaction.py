@@ -59,8 +59,12 @@ class Transaction(Edits, Reader):
         """The items, until what is written for them fills a batch. The rest are for another."""
         for item in items:
             yield item
-            if self._written_bytes >= batches.BATCH_BYTES:
+            if not self.has_room:
                 return
+
+    @property
+    def has_room(self) -> bool:
+        return self._written_bytes < batches.BATCH_BYTES
 
     def put_row(self, kind: type[Record], row: bytes) -> None:
         """Store a copy of a record that any version encoded, losing none of its fields."""

@@ -327,6 +327,18 @@ class LogEntry(Record, kw_only=True, frozen=True):
     """The encoded record, or None once it is deleted."""
 
 
+@model("directory_replaced", home="region", key=("origin", "sequence"), indexes=[("replaced_at",)])
+class ReplacedEntry(Record, kw_only=True, frozen=True):
+    """An entry of this region's own log, kept until the change that replaced it is confirmed."""
+
+    origin: int
+    sequence: int
+    replaced_at: int
+    kind: str
+    key: bytes
+    body: bytes | None
+
+
 @model("directory_position", home="any", key=("origin",))
 class LogPosition(Record, kw_only=True, frozen=True):
     """How much of one region's log this group holds."""

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from skerry.directory import Tokens
-from skerry.directory.copied import await_copy
+from skerry.directory.copied import await_copy, tell_home, tell_keepers
 from skerry.directory.nearby import abandon
 from skerry.directory.unconfirmed import is_showing
 from skerry.mapper import Homes, Procedure, Reader
@@ -165,13 +165,17 @@ class Inquirer:
         self.region = before.home or self.region
         depositing = asyncio.ensure_future(self._await_deposit())
         try:
-            await await_copy(self._homes, self.region)
+            copied = await await_copy(self._homes, self.region)
             await depositing
         finally:
             abandon([depositing])
         cause = "has not answered since"
         with suppress(SkerryError):
-            if (await self.ledger(TIMEOUT_S)).limits.follows(before):
+            telling = tell_home(self._homes, self.region, copied)
+            ledger, restored_past = await asyncio.gather(self.ledger(TIMEOUT_S), telling)
+            if ledger.limits.follows(before):
+                if copied > restored_past:
+                    tell_keepers(self._homes, self.region, copied)
                 return
             cause = "was restored or gave the project away meanwhile"
         raise OutcomeUnknown(

@@ -1,0 +1,155 @@
+"""A change that got 200 shows at once at its node and within 5 s elsewhere, whatever follows it."""
+
+import asyncio
+
+import pytest
+
+from simulation.fleet import COMPUTE
+from skerry.directory import copied, unconfirmed
+from skerry.directory.copy import Copy
+from skerry.directory.feed import FeedSource
+from skerry.models.directory import Former, Project, ReplacedEntry
+from skerry.runtime.errors import Unavailable
+from tests.operations.simulated import by_restore
+from tests.operations.test_confirmed_changes import KEY_PAIRS, OTHER, THIRD, bring_back, store_of
+from tests.operations.test_going_back import PLAIN, PROJECTS, REGION, SITE, USERS
+
+
+def describe(office, project, text, site=SITE):
+    admin = office.fleet.admin.at(f"{site}/node-1")
+    return admin.begin(
+        "PATCH", f"{PROJECTS}/{project}", {"project": {"description": text}}
+    ).result()
+
+
+def described(office, project, site):
+    reply = office.fleet.admin.at(f"{site}/node-1").get(f"{PROJECTS}/{project}")
+    return reply.expect(200).json["project"]["description"]
+
+
+async def stalled(*_):
+    raise Unavailable("The feed is stalled.")
+
+
+def stall_the_homes_count(monkeypatch):
+    """The home asks its keepers only now and then, so it may miss one's last moments."""
+
+    async def never(*_):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(copied, "_until_held", never)
+
+
+def test_an_edit_shows_at_a_node_that_had_not_heard_of_its_homes_restore(make_office, monkeypatch):
+    office = make_office(sites=4)
+    project = office.fleet.new_tenant("web").project_id
+    repair = by_restore(office, REGION)()
+    monkeypatch.setattr(FeedSource, "_read", stalled)
+    office.run(repair)
+    stall_the_homes_count(monkeypatch)
+    describe(office, project, "new").expect(200)
+    assert described(office, project, SITE) == "new"
+
+
+def test_a_change_shows_whole_at_its_node_though_that_takes_many_steps(make_office, monkeypatch):
+    office = make_office(sites=4)
+    admin, tenant = office.fleet.admin.at(f"{SITE}/node-1"), office.fleet.new_tenant("gone")
+    for name in "abcdef":
+        tenant.post(KEY_PAIRS, {"keypair": {"name": name}}).expect(201)
+    office.world.run_for(3)
+    stall_the_homes_count(monkeypatch)
+    monkeypatch.setattr(unconfirmed, "MAX_RELEASED", 4)
+    admin.delete(f"{USERS}/{tenant.user_id}").expect(204)
+    assert store_of(office, SITE).query(Former).all() == []
+
+
+def test_an_edit_shows_elsewhere_though_a_keeper_stops_right_after_it(make_office, monkeypatch):
+    office = make_office(sites=4)
+    project = office.fleet.new_tenant("web").project_id
+    office.stop(THIRD)
+    describe(office, project, "old").expect(200)  # The next edit does not wait for that site.
+    office.world.run_for(3)
+    stall_the_homes_count(monkeypatch)
+    describe(office, project, "new").expect(200)
+    office.stop(OTHER)
+    monkeypatch.undo()
+    office.world.run_for(5)
+    assert described(office, project, PLAIN) == "new"
+
+
+def test_so_does_a_limit(make_office, monkeypatch):
+    office = make_office(sites=4)
+    admin, project = office.fleet.admin, office.fleet.new_tenant("web", cores=8).project_id
+    office.stop(THIRD)
+    stall_the_homes_count(monkeypatch)
+    admin.set_limits(project, cores=20).expect(200)
+    office.stop(OTHER)
+    monkeypatch.undo()
+    for site in (SITE, PLAIN):
+        reply = admin.at(site).get(f"{COMPUTE}/os-quota-sets/{project}")
+        assert reply.expect(200).json["quota_set"]["cores"] == 20
+
+
+def test_an_edit_shows_elsewhere_though_its_home_stops_with_that_keeper(make_office, monkeypatch):
+    office, bystander = make_office(sites=5), "site-005"
+    project = office.fleet.new_tenant("web").project_id
+    office.stop(THIRD)
+    describe(office, project, "old", PLAIN).expect(200)
+    office.world.run_for(3)
+    stall_the_homes_count(monkeypatch)
+    monkeypatch.setattr(FeedSource, "_read", stalled)
+    describe(office, project, "new", PLAIN).expect(200)
+    office.stop(OTHER, REGION)
+    monkeypatch.undo()
+    office.world.run_for(5)
+    assert [described(office, project, site) for site in (SITE, bystander)] == ["new", "new"]
+
+
+@pytest.mark.parametrize("batch_entries", [500, 1], ids=["in order", "in previews"])
+def test_an_unconfirmed_edit_hides_no_earlier_one_from_a_site_that_missed_both(
+    make_office, monkeypatch, batch_entries
+):
+    office = make_office(sites=4)
+    project = office.fleet.new_tenant("web").project_id
+    office.world.run_for(3)
+    office.fleet.cut(PLAIN)
+    office.fleet.new_tenant("backlog")
+    describe(office, project, "confirmed").expect(200)
+    office.world.run_for(3)
+    office.stop(OTHER, THIRD)
+    for text in ("in doubt", "last"):
+        describe(office, project, text).expect(504)
+    monkeypatch.setattr("skerry.directory.log.MAX_BATCH_ENTRIES", batch_entries)
+    office.fleet.heal()
+    office.world.run_for(5)
+    assert described(office, project, PLAIN) == "confirmed"
+    bring_back(office, OTHER)
+    assert described(office, project, PLAIN) == "last"
+    assert store_of(office).query(ReplacedEntry).all() == []
+
+
+def test_word_of_a_later_edit_confirms_nothing_that_a_restore_undid(make_office, monkeypatch):
+    office = make_office(sites=4)
+    project = office.fleet.new_tenant("web").project_id
+    describe(office, project, "kept").expect(200)
+    other = office.fleet.new_tenant("other").project_id
+    lose = by_restore(office, REGION)
+    office.stop(OTHER, THIRD, PLAIN)
+    describe(office, project, "undone").expect(504)
+    office.stop(SITE)
+    repair = lose()
+    office.start(OTHER, THIRD)
+    office.run(repair)
+    store = Copy.store
+
+    async def store_no_entries_at_that_site(copy, batches, adopts=False):
+        if copy._group.name == SITE and any(batch.after for batch in batches):
+            await stalled()
+        await store(copy, batches, adopts)
+
+    monkeypatch.setattr(Copy, "store", store_no_entries_at_that_site)
+    bring_back(office, SITE)
+    describe(office, other, "later", OTHER).expect(200)
+    office.world.run_for(3)
+    shown = unconfirmed.confirmed(store_of(office, SITE), Project, project)
+    assert shown.description == "kept"
