@@ -153,3 +153,20 @@ def test_word_of_a_later_edit_confirms_nothing_that_a_restore_undid(make_office,
     office.world.run_for(3)
     shown = unconfirmed.confirmed(store_of(office, SITE), Project, project)
     assert shown.description == "kept"
+
+
+@pytest.mark.xfail(strict=True, reason="A full transaction keeps no more replaced entries.")
+def test_an_unconfirmed_large_cascade_hides_no_confirmed_record(make_office, monkeypatch):
+    office = make_office(sites=4)
+    admin, tenant = office.fleet.admin, office.fleet.new_tenant("web")
+    office.world.run_for(3)
+    office.fleet.cut(PLAIN)
+    tenant.post(KEY_PAIRS, {"keypair": {"name": "laptop"}}).expect(201)
+    office.stop(OTHER, THIRD)
+    monkeypatch.setattr("skerry.runtime.batches.BATCH_BYTES", 100)
+    admin.delete(f"{USERS}/{tenant.user_id}").expect(504)
+    monkeypatch.undo()
+    office.fleet.heal()
+    office.world.run_for(5)
+    listed = admin.at(PLAIN).get(f"{KEY_PAIRS}?user_id={tenant.user_id}")
+    assert b"laptop" in listed.expect(200).body
