@@ -71,8 +71,8 @@ Our first word to the keepers repeated an old mistake: a keeper that was behind 
 We did not build two other options. A home could learn the count from its sites' cursors, but that comes after the answer, and a cursor of 0.6.0 claims everything.
 A home could refuse to edit a record whose last change is unconfirmed, but then a user could not be disabled while two keepers are away.
 
-The price is one more small entry in the region's store for each change or refusal, and one call to each keeper. The home and the keepers must take a site's word
-for the count, since the holders that could prove it may be gone. So a stolen site can make a change show before it is safe. It cannot make another site answer 200.
+The price is one more small entry in the region's store for each change or refusal, and one call to each keeper. The home and the keepers take a site's word
+for the count, since the holders that could prove it may be gone. So a stolen site can make a change show before it is safe. Signed receipts from the holders would prevent that, and are not built.
 
 ## What remains
 
