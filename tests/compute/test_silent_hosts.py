@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from skerry.models.hosts import QuietHost
 from skerry.models.servers import Server
 from skerry.runtime import batches
 from tests.compute.sites import HOST_1, HOST_2
@@ -99,13 +100,63 @@ def test_nor_does_a_revert_that_a_fence_ends(site):
     assert (site.host_of(moved), shown(site)) == (HOST_1, UNKNOWN)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/down-hosts-server-showed-its-power.md")
 def test_a_change_of_leader_does_not_put_off_the_marks(site):
     site.agent.kill()
     site.world.run_for(14)
     site.fleet.leader(site.name).kill()
     site.world.run_for(7)
     assert shown(site) == UNKNOWN
+
+
+def replace_leader(site, then_s):
+    (leader := site.fleet.leader(site.name)).kill()
+    site.world.run_for(then_s / 2)
+    leader.start()
+    site.world.run_for(then_s / 2)
+
+
+def store_of(site):
+    return site.fleet.leader(site.name).program.homes.local
+
+
+@pytest.mark.parametrize("after_s", [0.5, 2, 3, 8, 12])
+def test_nor_does_an_earlier_one(site, after_s):
+    site.agent.kill()
+    site.world.run_for(after_s)
+    replace_leader(site, then_s=20 - after_s)
+    assert shown(site) == UNKNOWN
+    assert not store_of(site).query(QuietHost).all()
+
+
+def test_nor_do_several(site):
+    site.agent.kill()
+    site.world.run_for(5)
+    for _ in range(3):
+        replace_leader(site, then_s=5)
+    assert shown(site) == UNKNOWN
+
+
+def test_a_host_that_returns_while_no_node_leads_stays_up(site):
+    site.agent.kill()
+    site.world.run_for(12)
+    assert store_of(site).get(QuietHost, HOST_1)
+    before = store_of(site).get(Server, site.ids[0])
+    nodes = site.fleet.nodes(site.name)
+    for node in nodes:
+        node.kill()
+    site.agent.start()
+    site.world.run_for(60)
+    for node in nodes:
+        node.start()
+    site.world.run_for(30)
+    assert store_of(site).get(Server, site.ids[0]) == before
+    assert not store_of(site).query(QuietHost).all()
+
+
+def test_a_healthy_site_stores_no_count(site):
+    for _ in range(200):
+        site.world.run_for(0.2)
+        assert not store_of(site).query(QuietHost).all()
 
 
 def test_a_new_leader_marks_what_an_older_version_left_unmarked(site):

@@ -13,6 +13,7 @@ from skerry.compute import claims
 from skerry.compute.agents import host_identity
 from skerry.compute.agents.boots import Boots
 from skerry.compute.agents.feed import Feed
+from skerry.compute.agents.liveness import TICK_S, Silences
 from skerry.compute.agents.protocol import (
     ATTACH,
     EXCHANGE,
@@ -48,7 +49,7 @@ from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, Unavailable
 
-# Silence is counted in rounds, not seconds, so a leader that was itself stalled blames no host.
+# The leader does its chores once a round. A refused agent is forgotten after so many silent ones.
 ROUND_S = 5.0
 SILENT_ROUNDS = 3
 RECHECK_WAIT_S = 4.0
@@ -405,26 +406,22 @@ class Sessions:
     async def _watch_liveness(self) -> None:
         self._feed.start()
         self._standing.begin_term()
-        silent: dict[str, int] = {}
+        homes, loop = self._homes, asyncio.get_running_loop()
+        silences, ticked_at = Silences(homes.local), loop.time()
         try:
             while True:
-                await asyncio.sleep(ROUND_S)
-                sessions = self._sessions.values()
-                heard = {host for s in sessions if s.is_heard for host in s.hosts}
-                for session in sessions:
+                await asyncio.sleep(ticked_at + TICK_S - loop.time())
+                ticked_at = loop.time()
+                heard = [session for session in self._sessions.values() if session.is_heard]
+                silences.tick(host for session in heard for host in session.hosts)
+                for session in heard:
                     session.is_heard = False
-                self._end([s for s in sessions if any(map(self._has_settled, s.put_off))])
-                up = [host.name for host in self._homes.local.query(Host) if host.up]
-                silent = {name: silent.get(name, 0) + 1 for name in up if name not in heard}
-                down = [name for name, rounds in silent.items() if rounds >= SILENT_ROUNDS]
-                if down:
-                    self._end([s for s in sessions if not s.hosts.isdisjoint(down)])
-                    with suppress(SkerryError):
-                        while down:
-                            down = await self._homes.write_now(partial(self._mark_down, down))
                 with suppress(SkerryError):
-                    await self._write_steps(list(self._steps))
-                    await self._forget_refusals()
+                    await self._write_silences(silences)
+                if silences.ticks_led % round(ROUND_S / TICK_S) == 0:
+                    silences.follow_hosts(homes.local)
+                    with suppress(SkerryError):
+                        await self._do_chores()
         finally:
             self._end_all()
             self._latest.clear()
@@ -432,6 +429,21 @@ class Sessions:
             self._steps.clear()
             self._standing.end_term()
             self.boots.unsent.clear()
+
+    async def _write_silences(self, silences: Silences) -> None:
+        homes = self._homes
+        if down := silences.down(homes.local):
+            self._end([s for s in self._sessions.values() if not s.hosts.isdisjoint(down)])
+        while down:
+            down = await homes.write_now(partial(self._mark_down, down))
+        has_unsaved = bool(silences.unsaved(homes.local))
+        while has_unsaved:
+            has_unsaved = await homes.write_now(silences.save)
+
+    async def _do_chores(self) -> None:
+        self._end([s for s in self._sessions.values() if any(map(self._has_settled, s.put_off))])
+        await self._write_steps(list(self._steps))
+        await self._forget_refusals()
 
     def _mark_down(self, names: list[str], tx: Transaction) -> list[str]:
         """It takes no new guests. Its claims stay, as silence is no proof that guests have stopped.

@@ -1,0 +1,71 @@
+"""How long each host has been silent, counted by one leader after another.
+
+Silence is counted in a leader's ticks, and never read from a clock. So no host is blamed for a
+stalled leader, a wrong date, or a time without a leader. A count is stored only while its host
+is overdue, so a healthy site writes nothing (journal/bugs/down-hosts-server-showed-its-power.md).
+"""
+
+from collections.abc import Iterable
+
+from skerry.compute import claims
+from skerry.mapper import Reader, Transaction
+from skerry.models.hosts import Host, QuietHost
+
+TICK_S = 0.5
+# A healthy agent speaks at least every four ticks.
+OVERDUE_TICKS, DOWN_TICKS = 6, 30
+# In so many, a live agent's call to the last leader times out, and it finds the new one.
+FINDING_TICKS = 7
+
+
+class Silences:
+    """One for each term as leader."""
+
+    def __init__(self, reader: Reader) -> None:
+        self.ticks_led = 0
+        self._ticks = {each.name: each.ticks for each in reader.query(QuietHost)}
+        self.follow_hosts(reader)
+
+    def follow_hosts(self, reader: Reader) -> None:
+        """Those that are up. Any other is followed from when it is heard."""
+        self._ticks = {h.name: self._ticks.get(h.name, 0) for h in reader.query(Host) if h.up}
+
+    def tick(self, heard: Iterable[str]) -> None:
+        self.ticks_led += 1
+        self._ticks = {name: ticks + 1 for name, ticks in self._ticks.items()}
+        self._ticks |= dict.fromkeys(heard, 0)
+
+    def down(self, reader: Reader) -> list[str]:
+        """The hosts that count as up, and should no longer."""
+        silent = self._silent_for(reader, DOWN_TICKS)
+        return [host.name for host in silent if self._has_had_its_chance(reader, host)]
+
+    def unsaved(self, reader: Reader) -> list[tuple[str, int]]:
+        """The counts that the next leader would not find. Zero ends one."""
+        # A host that has yet to reach this leader is overdue too, or short terms would not add up.
+        overdue = self._silent_for(reader, min(OVERDUE_TICKS, max(self.ticks_led, 2)))
+        wanted = {host.name: self._ticks[host.name] for host in overdue}
+        stored = {each.name: each.ticks for each in reader.query(QuietHost)}
+        counts = dict.fromkeys(stored, 0) | wanted
+        return [(name, ticks) for name, ticks in counts.items() if ticks != stored.get(name)]
+
+    def save(self, tx: Transaction) -> bool:
+        """One batch. Returns whether any are left."""
+        rest = iter(self.unsaved(tx))
+        for name, ticks in tx.while_room(rest):
+            if ticks:
+                tx.put(QuietHost(name=name, ticks=ticks))
+            elif ended := tx.get(QuietHost, name):
+                tx.delete(ended)
+        return next(rest, None) is not None
+
+    def _silent_for(self, reader: Reader, least: int) -> list[Host]:
+        names = sorted(name for name, ticks in self._ticks.items() if ticks >= least)
+        return [host for name in names if (host := reader.get(Host, name)) and host.up]
+
+    def _has_had_its_chance(self, reader: Reader, host: Host) -> bool:
+        if host.is_awaited or claims.is_unheard(reader, host.name):
+            # The store may have gone back, to a count that had since ended.
+            return self.ticks_led >= DOWN_TICKS
+        # Several short terms give it that time between them.
+        return max(self.ticks_led, self._ticks[host.name] - DOWN_TICKS) >= FINDING_TICKS
