@@ -19,8 +19,27 @@ at every down host once, which mends what older versions stored. The `fleet` sce
 
 We did not look the host up at each read, as an index has no host records and no poll would see the change. We did not watch the host records either, as every launch writes one.
 
-**Still open.** A new leader counts a host's silence from its own start, so elections under 15 s apart would put the mark off for ever. The rebuilt outside check
-met this on real processes: the leader was killed 14 s into a silence, and power showed until 29.1 s. `test_a_change_of_leader_does_not_put_off_the_marks` is expected to fail.
+## Elections put the mark off
 
-A stored count of silent rounds would shorten that, but would still lose part of a round and the election. To keep 20 s, every replica must know when each host was last heard.
-A new leader must also give live agents time to find it, as a site may switch a down host off. Neither was built.
+A new leader counted a host's silence from its own start, so elections under 15 s apart put the mark off for ever. The rebuilt outside check
+met this on real processes: the leader was killed 14 s into a silence, and power showed until 29.1 s.
+
+| Option | Verdict |
+|---|---|
+| Store the count of 5 s rounds. | Not built. Rounds already use all of the 20 s, so nothing is left for an election. |
+| Store the time at which the host was last heard. | Not built. A wrong clock, or a minute without a leader, would count against a live host. |
+| Have agents speak to every replica. | Not built. It triples the heartbeats, and an agent of 0.6.0 would not do it. |
+| Count ticks of 0.5 s, and store the count only while a host is overdue. | Chosen. A host is down after 15 to 15.5 s, which leaves 4.5 s for elections. |
+
+A healthy agent speaks every 2 s, so a host is overdue after 3 s, or once a new leader has not heard it for 1 s. The leader then
+stores a `QuietHost` at each tick, in one transaction for all such hosts. That is about 25 writes for a host that dies, and none at a healthy site.
+
+Three rules protect a live host from an inherited count.
+
+- A new leader calls no host down in its first 3.5 s, in which an agent's call to a frozen leader times out. The count runs on meanwhile, and
+  at 18.5 s the host is down under any leader, so that very short terms cannot put it off either.
+- After a restore, or a reboot of all the site's nodes, the stored count may be one that had ended. A host that has not been heard since gets the whole 15 s under one leader.
+- Automatic fencing does not read the count. It still needs 60 s of silence under one leader.
+
+Time without a leader is not counted, as no agent can be heard in it. So a site that has no leader for more than about 4 s of a silence marks the host
+after the 20 s. There is less to spare, about 1 s, if the leader is lost before the count is first stored or just as it ends.
