@@ -62,6 +62,9 @@ def wait_until_serving(
         wait.until("the fleet map to be published", lambda: asyncio.run(_publish(lab)))
     wait.until("elections", lambda: asyncio.run(_check_replicas(lab, nodes)))
     tell("every group has a leader")
+    if only is not None:
+        # Only now can the operator see a new region run, which a split of the index waits for.
+        wait.until("the fleet map to be published", lambda: asyncio.run(_publish(lab)))
 
     cluster = lab.cluster
     apis = [process.api for process in here if process.api]
