@@ -17,6 +17,10 @@ The listings' and the workers' cached renderings are looked up by the row's own 
 or down marks its servers. If they do not all fit, it stores an `UnmarkedHost`, which wakes the leader to mark the rest. A new leader also looks
 at every down host once, which mends what older versions stored. The `fleet` scenario checks the rule at every commit, and `guests` and `hosts` after every turn.
 
+The first fix found a host's servers by its claims. The outside check then deleted a moving server, whose own host erased its copy and freed its claim
+while the other host was dead. When its own host went down too, it was not marked. Such a server now has a `HalfDeleted` record, by which it is found.
+An index of servers by host would cost every launch, and a scan would cost every host that returns.
+
 We did not look the host up at each read, as an index has no host records and no poll would see the change. We did not watch the host records either, as every launch writes one.
 
 ## Elections put the mark off

@@ -3,7 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.models.hosts import QuietHost
+from skerry.models.hosts import Claim, HalfDeleted, QuietHost
 from skerry.models.servers import Server
 from skerry.runtime import batches
 from tests.compute.sites import HOST_1, HOST_2
@@ -98,6 +98,26 @@ def test_nor_does_a_revert_that_a_fence_ends(site):
     site.change(HOST_2, fenced=True)
     site.world.run_for(30)
     assert (site.host_of(moved), shown(site)) == (HOST_1, UNKNOWN)
+
+
+def test_a_server_follows_its_host_while_its_delete_waits_for_another(site):
+    """Its own host has erased its copy, and has no claim for it."""
+    moved = site.ids[0]
+    migrate(site, moved)
+    site.switch_off(HOST_1)
+    site.tenant.delete(f"{COMPUTE}/servers/{moved}").expect(204)
+    site.world.run_for(5)
+    assert not store_of(site).get(Claim, HOST_2, moved)
+    site.switch_off(HOST_2)
+    site.world.run_for(20)
+    assert shown(site, [moved]) == UNKNOWN
+    site.switch_on(HOST_2)
+    site.world.run_for(3)
+    assert "host_status" not in site.tenant.show(moved).server
+    site.switch_on(HOST_1)
+    site.world.run_for(5)
+    site.tenant.show(moved).expect(404)
+    assert not store_of(site).query(HalfDeleted).all()
 
 
 def test_a_change_of_leader_does_not_put_off_the_marks(site):

@@ -9,16 +9,19 @@ import asyncio
 from functools import partial
 
 from skerry.compute import claims
+from skerry.compute.servers.lifecycle import DELETING
 from skerry.mapper import Homes, Reader, Transaction, replace
-from skerry.models.hosts import Host, UnmarkedHost
+from skerry.models.hosts import Claim, HalfDeleted, Host, UnmarkedHost
 from skerry.models.servers import Server
 from skerry.runtime.errors import SkerryError
 
 RETRY_S = 1.0
 
 
-def marked(reader: Reader, server: Server) -> Server:
-    mark = _mark_of(reader, server.host)
+def marked(tx: Transaction, server: Server) -> Server:
+    if server.move and server.task == DELETING and not tx.get(Claim, server.host or "", server.id):
+        tx.put(HalfDeleted(server_id=server.id))
+    mark = _mark_of(tx, server.host)
     return server if server.silent_host == mark else replace(server, silent_host=mark)
 
 
@@ -34,6 +37,7 @@ def put_host(tx: Transaction, host: Host) -> Host:
 def mark_servers(tx: Transaction, name: str) -> None:
     """One batch of that host's. The leader sees to any that are left."""
     mark, servers = _mark_of(tx, name), claims.servers_on(tx, name)
+    servers += [server for _, server in tx.query(HalfDeleted).join("server_id", Server)]
     behind = iter([each for each in servers if each.host == name and each.silent_host != mark])
     for server in tx.while_room(behind):
         tx.put(server.stamped(tx.now_ms), silent_host=mark)

@@ -9,7 +9,7 @@ from skerry.compute.steps.stage import Answer, Table, entering, guest_of, only_s
 from skerry.listing import deletions
 from skerry.mapper import Transaction, replace
 from skerry.models import operations
-from skerry.models.hosts import Stranded
+from skerry.models.hosts import HalfDeleted, Stranded
 from skerry.models.servers import BeforeRebuild, GuestSetup, Server, UnconfirmedResize
 
 REMOVING = only_stage("delete", operations.REMOVE)
@@ -44,6 +44,8 @@ def erase_records(tx: Transaction, books: Books, server: Server) -> Server:
     members.forget(tx, server)
     if before := tx.get(BeforeRebuild, server.id):
         tx.delete(before)
+    if server.move:
+        tx.delete(HalfDeleted(server_id=server.id))
     if server.has_setup:
         tx.delete(GuestSetup(server_id=server.id))
     tx.delete(server)
