@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import TypeVar
 
+from skerry.listing.spare_time import NEIGHBOUR_SHARE, spare_s
 from skerry.net.rpc import Method, Rpc
 from skerry.runtime.errors import SkerryError
 
@@ -29,4 +30,5 @@ async def ask_each(
 
 async def ask_site(rpc: Rpc, method: Method[Request, Reply], request: Request) -> list[Reply]:
     """This node is asked too, as the asker may be its worker."""
-    return await ask_each(rpc, rpc.topology.names_in(rpc.group), method, request, NEIGHBOURS_WAIT_S)
+    wait_s = min(NEIGHBOURS_WAIT_S, spare_s(rpc.runtime.clock, NEIGHBOUR_SHARE))
+    return await ask_each(rpc, rpc.topology.names_in(rpc.group), method, request, wait_s)

@@ -34,11 +34,12 @@ from skerry.listing.protocol import (
 from skerry.listing.query import BOUND_MS, Rendered
 from skerry.listing.rounds import BOUND_S, SILENT_S
 from skerry.listing.routes import NEAR_REGIONS, index_line
+from skerry.listing.spare_time import INDEX_SHARE, LAST_S, spare_s
 from skerry.models.servers import Server
 from skerry.net.rpc import HEDGE_AFTER_S, Method, Rpc
 from skerry.net.slow_members import may_ask_elsewhere
 from skerry.net.topology import Group, Identity, IndexPart
-from skerry.runtime.errands import TIMEOUT_S, time_left
+from skerry.runtime.errands import TIMEOUT_S
 from skerry.runtime.errors import (
     Forbidden,
     OutcomeUnknown,
@@ -52,8 +53,6 @@ Reply = TypeVar("Reply")
 
 # The last two: an index does not accept an admin's token that is good only at one site.
 NO_ANSWER = (Unavailable, OutcomeUnknown, Unauthenticated, Forbidden)
-# Of a request's time, what is left for this site's own rows.
-LAST_S = 2.0
 # A page that was too old when it came is asked for again with this share of its rows,
 SMALLER_SHARE = 0.25
 # unless it was too small for its size to be the cause. Some clients read only one page.
@@ -93,7 +92,6 @@ class _Inquiry:
     part: IndexPart
     patience: Patience
     made_at: float
-    last_at: float
     best: Asked | None = None
     answers: list[Asked] = field(default_factory=list)
     regions: list[asyncio.Task[None]] = field(default_factory=list)
@@ -153,8 +151,7 @@ class Indexes:
     ) -> Answered | None:
         """`held` has the rows whose digest the request names."""
         made_at, answered = self._clock.monotonic(), None
-        last_at = made_at + time_left(self._clock) - LAST_S
-        inquiry = _Inquiry(method, request, part, patience, made_at, last_at)
+        inquiry = _Inquiry(method, request, part, patience, made_at)
         while best := await self._best(inquiry):
             await self.turns.take(expanded_bytes(best.answer.servers))
             answered, asked = self.unpack(best, request, held), inquiry.request
@@ -167,7 +164,7 @@ class Indexes:
             if isinstance(asked, PageRequest) and len(best.answer.servers) > SMALL_PAGE_BYTES:
                 count = math.ceil(len(answered.copy.servers) * SMALLER_SHARE)
                 asked = replace(asked, count=max(count, 1))
-            inquiry = _Inquiry(method, asked, part, patience, made_at, last_at)
+            inquiry = _Inquiry(method, asked, part, patience, made_at)
         if patience.insists and inquiry.was_kept_waiting and await self._is_crowded(part):
             raise Unavailable(
                 "The links to the listing index are full of other pages. Try again shortly."
@@ -210,8 +207,7 @@ class Indexes:
     async def _best(self, inquiry: _Inquiry) -> Asked | None:
         """The first answer from a node that is not behind, or else the best, or else None."""
         began_at, patience, tasks = self._clock.monotonic(), inquiry.patience, inquiry.regions
-        # However late it begins, a sound index has time to answer.
-        last_at = max(inquiry.last_at, began_at + min(time_left(self._clock), LAST_S) / 2)
+        last_at = began_at + spare_s(self._clock, INDEX_SHARE)
         ends_at = min(began_at + 3 * patience.timeout_s, last_at)
         try:
             for place, (region, members) in enumerate(self._regions(inquiry.part)):

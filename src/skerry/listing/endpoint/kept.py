@@ -12,7 +12,7 @@ from contextlib import suppress
 import msgspec
 
 from skerry.listing.copies.search import Sought
-from skerry.listing.endpoint.asking import LAST_S, Indexes
+from skerry.listing.endpoint.asking import Indexes
 from skerry.listing.endpoint.keeper import OUTDATE, contact_key, is_current, keep_rows
 from skerry.listing.endpoint.merge import LAST_KNOWN_AGE_S, Copy
 from skerry.listing.endpoint.mirror import Mirror
@@ -22,11 +22,11 @@ from skerry.listing.parts import part_holding
 from skerry.listing.protocol import Ages, Codec
 from skerry.listing.query import Rendered
 from skerry.listing.rounds import ROUND_S, SILENT_S
+from skerry.listing.spare_time import spare_s
 from skerry.mapper import Homes
 from skerry.models.kept import IndexContact, KeptProject, KeptRows
 from skerry.models.servers import Server
 from skerry.net.topology import IndexPart
-from skerry.runtime.errands import time_left
 from skerry.runtime.errors import SkerryError
 
 RENEWAL_ROUNDS = 5
@@ -66,12 +66,8 @@ class Kept:
         return [Copy(found, True, sites, ages, asked_at, is_outdated=is_outdated, slack_s=0)]
 
     async def _await_renewal(self, part: IndexPart) -> None:
-        """At a heal the site is in touch for a moment before its leader follows an index again.
-
-        A request that has already waited for an index keeps half of what was left for it.
-        """
-        spare_s = time_left(self._homes.runtime.clock) - LAST_S / 2
-        for _ in range(min(RENEWAL_ROUNDS, int(spare_s / ROUND_S))):
+        """At a heal the site is in touch for a moment before its leader follows an index."""
+        for _ in range(min(RENEWAL_ROUNDS, int(spare_s(self._homes.runtime.clock) / ROUND_S))):
             if not ((contact := self._contact(part)) and contact.is_doubted):
                 return
             await asyncio.sleep(ROUND_S)

@@ -15,15 +15,20 @@ import msgspec
 from msgspec.structs import replace
 
 from skerry.listing.copies.renderings import Renderings
-from skerry.listing.endpoint.asking import LAST_S, Answered, Asked, Indexes, Patience
+from skerry.listing.endpoint.asking import Answered, Asked, Indexes, Patience
 from skerry.listing.protocol import PAGE, Answer, PageRequest
 from skerry.listing.query import BOUND_MS, ListQuery, Rendered, Showing
 from skerry.listing.rows import Row
+from skerry.listing.spare_time import INDEX_SHARE, LAST_S, spare_s
 from skerry.net.channel import encode
 from skerry.runtime import Runtime
-from skerry.runtime.errands import time_left
+from skerry.runtime.errands import TIMEOUT_S, time_left
 
 BUSY_PAGES_PER_S = 50
+# A page that has spent this long cannot wait until a shared request gives up.
+LATE_AFTER_S = 0.5
+# However late it is, it waits for this share of its time, so that an overload still shares answers.
+LATE_SHARE = 0.1
 # Of that, for a worker, which sees only a part of its node's pages.
 WORKERS_SHARE = 0.2
 # An answer serves until its oldest available site is this old,
@@ -105,14 +110,19 @@ class Reuse:
             # In a task of its own, so that one client's leaving does not fail the others.
             self._runtime.spawn(self._fetch(key, shared, patience), "ask a listing index")
         if not shared.outcome.done():
-            # The shared request has a deadline of its own, which may be later than this page's.
-            left_s = time_left(self._clock)
-            await asyncio.wait([shared.outcome], timeout=left_s - min(left_s, LAST_S) / 2)
+            await asyncio.wait([shared.outcome], timeout=self._patience_s())
         if not shared.outcome.done():
             return await self._indexes.ask(PAGE, request, request.part, patience)
         if isinstance(answered := shared.outcome.result(), Exception):
             raise answered
         return answered
+
+    def _patience_s(self) -> float:
+        """A shared request has its own deadline, so a late page keeps time to ask by itself."""
+        left_s, asking_s = time_left(self._clock), LAST_S * INDEX_SHARE
+        if left_s > TIMEOUT_S - LATE_AFTER_S:
+            return left_s - asking_s
+        return max(spare_s(self._clock) - asking_s, left_s * LATE_SHARE)
 
     async def _fetch(self, key: object, shared: _Shared, patience: Patience) -> None:
         try:

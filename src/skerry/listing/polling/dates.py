@@ -21,6 +21,7 @@ from skerry.listing.polling.consensus import MAX_AHEAD_S, MAX_BEHIND_S
 from skerry.listing.polling.fleet_time import FleetTime
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.routes import index_nodes
+from skerry.listing.spare_time import NEIGHBOUR_SHARE, spare_s
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import HEDGE_AFTER_S, Method
@@ -142,7 +143,8 @@ class Dates:
             others, wall = [n for n in rpc.topology.names_in(rpc.group) if n != rpc.name], math.inf
             with suppress(SkerryError):
                 if others:
-                    timing = 2 * HEDGE_AFTER_S, HEDGE_AFTER_S / 2
+                    wait_s = min(2 * HEDGE_AFTER_S, spare_s(self._clock, NEIGHBOUR_SHARE))
+                    timing = wait_s, wait_s / 4
                     wall = await rpc.call_group(rpc.group, WALL, None, *timing, others)
             # From its answer, which errs towards an earlier date.
             self._compared = wall, self._clock.monotonic()
