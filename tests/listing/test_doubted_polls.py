@@ -41,7 +41,12 @@ def poller_that_is_owed_a_deletion(fleet, lose=delete_more_than_is_kept):
 
 @pytest.mark.parametrize(
     "is_split",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="Only index nodes keep them."))],
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="Only index nodes keep them.")
+        ),
+    ],
 )
 def test_a_large_fleets_notices_outlast_a_restart_of_every_index_node(make_fleet, is_split):
     fleet = make_fleet(sites=12, regions=4, replicas=1, splits_index=is_split)
@@ -49,6 +54,13 @@ def test_a_large_fleets_notices_outlast_a_restart_of_every_index_node(make_fleet
     reboot_every_index_node(fleet)
     poller.poll().expect(200)
     assert poller.seen[gone] == "DELETED"
+
+
+def test_a_split_index_that_has_lost_its_notices_hides_no_deletion(make_fleet):
+    fleet = make_fleet(sites=12, regions=4, replicas=1, splits_index=True)
+    poller, gone = poller_that_is_owed_a_deletion(fleet)
+    reboot_every_index_node(fleet)
+    assert poller.poll().expect(200, 400).status == 400 or poller.seen[gone] == "DELETED"
 
 
 @pytest.mark.parametrize("fate", ["wakes", "restarts", "stays away"])
