@@ -3,9 +3,9 @@
 **Decision.** Clients of real processes are recorded while nodes fail under load. A checker that shares no code with Skerry then judges the
 record against the promises. The check runs again after the fixes.
 
-**Result.** No run of five checks lost a change that Skerry promises to keep, or passed a host's room or a quota. The first check found wrong rows in a restored site's listing,
+**Result.** No run of five checks is known to have lost a change that Skerry promises to keep, or passed a host's room or a quota. The first check found wrong rows in a restored site's listing,
 [the second](#the-second-check) found refusals, [the third](#the-third-check) found a revoked token that still worked, and [the fourth](#the-fourth-check) found a stale read after a region's death. All are mended but the cases that the README lists as known issues.
-[The fifth](#the-fifth-check) found a crash, two stale reads of the directory, and servers that showed their power on a silent host. Its table has the state of each.
+[The fifth](#the-fifth-check) found a crash, stale reads of the directory and of a restored site's server, and servers that showed their power on a silent host. Its table has the state of each.
 The runs were small and short, so rarer faults may remain.
 
 ## The first check
@@ -378,6 +378,13 @@ Two or three runs shared six cores. "Idle" is the median share of a run's cores.
 | | `fences` | 7100 | 32,257 | 39% | **Power was shown after an election.** |
 | `a1dde513` with the fix for elections | `fences` | 4, 7100, 7200 | 95,566 | 10 to 13% | Nothing |
 | | `fences` | 91383 | 30,183 | 8% | **One server showed its power.** |
+| `b3bb6bb7` | `regions`, `writes` | 7302, 7306 | 52,279 | 17%, 30% | Nothing |
+| That with the fix for stale reads | `regions` | 1 | 25,239 | 21% | Nothing |
+| | `restores` | 1 | 26,558 | 23% | A fault of the checker |
+| `416833aa` with both later fixes for hosts | `restores` | 1 | 27,499 | 27% | Nothing |
+| | `fences` | 91383 | 33,408 | 29% | A fault of the checker. The record then held. |
+| `15044eae` | `regions`, `access` | 7402, 7404 | 60,443 | 2%, 5% | Nothing |
+| | `restores` | 7403 | 33,597 | 2% | **A server's read went back.** |
 
 Clients went on calling the nodes that had crashed, so the closing checks of those two runs failed too, and say nothing.
 
@@ -385,11 +392,12 @@ Clients went on calling the nodes that had crashed, so the closing checks of tho
 |---|---|---|
 | Sites' leaders crashed while a tenant raced for addresses. | A search for addresses began after all its waiters had been served. | Mended |
 | A silent host's servers showed their power for up to 29 s. | [Each new leader counted the silence from zero.](../bugs/down-hosts-server-showed-its-power.md) We cannot say whether the lost record had this cause. | The four runs with the fix did not show it. |
-| One server showed its power on a host that was down and fenced. | It was deleted in a move to a dead host, and its old host had removed its copy. By our reading, only servers with a claim on a host are marked. | Open |
-| A node answered a project's edit with 200, and then twice showed the old description. | Not traced. A whole region had rebooted 4 s before. | Open |
-| A connected site showed a project's old description after 10 s. | Not traced. Of the three sites with the region's nodes, one was cut and one was being restored. A later edit had just got 504. | Open |
+| One server showed its power on a host that was down and fenced. | It was deleted in a move to a dead host, and its old host had removed its copy. By our reading, only servers with a claim on a host are marked. | Mended |
+| A node answered a project's edit with 200, and then twice showed the old description. | A whole region had rebooted 4 s before. A node that had not heard of that answered without showing the change. | Mended |
+| A connected site showed a project's old description after 10 s. | A later edit, which had got 504, hid the confirmed one from a site that had missed both. | Mended |
+| As its restore ended, a site showed a server's older description with an age of 0, once. | Not traced. We guess that it showed the backup's row before it had heard the host. An edit followed 0.2 s later, so the record cannot tell a stale read from a lost edit. | Open |
 
-The checker was wrong in four ways. Each was mended for that case alone.
+The checker was wrong in six ways. Each was mended for that case alone.
 
 | Report | Cause |
 |---|---|
@@ -397,14 +405,16 @@ The checker was wrong in four ways. Each was mended for that case alone.
 | A frozen host was shown as down after 11 to 13 s. | A fence asks the agent, and marks a silent one at once. A last heartbeat may also be 2.2 s older than the fault. |
 | A live host was shown as down, once. | Its fence was being lifted, and the guide says that it is then down until it has listed its guests. |
 | A site refused for 12 s. | It lost its leader and half of its witnesses within 0.3 s, which the guarantees allow. |
+| A quota could not be filled after a restore. | A move's old copy still held some, and the operator's removal of it came too late in the script. |
+| Two launches got 403 with quota free. | A fence had failed a resize, which holds the larger size until its host reports. |
 
 **Not checked:** all that the fourth check left out but keys across a restore, and also images, routers and security groups. `skerry lab chaos` was not among these runs.
 
 ### Tests that had changed since the fourth check
 
-We read the changes to existing tests and checkers from `903cc188` to `6fbb1207`. The fix to the peak's digest makes it stricter about missed changes, and its two new tests fail without it.
-Three tests now switch off or cut off the keepers to keep their old premise, and assert what they did before. One new case is too loose: a split index's test of notices is
-expected to fail in any way, so a lost deletion would pass for the 400 that it gets today.
+We read the changes to existing tests and checkers from `903cc188` to `15044eae`. The fix to the peak's digest makes it stricter about missed changes, and its two new tests fail without it.
+Three tests now switch off or cut off the keepers to keep their old premise, and assert what they did before. One new case was too loose: a split index's test of notices was
+expected to fail in any way, so a lost deletion would have passed for the 400 that it gets. Another test now checks that.
 
 A read that a full group refuses now gets 429 in place of 503, even if another attempt is unanswered. That answer is true, since a member did refuse and a read does nothing.
 But the chaos check excuses a 429 on crowded cores, so fewer violations after that change do not mean that more calls were served.
