@@ -47,3 +47,17 @@ Three rules protect a live host from an inherited count.
 
 Time without a leader is not counted, as no agent can be heard in it. So a site that has no leader for more than about 4 s of a silence marks the host
 after the 20 s. There is less to spare, about 1 s, if the leader is lost before the count is first stored or just as it ends.
+
+## Still open
+
+These are single runs in the simulator. The site was answering reads before each of these marks.
+
+| During the silence | Seconds until the mark |
+|---|---|
+| The leader is killed, frozen or switched off once, at any of several times | At most 18.8 |
+| It is killed at 14 and 17 s | 19.6 |
+| It is killed at 12, 15 and 18 s | 20.1 |
+| It is killed every 3 s, six times | 20.6 |
+| Every node reboots at 8, 12 or 14 s, and the site answers again within 2 s | 23.7, 27.7 or 29.7 |
+
+`tests/compute/test_silent_hosts.py` has expected failures for that reboot, and for 10 s without a leader.

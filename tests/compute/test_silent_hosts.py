@@ -9,6 +9,7 @@ from skerry.runtime import batches
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_erasing_last import migrate
 from tests.compute.test_host_identity import RACK, Machine, boot
+from tests.recovery.test_deposits import reboot
 
 UNKNOWN, RUNNING = {(0, "UNKNOWN")}, {(1, None)}
 
@@ -154,6 +155,53 @@ def test_nor_do_several(site):
     for _ in range(3):
         replace_leader(site, then_s=5)
     assert shown(site) == UNKNOWN
+
+
+class PowerShown(Exception):
+    pass
+
+
+marks_come_late = pytest.mark.xfail(
+    strict=True, raises=PowerShown, reason="journal/bugs/down-hosts-server-showed-its-power.md"
+)
+
+
+def expect_marks(site):
+    if (power := shown(site)) == RUNNING:
+        raise PowerShown
+    assert power == UNKNOWN
+
+
+@marks_come_late
+def test_nor_does_a_reboot_of_every_node(site):
+    site.agent.kill()
+    site.world.run_for(12)
+    reboot(site.fleet, site.name)
+    site.world.run_for(8)
+    expect_marks(site)
+
+
+@marks_come_late
+def test_nor_does_a_time_without_a_leader(site):
+    site.agent.kill()
+    site.world.run_for(4)
+    majority = site.fleet.leader(site.name), site.fleet.followers(site.name)[0]
+    for node in majority:
+        node.kill()
+    site.world.run_for(10)
+    for node in majority:
+        node.start()
+    site.world.run_for(6)
+    expect_marks(site)
+
+
+@pytest.mark.parametrize(("after_s", "then_s"), [(8, 6), (14, 3)])
+def test_a_new_leader_calls_no_host_down_early(site, after_s, then_s):
+    """The host has its 15 s, and then time to find that leader."""
+    site.agent.kill()
+    site.world.run_for(after_s)
+    replace_leader(site, then_s)
+    assert shown(site) == RUNNING
 
 
 def test_a_host_that_returns_while_no_node_leads_stays_up(site):
