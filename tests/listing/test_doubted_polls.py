@@ -147,7 +147,9 @@ def test_one_regions_refusal_does_not_speak_for_a_slow_one(make_fleet, monkeypat
     Poller(fleet, fleet.tenant.at("site-003")).poll(after_s=20).expect(200)
 
 
-@pytest.mark.xfail(reason="Only the index keeps a busy site's last two minutes of deletions.")
+@pytest.mark.xfail(
+    strict=True, reason="Only the index keeps a busy site's last two minutes of deletions."
+)
 def test_a_busy_sites_deletions_outlast_a_restart_of_every_index_node(fleet, monkeypatch):
     monkeypatch.setattr(index, "KEEP_GRAVES_S", 120)
     poller = Poller(fleet, fleet.tenant.at("site-007"))
@@ -156,7 +158,7 @@ def test_a_busy_sites_deletions_outlast_a_restart_of_every_index_node(fleet, mon
     poller.poll().expect(200)
 
 
-@pytest.mark.xfail(reason="Only the index nodes remember when a site was retired.")
+@pytest.mark.xfail(strict=True, reason="Only the index nodes remember when a site was retired.")
 def test_an_old_retirement_refuses_no_poll_after_a_restart_of_every_index_node(fleet):
     before = Poller(fleet, fleet.tenant.at("site-007"))
     retired = replace(fleet.groups[SITE], retired=True)
