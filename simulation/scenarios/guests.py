@@ -18,6 +18,7 @@ from simulation.fleet.desk import Desk
 from simulation.scenarios.disks import REAL_IMAGE
 from simulation.world import World
 from skerry.agent.fake import Faults
+from skerry.compute import claims
 from skerry.compute.orders import HostChange, SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import replace
@@ -69,7 +70,7 @@ class GuestsScenario:
         self._servers: list[str] = []
         self._elsewhere: list[str] = []
         self._backup: bytes | None = None
-        self._wiped_since_backup: set[str] = set()
+        self._wiped_unknown_to_backup: set[str] = set()
         # A restore has undone the operator's acceptance of these hosts' wiped disks.
         self._wiped_unknown_to_site: set[str] = set()
 
@@ -133,6 +134,14 @@ class GuestsScenario:
         check_marks_at(self._fleet, SITE)
         if seconds >= max(PAUSES_S):
             self._disks.check_at_rest()
+        self._wiped_unknown_to_site -= self._believed_hosts()
+
+    def _believed_hosts(self) -> set[str]:
+        """The site has taken their disks as they are, and has no cause to refuse them later."""
+        if (leader := self._fleet.current_leader(SITE)) is None:
+            return set()
+        store = leader.program.homes.local
+        return {h.name for h in store.query(Host) if h.up and not claims.is_unheard(store, h.name)}
 
     def _end(self) -> None:
         self._hypervisor.faults = Faults()
@@ -235,14 +244,14 @@ class GuestsScenario:
             return None
         rpc = self._crew.rpc
         self._backup = self._run(download_backup(rpc.runtime, rpc, SITE))
-        self._wiped_since_backup.clear()
+        self._wiped_unknown_to_backup = set(self._wiped_unknown_to_site)
         return "taken"
 
     def _restore(self) -> object:
         if self._backup is None:
             return None
         self._disks.restored()
-        self._wiped_unknown_to_site |= self._wiped_since_backup
+        self._wiped_unknown_to_site |= self._wiped_unknown_to_backup
         self._run(backups.restore(self._crew, SITE, self._backup, even_if_serving=True))
         return "done"
 
@@ -327,7 +336,8 @@ class GuestsScenario:
         if host := self._host_that_is_off():
             self._run(self._hosts.accept_disk(None, self._host(host)))
             self._disks.wipe(host)
-            self._wiped_since_backup.add(host)
+            self._wiped_unknown_to_backup.add(host)
+            self._wiped_unknown_to_site.discard(host)
         return host
 
     def _host_that_is_off(self) -> str | None:
