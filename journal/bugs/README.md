@@ -122,6 +122,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restored region undid what other groups still held](restore-undoes-what-others-hold.md)
 - [A restored site blamed a host that had not had time to reconnect](restored-site-blamed-its-hosts.md)
 - [A restored site removed a host that it had not heard](unheard-host-removed.md)
+- [A restored site showed its backup's servers as current](restored-site-showed-old-servers.md)
 - [A restored site showed ports that had left, and denied ports that existed](restored-site-showed-old-ports.md)
 - [A restored site trusted the fences in its backup](restore-trusts-old-fences.md)
 - [A revert returned the disk, and then said that it had failed](revert-took-effect-and-denied-it.md)

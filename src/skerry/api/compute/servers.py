@@ -105,8 +105,10 @@ def glance(call: Call) -> Callable[[], Response] | None:
     def answer() -> Response:
         if not (commons := homes.runtime.commons):
             return Response(200, render(), _CURRENT.copy())
-        stored = homes.local.row(Server, server_id) or b""
-        key = f"show {call.version} {caller.project_id} {request.base_url} ".encode() + stored
+        local = homes.local
+        # A restore brings back rows that were once current, and their answers must not come too.
+        stored, era = local.row(Server, server_id) or b"", local.restored_at
+        key = f"show {era} {call.version} {caller.project_id} {request.base_url} ".encode() + stored
         if (body := commons.rows.get(key)) is None:
             body = render()
             # A member's answer changes when its group is deleted, although its row does not.

@@ -27,7 +27,7 @@ from skerry.compute.server_groups.restored_members import require_group_here
 from skerry.compute.servers import edits, history, left_copies
 from skerry.compute.servers.lifecycle import DELETING, STATUS_AT_REST, STEPS, allowed_step
 from skerry.compute.site.hosts import require_not_working
-from skerry.compute.site.settings import require_heard, require_labels_known
+from skerry.compute.site.settings import require_current, require_heard
 from skerry.compute.steps import (
     confirm,
     delete,
@@ -97,6 +97,13 @@ def no_such_server(server_id: str, revision: int | None = None) -> NotFound:
 
 
 def visible_server(reader: Reader, caller: Caller, server_id: str) -> Server:
+    server = _recorded_server(reader, caller, server_id)
+    require_current(reader, server)
+    return server
+
+
+def _recorded_server(reader: Reader, caller: Caller, server_id: str) -> Server:
+    """After a restore, it may be as the backup had it."""
     server = reader.get(Server, server_id)
     if server is None:
         require_not_forgotten(reader, server_id)
@@ -129,17 +136,16 @@ class Actions:
 
     def act(self, tx: Transaction, act: Act) -> Server | None:
         caller, action = self._tokens.check(act.token), act.action
-        server = visible_server(tx, caller, act.server_id)
+        server = _recorded_server(tx, caller, act.server_id)
+        # No later record could refuse these deletes.
+        if not (isinstance(action, Delete) and (caller.is_admin or server.task == DELETING)):
+            require_current(tx, server)
         _check_rights(caller, server, action)
         if isinstance(action, Delete):
-            if not caller.is_admin and server.task != DELETING:
-                require_labels_known(tx, server)
             server = engine.save(tx, self._books, delete.start(tx, server))
             return None if act.is_brief and server.status != "DELETED" else server
         if server.task == DELETING:
             raise Conflict(f"Instance {server.id} is being deleted. Nothing was done.")
-        if isinstance(action, Edit | Lock | Unlock):
-            require_labels_known(tx, server)
         name = None
         match action:
             case Edit():

@@ -112,21 +112,22 @@ def require_heard(tx: Transaction, server: Server, takes_more: bool = False) -> 
     reconciled_settings(tx, server.site, takes_more)
 
 
-def require_labels_known(tx: Transaction, server: Server) -> None:
-    """Before an edit, or a delete that a lock would refuse. A host may keep later labels.
+def require_current(reader: Reader, server: Server) -> None:
+    """Before its record is shown, edited or given as a reason. A host may keep a later one.
 
     One whose guest does not run where it is recorded may have moved to any host.
     """
-    _require_own_hosts_heard(tx, server)
-    if server.power != "running" and (hosts := unheard_hosts(tx)):
-        raise _unless_soon(tx, server.site, _not_heard(server.site, hosts[0]))
+    if reader.restored_at:
+        _require_own_hosts_heard(reader, server)
+        if server.power != "running" and (hosts := unheard_hosts(reader)):
+            raise _unless_soon(reader, server.site, _not_heard(server.site, hosts[0]))
 
 
-def _require_own_hosts_heard(tx: Transaction, server: Server) -> None:
-    if tx.restored_at:
-        for name in claims.hosts_of(server):
-            if claims.is_unheard(tx, name) and not claims.host_named(tx, name).fenced:
-                raise _unless_soon(tx, server.site, _not_heard(server.site, name))
+def _require_own_hosts_heard(reader: Reader, server: Server) -> None:
+    if reader.restored_at:
+        for name in filter(partial(claims.is_unheard, reader), claims.hosts_of(server)):
+            if not claims.is_declared_off(reader, claims.host_named(reader, name)):
+                raise _unless_soon(reader, server.site, _not_heard(server.site, name))
 
 
 def await_hosts(tx: Transaction, site: str, last_written: int) -> None:
@@ -161,9 +162,9 @@ def _is_doubted(reader: Reader, host: Host) -> bool:
     return host.doubted_at > reader.restored_at
 
 
-def _unless_soon(tx: Transaction, site: str, refusal: Unavailable) -> Unavailable:
-    """No host is blamed for its silence before its agent has had time to find the leader."""
-    if _has_just_returned(tx, settings_of(tx, site)):
+def _unless_soon(reader: Reader, site: str, refusal: Unavailable) -> Unavailable:
+    """No change is refused for a host's silence before its agent could find the leader."""
+    if isinstance(reader, Transaction) and _has_just_returned(reader, settings_of(reader, site)):
         return Lagging(refusal.message, partial(asyncio.sleep, RETRY_S))
     return refusal
 

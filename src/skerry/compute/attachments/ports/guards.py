@@ -7,7 +7,7 @@ from msgspec import UNSET
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.ports.orders import Labels
 from skerry.compute.servers.edits import require_enforcing_host
-from skerry.compute.site.settings import require_labels_known
+from skerry.compute.site.settings import require_current
 from skerry.directory import Caller
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.ports import Floating, FloatingRow, Port, PortRow
@@ -38,7 +38,7 @@ def project_seen_by(caller: Caller) -> str | None:
 def require_changeable(tx: Transaction, server_id: str, is_enforced: bool = True) -> None:
     """Of a port's server, if it has one. Only a change that its host enforces needs that host."""
     if server := tx.get(Server, server_id):
-        require_labels_known(tx, server)
+        require_current(tx, server)
         if is_enforced:
             require_enforcing_host(tx, server)
 

@@ -1,0 +1,120 @@
+"""A restored site shows no backup's row as current while a silent host may have a later one."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from skerry.compute.restores import region_witness
+from tests.compute.sites import HOST_1, HOST_2
+from tests.compute.test_adoption import go_back
+from tests.compute.test_restore import back_up
+from tests.compute.test_restored_guests import as_if_cut, do, migrate, power_cycle
+
+PARTS = ("", "?freshness=true", "/metadata", "/tags", "/ips", "/os-instance-actions")
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(sites=2, hosts=3)
+
+
+def path_of(server_id):
+    return f"{COMPUTE}/servers/{server_id}"
+
+
+def rename(site, server_id):
+    site.tenant.put(path_of(server_id), {"server": {"name": "later"}}).expect(200)
+    site.world.run_for(2)
+
+
+def go_back_without(site, backup, host):
+    site.switch_off(host)
+    go_back(site, backup)
+
+
+def name_once_back(site, host, server_id):
+    site.switch_on(host)
+    site.world.run_for(10)
+    return site.tenant.show(server_id).expect(200).server["name"]
+
+
+def test_no_part_of_a_server_is_read_until_its_host_is_heard(site):
+    server_id = site.tenant.boot(1, site.name)
+    backup, host = back_up(site), site.host_of(server_id)
+    rename(site, server_id)
+
+    go_back_without(site, backup, host)
+    for client in (site.tenant, site.admin):
+        for part in PARTS:
+            client.get(path_of(server_id) + part).expect(503)
+    assert site.tenant.at("site-002").show(server_id).expect(200).server["status"] == "UNKNOWN"
+    assert name_once_back(site, host, server_id) == "later"
+
+
+def test_a_server_that_left_its_host_is_not_read_until_every_host_is_heard(site):
+    server_id = site.tenant.boot(1, site.name)
+    backup = back_up(site)
+    migrate(site, server_id, HOST_2 if site.host_of(server_id) == HOST_1 else HOST_1)
+    do(site, server_id, "confirmResize")
+    rename(site, server_id)
+
+    go_back_without(site, backup, host := site.host_of(server_id))
+    site.tenant.show(server_id).expect(503)
+    assert name_once_back(site, host, server_id) == "later"
+
+
+@pytest.mark.parametrize(("before", "after"), [("lock", "unlock"), ("os-stop", "os-start")])
+def test_no_refusal_names_the_backups_state(site, before, after):
+    server_id = site.tenant.boot(1, site.name)
+    do(site, server_id, before, status="ACTIVE" if before == "lock" else "SHUTOFF")
+    backup = back_up(site)
+    do(site, server_id, after)
+
+    go_back_without(site, backup, site.host_of(server_id))
+    site.tenant.post(f"{path_of(server_id)}/action", {"os-stop": None}).expect(503)
+
+
+def test_a_silent_host_hides_no_server_that_runs_on_another(site):
+    first, second = (site.tenant.boot(1, site.name) for _ in range(2))
+    host = site.host_of(second)
+    assert site.host_of(first) != host
+
+    go_back_without(site, back_up(site), host)
+    site.tenant.show(first).expect(200)
+    site.tenant.show(second).expect(503)
+    site.change(host, fenced=True)
+    site.tenant.show(second).expect(200)
+
+
+def test_a_fence_in_the_backup_does_not_make_its_row_current(site):
+    server_id = site.tenant.boot(1, site.name)
+    site.change(host := site.host_of(server_id), fenced=True)
+    backup = back_up(site)
+    site.change(host, fenced=False)
+    rename(site, server_id)
+
+    go_back_without(site, backup, host)
+    site.tenant.show(server_id).expect(503)
+    assert name_once_back(site, host, server_id) == "later"
+
+
+def test_no_worker_repeats_an_answer_from_before_its_site_learned_of_a_loss(make_site):
+    site = make_site(hosts=2, workers=1)
+    server_id = site.tenant.boot()
+    images = power_cycle(site, lambda node: node.drive.image())
+    rename(site, server_id)
+    for _ in range(5):
+        site.tenant.boot()
+    site.world.run_for(5)
+    site.switch_off(host := site.host_of(server_id))
+    site.agent.kill()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(region_witness, "_ask", as_if_cut)
+        power_cycle(site, lambda node: node.drive.restore(images[node]))
+        site.world.run_for(40)  # The row changes when its host is found down.
+        # No machine in reach can show the loss yet.
+        assert {site.tenant.show(server_id).status for _ in range(30)} == {200}
+
+    site.agent.start()
+    site.world.run_for(30)
+    assert {site.tenant.show(server_id).status for _ in range(30)} == {503}
+    assert name_once_back(site, host, server_id) == "later"
