@@ -201,7 +201,7 @@ def test_a_busy_leader_gives_its_agents_fewer_and_fuller_answers(make_site, monk
     site.world.run_for(1)
     sizes, news = [], Feed._news
     monkeypatch.setattr(
-        Feed, "_news", lambda s, told, kept: sizes.append(len(told)) or news(s, told, kept)
+        Feed, "_news", lambda s, told, *rest: sizes.append(len(told)) or news(s, told, *rest)
     )
     launches = []
     for _ in range(40):
