@@ -41,6 +41,13 @@ def test_an_admins_change_is_followed_to_its_region(fleet):
     assert (at_home.node[:9], at_home.action) == ("region-01", "quota.change_limits")
 
 
+def test_confirming_a_change_of_the_directory_adds_no_entry(fleet):
+    user = f"/identity/v3/users/{fleet.tenant.user_id}"
+    reply = fleet.admin.request("PATCH", user, {"user": {"enabled": False}}).expect(200)
+    entries = search(fleet, reply.headers["x-openstack-request-id"]).entries
+    assert sorted(entry.action for entry in entries) == [f"PATCH {user}", "directory.change"]
+
+
 def test_an_operators_changes_are_recorded_and_its_questions_are_not(fleet):
     homes, run = fleet.operator.program, fleet.operator.run
     host = run(HostAdmin(homes).at_site(None, "site-002"))[0]

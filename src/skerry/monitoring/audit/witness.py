@@ -32,8 +32,8 @@ _ONLY_LOOK = (
 )
 # Orders to a machine that change nothing by themselves, and come in great numbers.
 _ROUTINE_ORDERS = ("Inspect", "Upload")
-# Writes that change nothing, and only wait for something.
-_ONLY_WAIT = ("quota.await_deposit",)
+# Writes that only make safe a change that has its own entry.
+_FOLLOW_UPS = ("quota.await_deposit", "directory.confirm")
 _FAILURES = (OutcomeUnknown, Unavailable)
 
 
@@ -46,7 +46,7 @@ class Witness:
         self, peer: Identity, method: str, request: Any, work: Awaitable[Any]
     ) -> Awaitable[Any]:
         if peer.role != "operator":
-            if method == WRITE.name and request.origin and request.name not in _ONLY_WAIT:
+            if method == WRITE.name and request.origin and request.name not in _FOLLOW_UPS:
                 return self._record(peer, request.name, request.origin, None, work)
         elif method == WRITE.name:
             return self._record(peer, request.name, None, _unpacked(request.argument), work)
