@@ -48,3 +48,8 @@ A split index also loses its notices then. Six more keepers for each part were m
 Each of the three has a test that is expected to fail.
 
 **Tests.** `tests/listing/test_doubted_polls.py`.
+
+## Graves that came late
+
+A later change of timing failed one of these tests, and showed a seventh cause. A woken index node received a site's old graves late, and dropped the surplus itself.
+It doubted only the losses of graves that it had never held, so it asked no peer and gave 400. It now doubts both kinds.

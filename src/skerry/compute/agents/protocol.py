@@ -31,7 +31,7 @@ class Greeting(HostSpec, frozen=True, omit_defaults=True):
     run: int = 0
     # The revision of the first session in which that process attached, if it has.
     since: int = 0
-    # It answers a SerialAsk, which one of 0.7.0 does not.
+    # It answers a SerialAsk, which an older agent does not.
     has_serial: bool = False
 
 

@@ -259,7 +259,10 @@ class Index:
                 return
             self._unbury(copy, grave.id)
             copy.lose(project_of(grave.row), grave.revision)
-            self.stirred_at = max(self.stirred_at, copy.arrivals.time_of(revision))
+            heard_at = copy.arrivals.time_of(revision)
+            self.stirred_at = max(self.stirred_at, heard_at)
+            if grave.revision > copy.unseen.revision:
+                copy.unseen = Unseen(grave.revision, heard_at=max(heard_at, copy.unseen.heard_at))
 
     def trim_graves(self) -> None:
         """While they take too much room, each call drops the oldest hundredth of their time."""

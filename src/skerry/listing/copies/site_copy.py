@@ -89,7 +89,7 @@ class Update(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
 
 class Unseen(NamedTuple):
-    """A loss of graves that a copy never held. Its site reached that revision between the times."""
+    """Lost graves that came late, or never. Their site reached that revision between the times."""
 
     revision: int = 0
     after: float = -math.inf
