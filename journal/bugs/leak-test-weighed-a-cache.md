@@ -11,3 +11,6 @@ far it fills depends on the allocator. It held from 163 to 566 kB in different p
 was 60. Counts of references may still move by only 60.
 
 **Cost.** A few seconds of `make test`.
+
+**A second failure.** The count of references to `None` later fell by 85. An earlier test had filled the same model's cache, and this one evicted those records.
+Alone, the count did not move in four runs. After that test it moved by 0, 0, 3 and 30. That test now has a model of its own, and this one is unchanged.

@@ -29,6 +29,11 @@ class NewerCrate(Crate, kw_only=True, frozen=True):
     colour: str = "grey"
 
 
+@model("crate", home="site", key=("shelf", "number"), unique=[("label",)], is_cached=True)
+class BusyCrate(Crate, kw_only=True, frozen=True):
+    """It has its own cache, so the test of references never evicts what another has left there."""
+
+
 @model("permit", home="region", key=("name",))
 class Permit(Record, kw_only=True, frozen=True):
     name: str
@@ -40,8 +45,8 @@ def test_the_cache_never_shows_what_was_overwritten_deleted_or_aborted():
         draft = tables.begin(index, 0, chance)
         tx, changed = Transaction(draft, PEER, "site"), dict(truth)
         for number in chance.choices(range(chance.choice((5, 3000))), k=4):
-            assert tx.get(Crate, "a", number) == changed.get(number)
-            crate = Crate(shelf="a", number=number, filling="x" * chance.choice((0, 9, 2000)))
+            assert tx.get(BusyCrate, "a", number) == changed.get(number)
+            crate = BusyCrate(shelf="a", number=number, filling="x" * chance.choice((0, 9, 2000)))
             if chance.random() < 0.2:
                 tx.delete(crate)
                 changed.pop(number, None)
@@ -53,7 +58,7 @@ def test_the_cache_never_shows_what_was_overwritten_deleted_or_aborted():
         else:
             tables.apply(index, draft.writes)
             truth = changed
-    assert Reader(tables, PEER).query(Crate).all() == [truth[n] for n in sorted(truth)]
+    assert Reader(tables, PEER).query(BusyCrate).all() == [truth[n] for n in sorted(truth)]
 
 
 def test_only_a_small_record_is_spared_its_decoding(new_home):
