@@ -76,4 +76,4 @@ That brought most of the 119 and 71 unexcused 503s and 504s, and ended both runs
 
 - A busy site that has lost a node can still fall behind for over 3 s, and then refuses calls.
 - A write in a flood can still get 504 when one member is silent, as its outcome is unknown.
-- A node can still [count as slow before it makes room](short-of-cpu.md#what-remains). Counting it as slow later would pass that test and help nobody. Judging its crowding as requests arrive might help, and was not tried.
+- A node now [makes room before it counts as slow](short-of-cpu.md#two-tests-that-passed-by-luck), but no sooner than it did. Judging its crowding as requests arrive might help, and was not tried.

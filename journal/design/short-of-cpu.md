@@ -169,6 +169,22 @@ Each row is one run, with and without `7f37b4ce`.
 With 8 loops, a frozen, a killed and a cut leader were each replaced. No launch that got 429 or 503 left a server. But once that lab had been overloaded, it still refused
 nine launches in ten 45 s after its load had fallen to 6 calls a second, though its median answer took 0.11 s. Whether it could have served them is not known.
 
+## Two tests that passed by luck
+
+Two simulated tests failed at `421014f0`. We suspected `98c5cf17`, which lets a short queue stand for 3 s, and were wrong. Without it, the same ones of 24 seeds failed.
+
+| Rule | Seeds on which its test failed before | After |
+|---|---|---|
+| A lull of under 3 s ends a node's rests, but not its refusals. | 5 of 24 | 0 of 100 |
+| A crowded node with no idle moment does not count as slow at the look at which it begins to make room. | 20 of 48 | 0 of 100 |
+
+**A node's refusals could end themselves.** They left it with work for about 5% of its time. One look below that made it forget that it was crowded, and it let all lists in again while the cores were still short.
+Rests still end at once, because they once lingered in lightly loaded labs. We tried no other value than 3 s.
+
+**Making room and counting as slow could come at the same look,** as lateness can triple with each, from 0.5 to 1.7 to 4.9 s. Making room after two looks that were each 0.4 s late still failed on 13 of 48 seeds, and was dropped.
+The rule that we kept fixes the order and gains nothing else that we could measure. Over 24 seeds of that test's shortage, with and without both rules, 5% of the node's own status calls were served, and 19% of those through another site.
+Their mean p99s were 32.8 and 8.1 s before, and 32.9 and 8.2 s after. Neither rule has run in a real lab.
+
 ## What remains
 
 Launches get far less than their share, as each costs many status calls. A refused one also comes back and competes with first tries.
@@ -177,6 +193,7 @@ Most of what is served is reads. The kernel's equal shares still bound the hotte
 With the first design, a fleet that was only just short of CPU refused more, and answered sooner: before the squeeze, 12 to 34% of answers were 429s with a p99 of 1.4 to 2.9 s,
 against 9 to 22% and 4.7 to 5.9 s. The overload by clients that only make projects and users was not run.
 
-A node is meant to make room before it counts as slow, but it judges both only when its timer runs. In the simulator's test of that, lateness can triple with each look, as from 0.5 to 1.7 to 4.9 s.
-The two then come at the same look. That happened on 10 of 16 seeds, so the test's own seed is a lucky one, and it failed at `903cc188`. A second test runs the other seeds, and is expected to fail.
-Counting two late looks in full would mend only some of them. A lower threshold might refuse calls in a healthy fleet, and was not tried.
+A node judges its crowding only when its timer runs, which in a sudden shortage can be seconds late.
+
+Four more simulated tests depend on their seed. Each expects a crowded fleet to refuse nothing or not to rest, and fails on one to four of 12 seeds, with and without the last two rules.
+The likely cause is that their ordinary load keeps the leader close to the 85% at which it makes room. That threshold was chosen in real labs, so we did not tune it in the simulator.

@@ -97,6 +97,12 @@ def test_it_gives_up_lists_before_launches(fleet):
     assert share(lists, 429) > share(launches, 429) + 0.3
 
 
+@pytest.mark.slow
+def test_a_lull_that_its_refusals_cause_does_not_end_them(make_fleet):
+    for seed in range(2, 10):
+        test_it_gives_up_lists_before_launches(crowded(make_fleet(seed, hosts=20)))
+
+
 def saturate(fleet):
     fleet.core.runnable += 3 * OTHER_PROGRAMS
     return fleet.leader(HERE).runtime.strain
@@ -110,9 +116,6 @@ def test_a_node_with_no_idle_moment_makes_room_before_it_counts_as_slow(fleet):
     assert not leaders.shed_share
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="Its timer may run only twice before it is slow."
-)
 def test_it_makes_room_first_however_fast_its_queue_grows(make_fleet):
     for seed in range(2, 17):
         fleet = crowded(make_fleet(seed, hosts=20))

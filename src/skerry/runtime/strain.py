@@ -50,6 +50,8 @@ MOST_RIVALS = 14.0
 LONGEST_REST_S = 0.075
 # Below this share it has too little work to gather, and a rest would only delay that.
 NEARLY_IDLE = 0.05
+# Its own refusals can leave it that idle for a while, so a shorter lull ends only its rests.
+LULL_S = 3.0
 # Making room ends the refusals that showed the need for it, so it must outlast them.
 ROOM_FOR_A_SLOW_SECOND_S, MOST_ROOM_S = 10.0, 60.0
 MOST_REFUSED = 0.97
@@ -78,8 +80,8 @@ class Strain:
         self.refused_share = self.refused_lists_share = self.refused_reads_share = 0.0
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
         self._strained_for_s = self._saturated_for_s = 0.0
-        self._is_crowded = False
-        self._slow_at = self._makes_room_until = -math.inf
+        self._is_crowded = self._makes_room = False
+        self._slow_at = self._busy_at = self._makes_room_until = -math.inf
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
         self._core_time, self._sleeps = core_time, count()
@@ -135,6 +137,10 @@ class Strain:
                 break
         return lost_s
 
+    @property
+    def _has_work(self) -> bool:
+        return self.crowding > CROWDED or self._busy > NEARLY_IDLE
+
     def _note_lateness(self, late_s: float) -> None:
         self._samples.append(late_s)
         self.late_s = sorted(self._samples)[SAMPLES // 2]
@@ -161,7 +167,9 @@ class Strain:
             elif self._samples[-1] > SHED_FROM_S:
                 # One long wait for a core is a stall, which says nothing.
                 self._saturated_for_s += min(span_s, SATURATED_FOR_S / 2)
-        is_contended = self._rivals > RIVALS_FOR_RESTS[0] and self._busy > NEARLY_IDLE
+        if self._has_work:
+            self._busy_at = now
+        is_contended = self._rivals > RIVALS_FOR_RESTS[0] and now < self._busy_at + LULL_S
         self._is_crowded = self.crowding > CROWDED or (self._is_crowded and is_contended)
 
     def _make_room(self, now: float) -> None:
@@ -169,9 +177,14 @@ class Strain:
             self.note_slow_process(now, for_s=self._samples[-1])
         if self._saturated_for_s >= SATURATED_FOR_S:
             self.note_slow_process(now, for_s=SATURATED_FOR_S)
-        makes_room = self._is_crowded and now < self._makes_room_until
-        rivals, busy = (self._rivals, self._busy) if makes_room else (0.0, 0.0)
-        self.rest_s = LONGEST_REST_S * _how_far(rivals, *RIVALS_FOR_RESTS)
+        has_tried = self._makes_room
+        self._makes_room = self._is_crowded and now < self._makes_room_until
+        if self._saturated_for_s and self._makes_room and not has_tried:
+            # Refusing its own clients may be enough, so it serves other nodes until its next look.
+            self.shed_share = 0.0
+        rivals, busy = (self._rivals, self._busy) if self._makes_room else (0.0, 0.0)
+        rests = _how_far(rivals, *RIVALS_FOR_RESTS) if self._has_work else 0.0
+        self.rest_s = LONGEST_REST_S * rests
         (self.wants_rests.set if self.rest_s else self.wants_rests.clear)()
         reads = _how_far(busy, *BUSY_FOR_READS)
         changes = max(
