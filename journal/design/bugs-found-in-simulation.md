@@ -154,3 +154,8 @@ The test is `test_a_node_that_restarts_is_accepted_for_as_long_as_its_group_is`.
 | `fleet` 13, on a branch | Both keepers of an image were lost for good. The second was cut 0.3 s after the first was retired, so no third site had a copy. | An image that two sites held when it was confirmed, once all of those are lost and the operator has [given it up by name](../bugs/retired-the-last-keeper.md). |
 
 The second also showed a broken message, "The image's data is kept at , from where". It now says that the data is lost if every keeper was retired.
+
+## A held-up voter named the wrong cause
+
+`fleet` 501294 failed again once other changes had moved its timing. Only the candidate of a held-up site knew why it could not lead, so the replica that voted for it
+told clients that it reached no majority. A candidate that awaits its witnesses asks for votes again at each heartbeat, and a voter now takes that as the sign.

@@ -182,6 +182,17 @@ def test_losing_a_replica_and_the_witnesses_at_once_holds_writes_up(site, role, 
     assert site.add_within(10) == 2
 
 
+def test_the_replica_that_only_votes_also_says_that_it_is_held_up(site):
+    for machine in (site.roles()[0], *site.hosts[:2]):
+        machine.power_off()
+    site.world.run_for(5)
+    voter, candidate = sorted(site.awake(), key=lambda node: bool(site.status(node).held_up))
+    assert "is held up: it has lost a replica" in site.replica(voter).unavailable().message
+    candidate.power_off()
+    site.world.run_for(5)
+    assert "cannot reach a working majority" in site.replica(voter).unavailable().message
+
+
 @pytest.mark.parametrize("stop", ["shut_down", "power_off"])
 def test_later_witnesses_outweigh_those_that_a_vouch_dismissed_in_their_absence(world, stop):
     site = WitnessedSite(world, hosts=4)

@@ -94,6 +94,8 @@ class Raft:
         self.resumed_by: Proof | None = None
         # Since when it has been winning elections that the witnesses have yet to confirm.
         self._unconfirmed_since = math.inf
+        # When it gave its first and its latest vote since it last knew a leader.
+        self._voted_between = math.inf, -math.inf
         # A candidate whose better log was stored by 0.6.0, and so names no witnesses.
         self.old_rival: str | None = None
         # Asked each time, as a disk fails and is mended between ticks.
@@ -141,6 +143,11 @@ class Raft:
         """Whether it has a majority, but neither all the awaited replicas nor the witnesses."""
         held_s = self.leadership.held_s(now) if self.leadership else now - self._unconfirmed_since
         return held_s > self.timing.election_s[1]
+
+    def votes_in_vain(self, now: float) -> bool:
+        """Whether it keeps voting, and nobody leads. Only a candidate learns why."""
+        first, latest = self._voted_between
+        return now - latest < self.timing.election_s[1] < latest - first
 
     def has_disk_trouble(self, now: float) -> bool:
         return bool(self.disk_is_failing()) or self.stable.stalled_s(now) > self.timing.slow_disk_s
@@ -363,6 +370,7 @@ class Raft:
         self.leader, self._read_sent, self.has_news = leader, self._read_answered, True
         if leader:
             self._made_way_for.clear()
+            self._voted_between = math.inf, -math.inf
             self._unconfirmed_since, self.old_rival = math.inf, None
 
     def _stand_down(self, now: float) -> None:
@@ -609,6 +617,7 @@ class Raft:
                     self._offer_to_carry_votes()
         elif state.voted_for in (None, candidate):
             state.voted_for, self.campaign = candidate, None
+            self._voted_between = min(self._voted_between[0], now), now
             self.stable.is_dirty = True
             self._timer.restart(now)
             self.stable.promise(candidate, Vote(state.term, state.incarnations, False))

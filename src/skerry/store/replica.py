@@ -186,7 +186,7 @@ class Replica:
                 f"{self._rpc.name} is held up by its disk: {trouble}. Nothing was done. Use another"
                 f" node of {group}."
             )
-        if hold_up := self._hold_up():
+        if hold_up := self._hold_up(is_likely=self.raft.votes_in_vain(self._now())):
             return Unavailable(f"{self._rpc.name} is held up: {hold_up}. Nothing was done.")
         return Unavailable(
             f"{self._rpc.name} cannot reach a working majority of {group}: the others are down, or"
@@ -339,8 +339,9 @@ class Replica:
             return "it holds writes that were given up in a vouch, and is copying the group's state"
         return self._withdrawn or (recovery.explain() if recovery else None)
 
-    def _hold_up(self) -> str | None:
-        if not (self.raft.is_held_up(self._now()) and (seats := self.raft.witnessing.seats)):
+    def _hold_up(self, is_likely: bool = False) -> str | None:
+        is_held_up = is_likely or self.raft.is_held_up(self._now())
+        if not (is_held_up and (seats := self.raft.witnessing.seats)):
             return None
         if rival := self.raft.old_rival:
             return (
