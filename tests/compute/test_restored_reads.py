@@ -118,3 +118,17 @@ def test_no_worker_repeats_an_answer_from_before_its_site_learned_of_a_loss(make
     site.world.run_for(30)
     assert {site.tenant.show(server_id).status for _ in range(30)} == {503}
     assert name_once_back(site, host, server_id) == "later"
+
+
+def test_no_worker_repeats_an_answer_that_a_lifted_fence_allowed(make_site):
+    site = make_site(sites=2, hosts=3, workers=1)
+    server_id = site.tenant.boot(1, site.name)
+    backup, host = back_up(site), site.host_of(server_id)
+    rename(site, server_id)
+
+    go_back_without(site, backup, host)
+    site.world.run_for(40)
+    site.change(host, fenced=True)
+    assert {site.tenant.show(server_id).status for _ in range(30)} == {200}
+    site.change(host, fenced=False)
+    assert {site.tenant.show(server_id).status for _ in range(30)} == {503}

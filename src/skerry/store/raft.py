@@ -94,7 +94,7 @@ class Raft:
         self.resumed_by: Proof | None = None
         # Since when it has been winning elections that the witnesses have yet to confirm.
         self._unconfirmed_since = math.inf
-        # When it gave its first and its latest vote since it last knew a leader.
+        # The first and the latest of an unbroken run of votes, since it last knew a leader.
         self._voted_between = math.inf, -math.inf
         # A candidate whose better log was stored by 0.6.0, and so names no witnesses.
         self.old_rival: str | None = None
@@ -617,7 +617,8 @@ class Raft:
                     self._offer_to_carry_votes()
         elif state.voted_for in (None, candidate):
             state.voted_for, self.campaign = candidate, None
-            self._voted_between = min(self._voted_between[0], now), now
+            first, latest = self._voted_between
+            self._voted_between = first if now - latest < self.timing.election_s[1] else now, now
             self.stable.is_dirty = True
             self._timer.restart(now)
             self.stable.promise(candidate, Vote(state.term, state.incarnations, False))

@@ -22,6 +22,7 @@ from skerry.api.routing import Access
 from skerry.compute.orders import Action, Edit
 from skerry.compute.servers.actions import visible_server
 from skerry.compute.service import SHOW_TIMEOUT_S
+from skerry.compute.site.settings import stays_current
 from skerry.mapper.ages import BOUND_MS, Age, Freshness
 from skerry.mapper.schema import decode_record
 from skerry.models.filters import FIXED_GROUPS
@@ -110,9 +111,9 @@ def glance(call: Call) -> Callable[[], Response] | None:
         stored, era = local.row(Server, server_id) or b"", local.restored_at
         key = f"show {era} {call.version} {caller.project_id} {request.base_url} ".encode() + stored
         if (body := commons.rows.get(key)) is None:
-            body = render()
+            body, server = render(), decode_record(Server, stored)
             # A member's answer changes when its group is deleted, although its row does not.
-            if decode_record(Server, stored).group is None:
+            if server.group is None and stays_current(local, server):
                 commons.rows.put(key, body)
         return Response(200, body, _CURRENT.copy())
 

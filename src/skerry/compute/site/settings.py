@@ -123,6 +123,14 @@ def require_current(reader: Reader, server: Server) -> None:
             raise _unless_soon(reader, server.site, _not_heard(server.site, hosts[0]))
 
 
+def stays_current(reader: Reader, server: Server) -> bool:
+    """Whether `require_current` would pass even if every fence were lifted."""
+    return not reader.restored_at or (
+        server.power == "running"
+        and not any(claims.is_unheard(reader, name) for name in claims.hosts_of(server))
+    )
+
+
 def _require_own_hosts_heard(reader: Reader, server: Server) -> None:
     if reader.restored_at:
         for name in filter(partial(claims.is_unheard, reader), claims.hosts_of(server)):
