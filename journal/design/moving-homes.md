@@ -70,3 +70,13 @@ it when taken away. A larger size did not finish in ten minutes. The model's fir
 - A region that rebooted during a takeover waited for the lost region, which waited for it. The command now tells every region to give the lost one up.
 - A site that had joined another region got 403 from a relay that had not heard. That is now a reason to try another way.
 - A lost heir left its giver's slots closed, and the entry that would retire the heir was homed in one of them. A `Handover` now names the regions that were lost, and that frees the slots.
+
+## A lost region changed a record that its heir had taken
+
+Seed 2499 of `homes` left two sites without a confirmed key pair. We first suspected the keepers that pass on a silent home's changes, but a trace of every write to that record showed an
+older fault. A region that had been declared lost still ran, and copied its heir's entry for the key pair 0.7 s before the `Handover`. In between it took a tenant's deletion, which got 504
+and never counted, but which replaced the heir's entry in its own copy. It then listed the heir's survivors for its sites without the key pair, and they dropped it for good.
+
+A home now refuses to change a record for which it holds another region's entry from a later term (`log.is_taken_over`). A cascade skips such a record, since a refusal there would stop the
+copying. The other option, which was not built, was that a lost region lists no survivors. That would leave its copy of the heir's log an entry short, and would delay its sites' sweep after
+every re-home.

@@ -11,10 +11,12 @@ from simulation.fleet.desk import Desk
 from simulation.fleet.fleet import PASSWORD
 from simulation.scenarios.homes import KEY_PAIRS, PROJECTS, PUBLIC_KEY, GrownLayout, insist
 from simulation.world import World
-from skerry.directory import belongings
+from skerry.directory import belongings, log
 from skerry.directory.copy import Copy
 from skerry.directory.moves.heir import INHERIT, Order
 from skerry.directory.placement import hex_id_in, home_of
+from skerry.directory.procedures import APPLY
+from skerry.models.directory import KeyPair, LogEntry
 from skerry.models.moves import Closure
 from skerry.models.quota import Ledger, Rights
 from skerry.models.size import Size
@@ -178,6 +180,28 @@ def test_a_region_that_was_only_cut_gives_out_nothing_more(make_fleet):
     listed = fleet.admin.at("site-009").get(f"{PROJECTS}?name={name}").expect(200).json
     assert [project["id"] for project in listed["projects"]] == [made["id"]]
     assert fill(tenant, "site-009") == []
+
+
+def test_a_lost_region_leaves_alone_a_record_that_it_has_copied_from_its_heir(make_fleet):
+    """Or it would list the heir's survivors without that one, and its sites would drop it."""
+    fleet = make_fleet(sites=9)
+    tenant, processes = tenant_homed_in(fleet, THREE, "web"), fleet.world.processes
+    tenant.post(KEY_PAIRS, {"keypair": {"name": "kept", "public_key": PUBLIC_KEY}})
+    fleet.world.run_for(3)
+    island = {each for each in processes if each.startswith((THREE, "site-009"))}
+    pairs = [(a, b) for a in island for b in processes.keys() - island]
+    fleet.world.internet.blocked.update(pairs + [(b, a) for a, b in pairs])
+    run(fleet, homes.rehome, [THREE], TWO, ())
+    heir, origin = store_of(fleet, TWO), fleet.operator.program.topology.group(TWO).number
+    taken = heir.get(KeyPair, tenant.user_id, "kept").sequence
+    before_handover = heir.query(LogEntry).where(origin=origin, sequence__lte=taken).all()
+    lost = fleet.leader(THREE)
+    batch = log.LogBatch(origin, 0, before_handover, None)
+    lost.run(lost.program.homes.write(THREE, APPLY, [batch]))
+    reply = tenant.at("site-009").request("DELETE", f"{KEY_PAIRS}/kept")
+    held = store_of(fleet, THREE).get(KeyPair, tenant.user_id, "kept")
+    assert held and held.sequence == taken
+    assert b"taking this record over" in reply.expect(503).body
 
 
 def test_a_region_that_is_lost_with_its_sites_is_recounted(make_fleet):

@@ -101,8 +101,9 @@ class Cascades:
             slot_of = self._homes.topology.slots.slot_of
             ended += (each for each in held if slot_of(each.id) != slot_of(due.user_id))
         for record in ended:
-            if self._is_home(tx, (key := log.key_of(record))[0]):
-                log.append(tx, self._group.number, type(record), key, None)
+            origin, kind, key = self._group.number, type(record), log.key_of(record)
+            if self._is_home(tx, key[0]) and not log.is_taken_over(tx, origin, kind, key):
+                log.append(tx, origin, kind, key, None)
 
     def _is_home(self, tx: Transaction, key: str) -> bool:
         return tenure.holds(self._homes, tx, key)

@@ -45,6 +45,7 @@ from skerry.models.moves import Handover, SlotTerms
 from skerry.models.plans import NetworkNames
 from skerry.models.server_sets import ServerSet
 from skerry.runtime.batches import until_full
+from skerry.runtime.errors import Unavailable
 
 MAX_BATCH_ENTRIES = 500
 MAX_BATCH_BYTES = 96 << 10
@@ -289,6 +290,17 @@ def is_outdated(reader: Reader, entry: LogEntry | EarlyEntry) -> bool:
     return any(each and term < term_of(each.sequence) for each in known)
 
 
+def is_taken_over(reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key) -> bool:
+    """At a home that was declared lost, and has copied its heir's entry but not yet the Handover.
+
+    It must leave that record alone, as it tells its readers which of the heir's records survive.
+    """
+    address = kind.schema.name, msgspec.msgpack.encode(key)
+    known = (reader.get(LogEntry, *address), reader.get(EarlyEntry, *address))
+    term = term_of(position(reader, origin).sequence)
+    return any(each and each.origin != origin and term_of(each.sequence) > term for each in known)
+
+
 def append(
     tx: Transaction,
     origin: int,
@@ -297,6 +309,8 @@ def append(
     record: DirectoryRecord | None,
 ) -> bytes | None:
     """At its home, store a record or delete it, and log that. Returns it as logged."""
+    if is_taken_over(tx, origin, kind, key):
+        raise Unavailable("Another region is taking this record over. Nothing was done. Try again.")
     sequence = next_sequence(tx, origin)
     body = None
     if record is not None:
