@@ -395,7 +395,7 @@ Clients went on calling the nodes that had crashed, so the closing checks of tho
 | One server showed its power on a host that was down and fenced. | It was deleted in a move to a dead host, and its old host had removed its copy. By our reading, only servers with a claim on a host are marked. | Mended |
 | A node answered a project's edit with 200, and then twice showed the old description. | A whole region had rebooted 4 s before. A node that had not heard of that answered without showing the change. | Mended |
 | A connected site showed a project's old description after 10 s. | A later edit, which had got 504, hid the confirmed one from a site that had missed both. | Mended |
-| As its restore ended, a site showed a server's older description with an age of 0, once. | Not traced. We guess that it showed the backup's row before it had heard the host. An edit followed 0.2 s later, so the record cannot tell a stale read from a lost edit. | Open |
+| As its restore ended, a site showed a server's older description with an age of 0, once. | [It showed the backup's row before it had heard the host.](../bugs/restored-site-showed-old-servers.md) In the simulator that read is stale, and no edit is lost. | Mended |
 
 The checker was wrong in six ways. Each was mended for that case alone.
 
@@ -418,6 +418,22 @@ expected to fail in any way, so a lost deletion would have passed for the 400 th
 
 A read that a full group refuses now gets 429 in place of 503, even if another attempt is unanswered. That answer is true, since a member did refuse and a read does nothing.
 But the chaos check excuses a 429 on crowded cores, so fewer violations after that change do not mean that more calls were served.
+
+### After the fifth check's fixes
+
+All nine scenarios held on `62c26782`, with seeds 7400 to 7408. They ran side by side, with 276,269 calls and 9 to 18% of their cores idle.
+Two small fixes came later: a worker's cached answer after a lifted fence, and a lost region's edit of its heir's record, which `homes` seed 2499 found.
+
+`verification/one_machine` still failed on that commit, with seed 760080400. Neither of these runs lost anything or gave a wrong answer, and both left 16% of 32 cores idle.
+
+| | `8ce12c95` | `62c26782` |
+|---|---|---|
+| Unexcused refusals | 49 | **2,135** |
+| Unexcused late answers | 0 | **1** |
+| All 429s | 12,592 | 7,984 |
+
+So [the rules against needless refusals](needless-refusals.md) did not make it clean, and one run each cannot show whether they help or harm. The check excuses a 429 while under 15% of the CPU is idle, and both runs kept crossing that line.
+The five refusals that it printed were at one node of site-010, which had no fault and no worker at that time. We did not trace them, or sort the others.
 
 ## Whether the faults of 0.6.0 are closed
 
