@@ -435,6 +435,10 @@ Two small fixes came later: a worker's cached answer after a lifted fence, and a
 So [the rules against needless refusals](needless-refusals.md) did not make it clean, and one run each cannot show whether they help or harm. The check excuses a 429 while under 15% of the CPU is idle, and both runs kept crossing that line.
 The five refusals that it printed were at one node of site-010, which had no fault and no worker at that time. We did not trace them, or sort the others.
 
+On `d5c41933`, 120 of the 130 [outside scripts](#outside-scripts) held, and so did the nine changed copies. The copy that upgrades a site now also installs `wsproto`.
+The tenth script freezes one region and a follower of another, and ignores any revocation that takes over 1.5 s. It gave no verdict twice, as the quickest took 2.3 s with one of the followers, against 1.8 on `22ae4e43`.
+A copy that judges every revocation held: no token worked after its 204. We did not trace the longer wait.
+
 ## Whether the faults of 0.6.0 are closed
 
 **Result.** Every outside script holds, itself or as a changed copy, and 1,000 new `fleet` seeds were clean. The 404 seeds before those found two faults of the product and two of the checks.
