@@ -32,3 +32,5 @@ Only the chosen one was built.
 
 A fence given since the restore is the operator's word, so the fenced host's servers are shown as the backup had them.
 A site whose disks all went back unannounced shows its old rows until a host or its region reveals the loss.
+
+**A later change.** Refusing without a wait failed a real test, which reads a server as its agent starts. A server's read now waits, as a change does, for the first seconds after a restore.

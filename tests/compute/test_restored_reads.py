@@ -6,7 +6,7 @@ from simulation.fleet.client import COMPUTE
 from skerry.compute.restores import region_witness
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_adoption import go_back
-from tests.compute.test_restore import back_up
+from tests.compute.test_restore import back_up, restore
 from tests.compute.test_restored_guests import as_if_cut, do, migrate, power_cycle
 
 PARTS = ("", "?freshness=true", "/metadata", "/tags", "/ips", "/os-instance-actions")
@@ -132,3 +132,14 @@ def test_no_worker_repeats_an_answer_that_a_lifted_fence_allowed(make_site):
     assert {site.tenant.show(server_id).status for _ in range(30)} == {200}
     site.change(host, fenced=False)
     assert {site.tenant.show(server_id).status for _ in range(30)} == {503}
+
+
+def test_a_read_just_after_a_restore_waits_for_the_host(site):
+    server_id = site.tenant.boot(1, site.name)
+    backup = back_up(site)
+    rename(site, server_id)
+
+    site.agent.kill()
+    restore(site, backup)
+    site.world.after(2, site.agent.start)
+    assert site.tenant.show(server_id).expect(200).server["name"] == "later"

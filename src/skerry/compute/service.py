@@ -44,6 +44,7 @@ from skerry.compute.site.admin_calls import AdminGate, known_site
 from skerry.compute.site.aggregates import Aggregates, serve_aggregates
 from skerry.compute.site.host_admin import HostAdmin, serve_host_admin
 from skerry.compute.site.outlines import Outliner
+from skerry.compute.site.settings import RETRY_S, expects_its_hosts
 from skerry.compute.site.standing import Standing
 from skerry.compute.steps.books import Books
 from skerry.compute.upkeep import Upkeep
@@ -241,13 +242,19 @@ class Compute:
     def may_read_here(self, server_id: str) -> bool:
         return self.may_be_here(server_id) and not self._homes.replica.is_stuck
 
+    def expects_its_hosts(self) -> bool:
+        return expects_its_hosts(self._homes.local, self._homes.site, self._homes.runtime.clock)
+
     async def show(self, caller: Caller, server_id: str) -> Server:
-        if self.may_read_here(server_id):
+        while self.may_read_here(server_id):
             try:
                 return actions.visible_server(await self._homes.sync(), caller, server_id)
             except Unavailable:
-                if not self._homes.replica.is_stuck:
+                if self._homes.replica.is_stuck:
+                    break
+                if not self.expects_its_hosts():
                     raise
+            await asyncio.sleep(RETRY_S)
         home = await self.site_of(server_id)
         about = About(caller.token, server_id)
         try:

@@ -13,6 +13,7 @@ from skerry.models.hosts import Host, SiteSettings
 from skerry.models.servers import Server
 from skerry.net.topology import Group
 from skerry.recovery import Resource
+from skerry.runtime import Clock
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
 
 MIN_RATIO = 0.1
@@ -89,15 +90,22 @@ def awaited_host(tx: Transaction, site: str, even_if_down: bool = True) -> str |
             if even_if_down or claims.host_named(tx, name).up:
                 return name
         # No longer than that, as a cut site must serve.
-        if region_doubt(tx, site) and _has_just_returned(tx, settings):
+        if region_doubt(tx, site) and _has_just_returned(tx.now_ms, settings):
             return "its region"
         if not doubted:
             tx.put(replace(settings, awaits_hosts_since_ms=0))
     return None
 
 
-def _has_just_returned(tx: Transaction, settings: SiteSettings) -> bool:
-    return 0 <= tx.now_ms - settings.awaits_hosts_since_ms < AGENTS_RETURN_MS
+def _has_just_returned(now_ms: float, settings: SiteSettings) -> bool:
+    return 0 <= now_ms - settings.awaits_hosts_since_ms < AGENTS_RETURN_MS
+
+
+def expects_its_hosts(reader: Reader, site: str, clock: Clock) -> bool:
+    """Whether it was restored so lately that a read, like a change, should wait for its agents."""
+    return bool(reader.restored_at) and _has_just_returned(
+        clock.wall() * 1000, settings_of(reader, site)
+    )
 
 
 def region_doubt(reader: Reader, site: str) -> int:
@@ -172,7 +180,9 @@ def _is_doubted(reader: Reader, host: Host) -> bool:
 
 def _unless_soon(reader: Reader, site: str, refusal: Unavailable) -> Unavailable:
     """No change is refused for a host's silence before its agent could find the leader."""
-    if isinstance(reader, Transaction) and _has_just_returned(reader, settings_of(reader, site)):
+    if isinstance(reader, Transaction) and _has_just_returned(
+        reader.now_ms, settings_of(reader, site)
+    ):
         return Lagging(refusal.message, partial(asyncio.sleep, RETRY_S))
     return refusal
 
