@@ -188,9 +188,15 @@ class Register:
         return msgspec.json.decode(row[0], type=Group) if row else None
 
     def put_group(self, group: Group) -> None:
-        # By the clock too, so that a register restored from its own backup still moves forward.
-        group = replace(group, version=max(group.version + 1, int(time.time() * 1000)))
+        """Read the group within the same transaction. Saving an older one would undo a change."""
         with self.transaction():
+            if (stored := self._find(group.name)) and stored.version > group.version:
+                raise Conflict(
+                    f"Another command has changed {group.name} meanwhile, so this step was not "
+                    "taken. Run the command again."
+                )
+            # By the clock too, so that a register restored from its own backup still moves forward.
+            group = replace(group, version=max(group.version + 1, int(time.time() * 1000)))
             has_enrolled = group.has_enough_keys or self._has_enrolled(group.name)
             group = replace(group, has_enrolled=has_enrolled)
             group = replace(group, awaits_start=self._awaits_start(group))

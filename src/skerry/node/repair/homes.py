@@ -186,12 +186,13 @@ def _learn(crew: Crew, standings: Collection[Standing], is_everybody: bool = Fal
 async def _strike_off(crew: Crew, names: Sequence[str]) -> None:
     """Retire those regions, which have no slots. Each of their sites joins the nearest other."""
     topology = crew.operator.topology
-    others = [region for region in topology.possible_homes() if region.name not in names]
-    orphans = [group for group in crew.groups() if group.kind == "site" and group.region in names]
     if still := topology.slots.homes().intersection(names):
         raise Conflict(f"{listed(still)} has been given slots meanwhile. Run the command again.")
     await _tell_of_moves(crew, {home_of(topology, name).name for name in names})
     with crew.register.transaction():
+        topology.put(*crew.register.groups())
+        others = [region for region in topology.possible_homes() if region.name not in names]
+        orphans = [each for each in crew.groups() if each.kind == "site" and each.region in names]
         for site in orphans:
             crew.save(replace(site, region=topology.nearest(site.name, others)[0].name))
         for name in names:
