@@ -49,7 +49,7 @@ class RestoredSite:
     async def _take_back(self, region: str) -> AsyncIterator[list[None]]:
         """Catching up stores what it reads."""
         if self._carried_in.get(region) != self._homes.local.restored_at:
-            await self._copy.catch_up(self._homes.topology.group(region))
+            await self._copy.read_to_the_end(self._homes.topology.group(region))
         yield []
 
     async def _receive(self, _: Identity, carried: _Carried) -> _Wanted | None:
@@ -86,10 +86,12 @@ async def carry_directory(homes: Homes, site: str) -> list[str]:
             return await hand_over(_Carried(region)) is None
         return False
 
-    regions = _homes_of_records(homes.topology)
+    regions = [region.name for region in homes.topology.possible_homes()]
     outcomes = await asyncio.gather(*map(is_carried, regions))
     return [region for region, is_done in zip(regions, outcomes, strict=True) if not is_done]
 
 
 def _homes_of_records(topology: Topology) -> list[str]:
-    return [region.name for region in topology.homes()]
+    """An old home's log says only that a move has begun, and not where its slots are now."""
+    is_moving = topology.slots.leaving(*topology.slots.homes())
+    return [home.name for home in (topology.possible_homes() if is_moving else topology.homes())]

@@ -29,9 +29,10 @@ from skerry.directory.nearby import (
 )
 from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Reader
+from skerry.mapper.ages import some_of
 from skerry.models.recovery import Recovery
 from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
-from skerry.net.topology import Identity
+from skerry.net.topology import Identity, Topology
 from skerry.recovery import Resource
 from skerry.runtime.errands import deadline_within, errand, time_left
 from skerry.runtime.errors import SkerryError, Unavailable
@@ -102,10 +103,10 @@ class Standing:
     def require_remembered(self, account_id: str) -> None:
         """Before a login. A restored site may have forgotten any change to a user or project."""
         homes = self._homes
-        if awaits(homes.local, home := home_of(homes.topology, account_id).name):
+        if unheard := awaited_for(homes.local, homes.topology, account_id):
             raise Unavailable(
-                f"{homes.group} was restored from a backup and has not reached {home} since, "
-                "so it cannot tell whether this access was ended. Log in at another site."
+                f"{homes.group} was restored from a backup and has not reached {some_of(unheard)} "
+                "since, so it cannot tell whether this access was ended. Log in at another site."
             )
 
     def serve(
@@ -189,10 +190,21 @@ def is_rolled_back(reader: Reader) -> bool:
 
 
 def awaits(reader: Reader, region: str) -> bool:
+    """Any region may be a home that the backup did not know of, so only hearing it ends this."""
     if not is_rolled_back(reader):
         return False
     state = DIRECTORY.state(reader)
-    return state is None or region in state.awaited
+    return state is None or region not in state.heard
+
+
+def awaited_for(reader: Reader, topology: Topology, id_or_name: str) -> list[str]:
+    """The regions whose changes to that record a restored site may have forgotten.
+
+    A slot that has begun to move may since have moved on, to any region.
+    """
+    is_moving = topology.slots.is_moving(topology.slots.slot_of(id_or_name))
+    homes = topology.possible_homes() if is_moving else [home_of(topology, id_or_name)]
+    return [home.name for home in homes if awaits(reader, home.name)]
 
 
 def _has_forgotten(homes: Homes) -> bool:
