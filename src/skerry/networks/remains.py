@@ -1,10 +1,12 @@
 """Making the best of outdated copies of a plan, by what the directory says of its latest version.
 
 The directory has a mark for each item and moved port, and for each switch that is on. That cannot
-bring one back, but it shows what has been removed or switched off. Nothing here does any I/O.
+bring one back, but it shows what has been removed or switched off. One more for each network covers
+all that a new port takes from it. Nothing here does any I/O.
 """
 
 import hashlib
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import Any
 
@@ -15,8 +17,10 @@ from skerry.models.plans import (
     AnyItem,
     Group,
     GroupRule,
+    Network,
     NetworkNames,
     Plan,
+    Subnet,
 )
 from skerry.networks import edits
 from skerry.runtime.errors import SkerryError
@@ -33,7 +37,13 @@ def marks_of(plan: Plan) -> bytes:
         for switch in ("", *_SWITCHES)
         if not switch or getattr(item, switch, False)
     )
-    return b"".join((*of_items, *map(_mark_of, plan.moved)))
+    return b"".join((*of_items, *map(_mark_of, plan.moved), *_marks_for_ports(plan).values()))
+
+
+def gives_same_ports(old: Plan, names: NetworkNames, network_ids: Iterable[str]) -> bool:
+    """Whether no later edit bears on a new port of those networks, or on what its guest is told."""
+    own, marks = _marks_for_ports(old), _marks_in(names)
+    return all(own.get(network_id) in marks for network_id in network_ids)
 
 
 def deleted_ports(old: Plan, names: NetworkNames) -> list[str]:
@@ -74,6 +84,13 @@ def _mark(item: AnyItem, switch: str = "") -> bytes:
     fixed = [getattr(item, name, None) for name in _FIXED]
     said = item if isinstance(item, GroupRule) else (item.kind(), item.id, *fixed, switch)
     return _mark_of(said)
+
+
+def _marks_for_ports(plan: Plan) -> dict[str, bytes]:
+    said: dict[str, list[object]] = {n.id: [n.id, n.has_security] for n in plan.all(Network)}
+    for s in plan.all(Subnet):
+        said[s.network_id].append((s.id, s.gateway, s.pools, s.name_servers, s.routes))
+    return {network_id: _mark_of(parts) for network_id, parts in said.items()}
 
 
 def _mark_of(said: object) -> bytes:

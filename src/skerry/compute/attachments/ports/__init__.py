@@ -40,7 +40,8 @@ def offer(
     if (known := order.known) is None:
         return None
     with shares.naming(site.settings.site):
-        plan = making.plan_for(tx, known.project_id, order.nics) if order.nics else None
+        nics = order.nics
+        plan = making.plan_for(tx, known.project_id, nics, known.version) if nics else None
         own, is_sure = memberships.for_launch(tx, known)
         groups = {name: name for name in order.security_groups if name in FIXED_GROUPS} | own
         groups = groups or {DEFAULT_GROUP: DEFAULT_GROUP}

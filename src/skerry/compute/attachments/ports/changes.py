@@ -22,7 +22,7 @@ from skerry.models.hosts import Host
 from skerry.models.ports import NicOrder, Port, PortRow
 from skerry.models.servers import Server
 from skerry.net.rpc import any_node
-from skerry.networks import ids, shares, subnets
+from skerry.networks import shares, subnets
 from skerry.networks.protocol import Lack, Readiness
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
 
@@ -79,13 +79,8 @@ def _make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakePo
     project_id, fields = order.project_id, order.fields
     caller.require("member", project_id)
     shares.require_room(tx, project_id, "port")
-    # Its network may have a subnet by now. The site's own network needs no plan.
-    is_stale = shares.confirmed_copy(tx, project_id).version < order.version
-    if is_stale and order.nic.network_id != ids.site_network_id(site.number):
-        raise shares.unready(Readiness(project_id))
-    port = replace(
-        _draft(tx, site, project_id, order.nic), is_lasting=True, is_pinned=order.is_pinned
-    )
+    draft = _draft(tx, site, project_id, order.nic, order.version)
+    port = replace(draft, is_lasting=True, is_pinned=order.is_pinned)
     has_security = port.has_security if fields.has_security is UNSET else fields.has_security
     if fields.groups is UNSET and has_security:
         fields = replace(fields, groups=(DEFAULT_GROUP,))
@@ -93,8 +88,8 @@ def _make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakePo
     return Done(rows.put_port(tx, project_id, port))
 
 
-def _draft(tx: Transaction, site: SiteFacts, project_id: str, nic: NicOrder) -> Port:
-    plan = making.plan_for(tx, project_id, [nic])
+def _draft(tx: Transaction, site: SiteFacts, project_id: str, nic: NicOrder, version: int) -> Port:
+    plan = making.plan_for(tx, project_id, [nic], version)
     if not (drafts := making.draft_ports(tx, site, project_id, plan, nic)):
         raise making.too_few(site, project_id, Lack(nic.network_id, nic.subnet_id))
     return drafts[0]
@@ -160,7 +155,7 @@ def _attach(tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder) -> 
         raise Invalid(f"A server has at most {MAX_NICS} NICs. Nothing was done.")
     if nic.port_id:
         port = ports.free_port(tx, site, server.project_id, nic.port_id).port
-    elif not (port := _draft(tx, site, server.project_id, nic)).address:
+    elif not (port := _draft(tx, site, server.project_id, nic, 0)).address:
         message = f"Network {nic.network_id} has no subnet. Nothing was done."
         raise shares.unready(Readiness(server.project_id), message, Invalid, tries=1)
     elif port.has_security:

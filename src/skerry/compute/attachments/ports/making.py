@@ -1,7 +1,7 @@
 """Working out a new port: whether its network can have it here, and its addresses."""
 
 import socket
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from ipaddress import IPv4Address
 from itertools import chain, islice, starmap
 
@@ -13,7 +13,7 @@ from skerry.models.filters import mac_of, tenant_mac
 from skerry.models.plans import Network, Plan, Spans
 from skerry.models.ports import NicOrder, Port, PortRow
 from skerry.models.servers import new_id
-from skerry.networks import edits, ids, shares, subnets
+from skerry.networks import edits, ids, remains, shares, subnets
 from skerry.networks.blocks import holding
 from skerry.networks.blocks.seeking import none_free
 from skerry.networks.protocol import Lack, Readiness
@@ -48,15 +48,29 @@ def finished(tx: Transaction, project_id: str, draft: Port) -> Port:
     return replace(draft, mac=draft.mac or mac_of(draft.address, project_id, step), mac_step=step)
 
 
-def plan_for(tx: Transaction, project_id: str, nics: Iterable[NicOrder]) -> Plan:
-    """A site that has yet to join asks for its first addresses in the same step."""
+def plan_for(tx: Transaction, project_id: str, nics: Sequence[NicOrder], version: int) -> Plan:
+    """For those NICs it is as good as `version`, which is the one that their endpoint knows.
+
+    A port keeps what it is made with, so it must not miss an edit. But other edits hold nothing up,
+    as a cut site may never get them. A site that has yet to join asks for its first addresses too.
+    """
     if not shares.is_confirmed(tx, shares.share_of(tx, project_id), for_ports=True):
         own = shares.names_in(tx, project_id).networks
         for nic in (
             nic for nic in nics if nic.network_id in own and not (nic.subnet_id or nic.address)
         ):
             raise _lacking(project_id, Lack(nic.network_id))
-    return shares.confirmed_copy(tx, project_id, for_ports=True)
+    plan = shares.confirmed_copy(tx, project_id, for_ports=True)
+    if plan.version < version and (network_ids := _own_networks(tx, project_id, nics)):
+        names = shares.names_in(tx, project_id)
+        if names.sequence < version or not remains.gives_same_ports(plan, names, network_ids):
+            raise shares.unready(Readiness(project_id))
+    return plan
+
+
+def _own_networks(tx: Transaction, project_id: str, nics: Sequence[NicOrder]) -> list[str]:
+    named = ((tx.get(PortRow, nic.port_id) or nic).network_id for nic in nics)
+    return [each for each in named if each.startswith(ids.prefix_of(project_id))]
 
 
 def too_few(site: SiteFacts, project_id: str, lack: Lack) -> Refused:
