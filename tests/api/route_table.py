@@ -158,7 +158,8 @@ _NEUTRON = {
     },
 }
 _NOVA_GROUP = "/os-security-groups/{own_security_group}"
-_NOVA_RULE = {"parent_group_id": "{own_security_group}", "ip_protocol": "icmp", "from_port": -1}
+_NOVA_RULE = {"parent_group_id": "{own_security_group}", "ip_protocol": "icmp", "from_port": -1,
+              "to_port": -1}  # fmt: skip
 CASES = [
     Case("anyone", 200, "GET", "/compute"),
     Case("anyone", 200, "GET", COMPUTE),

@@ -87,6 +87,10 @@ def edited(before: Plan, edit: Edit, now_ms: int) -> Plan:
         put(plan, replace(_patched(required(plan, Item, item_id), fields), updated_at=now_ms))
     for item_id in edit.remove:
         _remove(plan, required(plan, Item, item_id))
+    for item_id in plan.items.keys() ^ before.items.keys():
+        rule = plan.find(GroupRule, item_id) or before.find(GroupRule, item_id)
+        if rule and (group := plan.find(Group, rule.group_id)):
+            plan.items[group.id] = replace(group, updated_at=now_ms)
     _check_room(before, plan)
     return plan
 

@@ -20,7 +20,7 @@ PROTOCOLS = _OF_IPV6 | {
 
 
 def check(rule: GroupRule) -> None:
-    protocol, first, last = _number_of(rule.protocol), rule.first_port, rule.last_port
+    protocol, first, last = number_of(rule.protocol), rule.first_port, rule.last_port
     if rule.ethertype == "IPv4" and rule.protocol in _OF_IPV6:
         raise Invalid(f"The protocol {rule.protocol} needs the ethertype IPv6.")
     if any(port is not None and not 0 <= port <= 65_535 for port in (first, last)):
@@ -53,14 +53,14 @@ def check(rule: GroupRule) -> None:
 def meaning_of(rule: GroupRule) -> tuple[object, ...]:
     """Equal for two spellings of one rule."""
     ends = rule.group_id, rule.direction, rule.ethertype, _network_of(rule), rule.remote_group_id
-    return *ends, _number_of(rule.protocol), rule.first_port, rule.last_port
+    return *ends, number_of(rule.protocol), rule.first_port, rule.last_port
 
 
 def enforced(rule: GroupRule) -> Rule | None:
     """None for a rule about IPv6, which matches nothing, as no port has such an address."""
     if rule.ethertype != "IPv4":
         return None
-    protocol, first, last = _number_of(rule.protocol), rule.first_port, rule.last_port
+    protocol, first, last = number_of(rule.protocol), rule.first_port, rule.last_port
     return Rule(
         rule.direction,
         protocol,
@@ -76,7 +76,13 @@ def _network_of(rule: GroupRule) -> str | None:
     return str(network) if network and network.prefixlen else None
 
 
-def _number_of(protocol: str | None) -> int | None:
+def protocol_named(sent: str | int | None) -> str | None:
+    """As a rule stores it."""
+    name = "" if sent is None else str(sent).lower()
+    return None if name in ("", "any") else name
+
+
+def number_of(protocol: str | None) -> int | None:
     """As in Neutron's firewalls, 0 stands for every protocol."""
     if protocol is None or protocol in PROTOCOLS:
         return PROTOCOLS.get(protocol or "")

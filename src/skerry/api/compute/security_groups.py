@@ -6,8 +6,9 @@ from skerry.api.messages import Response, json_response
 from skerry.api.network import groups, security_groups
 from skerry.api.routing import Access
 from skerry.directory.placement import UUID_ID
-from skerry.models.filters import ANYWHERE, DEFAULT_GROUP, FIXED_GROUPS
+from skerry.models.filters import ANYWHERE, DEFAULT_GROUP, FIXED_GROUPS, WITH_PORTS
 from skerry.models.plans import Group, GroupRule, Plan
+from skerry.networks import rules
 from skerry.runtime.errors import Conflict, Invalid, OverQuota
 
 _GROUPS, _RULES = "/os-security-groups", "/os-security-group-rules"
@@ -90,6 +91,7 @@ async def delete(call: Call) -> Response:
 async def create_rule(call: Call) -> Response:
     sent = call.request.json(_RuleBody).security_group_rule
     _require_uuid(sent.parent_group_id)
+    _require_whole(sent)
     wanted = security_groups.NewRule(
         security_group_id=sent.parent_group_id,
         direction="ingress",
@@ -118,6 +120,16 @@ def _labels(call: Call) -> dict[str, str]:
     if not sent.name.strip() or sent.name in FIXED_GROUPS:
         raise Invalid(f"A security group of your own cannot be named {sent.name!r}.")
     return {"name": sent.name, "description": sent.description}
+
+
+def _require_whole(sent: _Rule) -> None:
+    """As in Nova, only a rule that admits a group may leave its protocol or its ports out."""
+    ports = [each for each in (sent.from_port, sent.to_port) if each is not None]
+    if not (sent.group_id or (sent.ip_protocol and len(ports) == 2)):
+        raise Invalid("A rule needs an ip_protocol, a from_port and a to_port. Nothing was done.")
+    has_ports = rules.number_of(rules.protocol_named(sent.ip_protocol)) in WITH_PORTS
+    if has_ports and None in map(_port, ports):
+        raise Invalid(f"A port of {sent.ip_protocol} is from 1 to 65535. Nothing was done.")
 
 
 def _port(sent: Numeral | None) -> int | None:

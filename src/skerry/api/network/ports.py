@@ -298,7 +298,7 @@ class _Search:
 
     def _allows(self, fields: Row) -> bool:
         named = (self._filters.keys() & fields.keys()) - TAG_FILTERS.keys()
-        return all(passes(fields[name], self._filters[name]) for name in named)
+        return all(passes(name, fields[name], self._filters[name]) for name in named)
 
 
 def _id_of(stored: tuple[PortRow, bool]) -> str:

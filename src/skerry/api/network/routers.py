@@ -4,7 +4,7 @@ from typing import Annotated, Any
 
 from msgspec import UNSET, Meta, UnsetType
 
-from skerry.api.compute.fields import Fields, Key, Text, unsupported
+from skerry.api.compute.fields import Fields, Key, unsupported
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import requests
 from skerry.api.network.groups import item_row
@@ -21,8 +21,8 @@ _Few = Annotated[list[Any], Meta(max_length=100)]
 
 
 class _Gateway(Fields):
-    network_id: Text = ""
-    enable_snat: bool = True
+    network_id: Key | UnsetType = UNSET
+    enable_snat: bool | UnsetType = UNSET
     external_fixed_ips: _Few | None = None
 
 
@@ -115,7 +115,13 @@ async def _fields(services: Services, request: Request, body: _Router) -> dict[s
         raise unsupported("choosing a router's outside address, as it has one on each host")
     if gateway.network_id:
         await require_external(services, request, gateway.network_id)
-    return fields | {"has_gateway": bool(gateway.network_id), "has_snat": gateway.enable_snat}
+    elif gateway != _Gateway():
+        raise Invalid(
+            "A gateway needs its network_id. Nothing was done. To take a router's gateway away, "
+            "send an empty external_gateway_info."
+        )
+    has_snat = gateway.enable_snat is not False
+    return fields | {"has_gateway": bool(gateway.network_id), "has_snat": has_snat}
 
 
 def _row(project_id: str, plan: Plan, router_id: str) -> Row:

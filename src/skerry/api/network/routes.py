@@ -22,6 +22,7 @@ from skerry.api.network.walks import Walks
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
 from skerry.models.plans import Router
+from skerry.runtime.errors import Invalid
 
 ROOT = "/network/v2.0"
 EXTENSIONS = {
@@ -54,6 +55,7 @@ _Handler = Callable[[Services, Request], Awaitable[Response]]
 def add_routes(routes: Routes, services: Services) -> None:
     def add(method: str, path: str, handler: _Handler, access: Access | None = None) -> None:
         access = access or (Access.READER if method == "GET" else Access.MEMBER)
+        handler = handler if method == "GET" else partial(_unconditionally, handler)
         routes.add(method, ROOT + path, partial(handler, services), access)
 
     def add_reads(kind: str, source: requests.Source) -> None:
@@ -110,6 +112,15 @@ def add_routes(routes: Routes, services: Services) -> None:
     for kind, feature in _LACKED.items():
         add_reads(kind, _nothing)
         add_writes(kind, *[partial(_refuse, feature)] * 3)
+
+
+async def _unconditionally(change: _Handler, services: Services, request: Request) -> Response:
+    """A Neutron without its extension revision-if-match refuses a condition too."""
+    if request.headers.get("if-match", "*") != "*":
+        raise Invalid(
+            "Skerry keeps no revision numbers, so it takes no If-Match. Nothing was done."
+        )
+    return await change(services, request)
 
 
 def _path_of(kind: str) -> str:

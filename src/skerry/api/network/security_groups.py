@@ -16,6 +16,7 @@ from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS, Direction
 from skerry.models.plans import Group, GroupRule, ItemT, Plan
 from skerry.networks import edits
 from skerry.networks.ids import new_item_id
+from skerry.networks.rules import protocol_named
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, Unavailable
 
 
@@ -149,7 +150,7 @@ async def make_rules(
             group_id=key_of(body.security_group_id),
             direction=body.direction,
             ethertype=body.ethertype,
-            protocol=None if body.protocol in (None, "", "any") else str(body.protocol).lower(),
+            protocol=protocol_named(body.protocol),
             first_port=_port_number(body.port_range_min),
             last_port=_port_number(body.port_range_max),
             prefix=body.remote_ip_prefix or None,

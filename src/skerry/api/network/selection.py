@@ -6,6 +6,7 @@ from typing import Any
 from urllib.parse import quote, unquote
 
 from skerry.api.messages import Request
+from skerry.api.network.spellings import meaning_of
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.runtime.errors import Invalid
 
@@ -52,12 +53,15 @@ def next_link(request: Request, marker: str) -> list[Row]:
 
 
 def filters_of(request: Request) -> dict[str, list[str]]:
+    """A bad value is refused even if there is no row to compare it with."""
+    for name, text in request.query_pairs:
+        meaning_of(name, text)
     return {name: values_of(request, name) for name in request.args if name not in _NOT_FILTERS}
 
 
-def passes(value: object, wanted: list[str]) -> bool:
+def passes(name: str, value: object, wanted: list[str]) -> bool:
     """A repeated filter matches any of its values."""
-    return any(_equals(value, text) for text in wanted)
+    return meaning_of(name, value) in (meaning_of(name, text) for text in wanted)
 
 
 def has_tags(held: Collection[str], filters: dict[str, list[str]]) -> bool:
@@ -76,7 +80,7 @@ def select(request: Request, rows: list[Row]) -> list[Row]:
         if name not in TAG_FILTERS and not _is_plain(rows[0], name):
             raise Invalid(f"Skerry cannot filter this list by {name[:60]!r}.")
     for name in filters.keys() - TAG_FILTERS.keys():
-        rows = [row for row in rows if passes(row[name], filters[name])]
+        rows = [row for row in rows if passes(name, row[name], filters[name])]
     return [row for row in rows if has_tags(row.get("tags", ()), filters)]
 
 
@@ -92,7 +96,7 @@ def order_of(request: Request) -> list[tuple[str, bool]]:
 def in_order(request: Request, rows: list[Row]) -> list[Row]:
     """A null sorts first, as in SQL."""
     for key, is_descending in reversed(order_of(request)):
-        if rows and not _is_plain(rows[0], key):
+        if not all(_is_plain(row, key) for row in rows):
             raise Invalid(f"Skerry cannot sort this list by {key[:60]!r}.")
         rows = sorted(rows, key=lambda r: (r[key] is not None, r[key]), reverse=is_descending)
     return rows
@@ -105,7 +109,3 @@ def trim(request: Request, row: Row) -> Row:
 
 def _is_plain(row: Row, name: str) -> bool:
     return isinstance(row.get(name, ()), str | int | datetime | None)
-
-
-def _equals(value: object, text: str) -> bool:
-    return str(value).lower() == text.lower() if isinstance(value, bool) else str(value) == text
