@@ -6,8 +6,9 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from skerry.mapper import Record, model
+from skerry.mapper import Record, model, replace
 from skerry.models.directory import DirectoryRecord, Name, Properties, Tags, Text
+from skerry.models.filters import DEFAULT_GROUP
 
 MAX_SITES, MAX_PER_SITE, MAX_READY_S = 1000, 100, 3600
 
@@ -40,8 +41,18 @@ class Template(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return _encode_sorted(self)
 
     def digest(self) -> bytes:
-        """Members store it. So going back to a template keeps those that still have it."""
+        """Members store it, so a release that changed it would roll every set."""
         return blake2b(self.encoded(), digest_size=8).digest()
+
+    def meaning(self) -> bytes:
+        """A digest that is the same for all templates that make the same server."""
+        return replace(
+            self,
+            security_groups=self.security_groups or (DEFAULT_GROUP,),
+            user_data="".join((self.user_data or "").split()) or None,
+            description=self.description or None,
+            tags=tuple(sorted(self.tags)),
+        ).digest()
 
 
 @model("server_set", home="any", key=("id",), indexes=[("project_id",)])

@@ -1,7 +1,9 @@
-"""Which of a site's servers belong to a set."""
+"""Which of a site's servers belong to a set, and which of those have its template."""
 
-from skerry.mapper import Reader, Transaction
-from skerry.models.server_sets import SetMember
+from collections.abc import Callable
+
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.server_sets import SetMember, Template
 from skerry.models.servers import Server
 
 
@@ -19,3 +21,21 @@ def of(reader: Reader, set_id: str) -> list[Server]:
     """Oldest first. A leader of 0.6.0 deletes a server without its row here."""
     rows = reader.query(SetMember).where(set_id=set_id)
     return [server for row in rows if (server := reader.get(Server, row.server_id))]
+
+
+def made_from(template: Template) -> Callable[[Server], bool]:
+    digest, meaning = template.digest(), template.meaning()
+
+    def has_it(server: Server) -> bool:
+        if (stamp := server.in_set) is None:
+            return False
+        if stamp.template in (digest, meaning):
+            return True
+        # The set may have gone back to this server's template, in another spelling.
+        if {*server.tags} != {*template.tags}:
+            return False
+        as_made = replace(template, tags=server.tags, description=server.description)
+        is_respelt = as_made != template and as_made.meaning() == meaning
+        return is_respelt and stamp.template == as_made.digest()
+
+    return has_it

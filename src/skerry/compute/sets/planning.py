@@ -26,7 +26,7 @@ from skerry.directory.standing import awaits
 from skerry.mapper import Homes, Reader
 from skerry.models.hosts import Host
 from skerry.models.operations import CREATE, HARD_REBOOT, REBOOT, START, STOP
-from skerry.models.server_sets import ServerSet
+from skerry.models.server_sets import ServerSet, Template
 from skerry.models.servers import Server
 
 _SET_THE_POWER = ("create", "start", "stop", "reboot")
@@ -80,7 +80,7 @@ class SetAtSite:
         newest = reader.get(ServerSet, set_id)
         self.is_confirmed = newest == wish
         self.is_here = bool(self.members or self.wanted or (newest and newest.wanted_at(site)))
-        self._digest = wish.template.digest() if wish else b""
+        self._is_current = members.made_from(wish.template if wish else Template())
 
     def plan(self, timing: Timing) -> Plan:
         homed = (self._id, self.wish.user_id) if self.wish else (self._id,)
@@ -166,9 +166,6 @@ class SetAtSite:
 
     def _worth(self, server: Server) -> tuple[bool, bool, bool]:
         return not self._is_dead(server), self._is_serving(server), self._is_current(server)
-
-    def _is_current(self, server: Server) -> bool:
-        return server.in_set is not None and server.in_set.template == self._digest
 
     def _is_fenced(self, server: Server) -> bool:
         host = self._reader.get(Host, server.host) if server.host else None

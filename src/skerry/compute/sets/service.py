@@ -49,7 +49,9 @@ class ServerSets:
         def change(old: ServerSet) -> ServerSet:
             _seen_by(caller, old, set_id)
             new = replace(old, user_id=caller.user_id, updated_at=self._now_ms(), **fields)
-            if new.template != old.template and new.project_id == caller.project_id:
+            if new.template.meaning() == old.template.meaning():
+                return replace(new, template=old.template)  # Its servers know it by its digest.
+            if new.project_id == caller.project_id:
                 templates.launch_for(self._homes.local, new)
             return new
 

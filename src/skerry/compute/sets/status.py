@@ -12,6 +12,7 @@ from functools import partial
 from msgspec import Struct
 
 from skerry.compute.sets.keeper import SetKeeper
+from skerry.compute.sets.members import made_from
 from skerry.compute.sets.planning import SetAtSite, is_active
 from skerry.compute.sets.templates import as_reason
 from skerry.compute.site.settings import require_all_known
@@ -20,7 +21,7 @@ from skerry.mapper import Homes, replace
 from skerry.mapper.ages import BOUND_MS, Freshness, at_most_ms
 from skerry.mapper.fleet import FleetReader
 from skerry.mapper.selection import MAX_PAGE_ROWS
-from skerry.models.server_sets import ServerSet
+from skerry.models.server_sets import ServerSet, Template
 from skerry.models.servers import Server
 from skerry.net.channel import PATIENCE_S
 from skerry.net.rpc import Method
@@ -75,8 +76,11 @@ def serve_status(homes: Homes, tokens: Tokens, keeper: SetKeeper) -> None:
         if owned := found.wish or next(iter(found.members), None):
             caller.require("reader", owned.project_id)
         status = SiteStatus(homes.site, found.wanted)
+        known = found.wish.template if found.wish else Template()
+        has_it, is_known = made_from(known), known.digest() == question.template
         for server in found.members:
-            status = _counting(status, server, question.template)
+            is_stamped = server.in_set is not None and server.in_set.template == question.template
+            status = _counting(status, server, has_it(server) if is_known else is_stamped)
         is_behind = found.wish is None or found.wish.changed < question.changed
         return replace(
             status, reason=_BEHIND if is_behind else keeper.reason(question.set_id, found)
@@ -135,7 +139,7 @@ async def _listed(
     wish: ServerSet, only: str | None, fleet: FleetReader
 ) -> tuple[dict[str, SiteStatus], float]:
     """The sites that have members, and the moment that their ages count back from."""
-    template, after, found = wish.template.digest(), None, dict[str, SiteStatus]()
+    has_it, after, found = made_from(wish.template), None, dict[str, SiteStatus]()
     query = fleet.query(Server).where(project_id=wish.project_id, group_id=wish.id, site=only)
     first_read_at = math.inf
     while True:
@@ -144,7 +148,7 @@ async def _listed(
         for server in page.rows:
             status = found.get(server.site) or SiteStatus(server.site, wish.wanted_at(server.site))
             age_ms = max(status.age_ms or 0, page.age_of(server.id)[0])
-            found[server.site] = replace(_counting(status, server, template), age_ms=age_ms)
+            found[server.site] = replace(_counting(status, server, has_it(server)), age_ms=age_ms)
         if (after := page.cursor) is None:
             return found, first_read_at
 
@@ -159,8 +163,7 @@ def _aged(status: SiteStatus, seconds: float) -> SiteStatus:
     return replace(status, age_ms=status.age_ms + at_most_ms(seconds))
 
 
-def _counting(status: SiteStatus, server: Server, template: bytes) -> SiteStatus:
-    is_current = server.in_set is not None and server.in_set.template == template
+def _counting(status: SiteStatus, server: Server, is_current: bool) -> SiteStatus:
     return replace(
         status,
         servers=tuple(sorted((*(status.servers or ()), server.id))),
