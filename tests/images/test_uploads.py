@@ -166,3 +166,19 @@ def test_uploads_at_every_site_at_once_do_not_pass_the_quota(fleet):
     upload(tenant, new_image(tenant), bytes(5 * MB - 2 * len(DATA))).expect(204)
     tenant.delete(f"{IMAGES}/{kept}").expect(204)
     upload(tenant, refused).expect(204)
+
+
+@pytest.mark.parametrize("sent", [0, MB + 1, len(DATA) + 1])
+def test_an_upload_of_another_size_than_it_states_stores_nothing(fleet, sent):
+    tenant, image_id = fleet.tenant, new_image(fleet.tenant)
+
+    def send(data, size):
+        headers = {"content-type": "application/octet-stream", "x-openstack-image-size": size}
+        return tenant.begin("PUT", f"{IMAGES}/{image_id}/file", data, headers).result()
+
+    for size in (str(len(DATA)), "-1", "9" * 5000):
+        send((DATA + b"!")[:sent], size).expect(400)
+        assert show(tenant, image_id)["status"] == "queued"
+    fleet.world.run_until(lambda: not all_files(fleet))
+    send(DATA, str(len(DATA))).expect(204)
+    assert download(tenant, image_id).body == DATA

@@ -1,6 +1,7 @@
 """Uploading and downloading an image's data, staging it at sites, and the quota of its bytes."""
 
 import asyncio
+import re
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Annotated
@@ -19,7 +20,7 @@ from skerry.images.formats import HEAD_BYTES
 from skerry.images.settling import require_upgraded
 from skerry.mapper import replace
 from skerry.models.directory import Image, Project
-from skerry.runtime.errors import Conflict, Forbidden, NotFound
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
 
 BYTES = "application/octet-stream"
 
@@ -73,21 +74,27 @@ class DataRoutes:
 
     async def _take_data(self, request: Request) -> Response:
         caller, image_id, head = request.caller, request.params["id"], request.body
-        inflow = request.inflow
+        inflow, stated = request.inflow, _stated_size(request)
         while inflow and len(head) < HEAD_BYTES and (part := await anext(inflow, b"")):
             head += part
 
         async def parts() -> AsyncIterator[bytes]:
+            """The file is sealed only once this has ended without an error."""
+            size = len(head)
             yield head
             while inflow and (part := await anext(inflow, b"")):
+                size += len(part)
                 yield part
+            _require_size(stated, size)
 
         if not head:
+            _require_size(stated, 0)
             await self._data.upload_nothing(caller, image_id)
         elif request.headers.get("content-type", BYTES).partition(";")[0].lower() != BYTES:
             raise HttpRefusal(415, f"An image's data needs the Content-Type {BYTES}.")
         else:
-            least_size = int(request.headers.get("content-length", len(head)))
+            least_size = int(request.headers.get("content-length", stated or len(head)))
+            _require_size(stated, least_size)
             await self._data.upload(caller, image_id, head, parts(), least_size)
         return Response(204)
 
@@ -147,3 +154,20 @@ class DataRoutes:
     async def _fetch(self, request: Request) -> Image:
         request.take_only()
         return await self._data.current(request.caller, request.params["id"])
+
+
+def _stated_size(request: Request) -> int | None:
+    if (text := request.headers.get("x-openstack-image-size")) is None:
+        return None
+    if not re.fullmatch(r"[0-9]{1,20}", text.strip()):
+        raise Invalid("X-OpenStack-Image-Size must be a number of bytes. Nothing was stored.")
+    return int(text)
+
+
+def _require_size(stated: int | None, size: int) -> None:
+    """A stock client that repeats an upload by itself sends only what it had not yet read."""
+    if stated not in (None, size):
+        raise Invalid(
+            f"X-OpenStack-Image-Size states {stated} bytes, but the body has {size}. "
+            "Nothing was stored. Upload the whole file again."
+        )
