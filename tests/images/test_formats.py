@@ -1,8 +1,13 @@
+import asyncio
+import random
+import shutil
+import subprocess
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from skerry.images.formats import MAX_VIRTUAL_BYTES, blank_qcow2, virtual_size
+from skerry.images.formats import MAX_VIRTUAL_BYTES, blank_qcow2, check_qcow2_end, virtual_size
 from skerry.runtime.errors import Invalid
 
 
@@ -44,3 +49,42 @@ def test_any_header_is_refused_or_has_a_size_within_the_limit(offset, value, len
         assert 0 < virtual_size(header(offset, value)[:length], "qcow2", 2048) <= MAX_VIRTUAL_BYTES
     except Invalid as refusal:
         assert refusal.message.startswith("The image")
+
+
+def passes(data):
+    async def read(offset, length):
+        return data[offset : offset + length]
+
+    try:
+        virtual_size(data[:512], "qcow2", len(data))
+        asyncio.run(check_qcow2_end(data[:512], len(data), read))
+    except Invalid:
+        return False
+    return True
+
+
+@pytest.mark.skipif(not shutil.which("qemu-img"), reason="needs qemu-img")
+@pytest.mark.parametrize(
+    "options",
+    [
+        "",
+        "-c",
+        "-c -o compression_type=zstd",
+        "-c -o cluster_size=2M",
+        "-o compat=0.10",
+        "-o cluster_size=512",
+        "-o extended_l2=on",
+        "-o preallocation=metadata",
+    ],
+)
+@pytest.mark.parametrize("size", [1 << 20, (1 << 20) + 5120])
+def test_a_qcow2_file_passes_only_if_qemu_reads_its_whole_disk(tmp_path, options, size):
+    raw, path = tmp_path / "raw", tmp_path / "qcow2"
+    raw.write_text(random.Random(1).randbytes(size // 2).hex())
+    subprocess.run(["qemu-img", "convert", *options.split(), "-O", "qcow2", raw, path], check=True)
+    whole = path.read_bytes()
+    assert passes(whole)
+    for lost in (1, 100, 300, 500, 600, 20_000, 70_000):
+        if passes(whole[:-lost]):
+            path.write_bytes(whole[:-lost])
+            assert subprocess.run(["qemu-img", "compare", "-q", raw, path]).returncode == 0, lost

@@ -5,7 +5,8 @@ docs/interop/qcow2.rst.
 """
 
 import struct
-from collections.abc import Awaitable, Callable
+import zlib
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from skerry.runtime.errors import Invalid
@@ -27,9 +28,16 @@ _NOT_RAW = {
     b"PK\x03\x04": "zip",
 }
 _QCOW2 = struct.Struct(">4sIQIIQIIQQIIQQ")
-# QEMU opens no file with a larger one.
-_MAX_REFCOUNT_TABLE_BYTES = 8 << 20
+# QEMU opens no file with larger ones.
+_MAX_REFCOUNT_TABLE_BYTES, _MAX_L1_TABLE_BYTES = 8 << 20, 32 << 20
 _DIRTY, _CORRUPT, _DATA_FILE, _COMPRESSION, _SUBCLUSTERS = 1, 2, 4, 8, 16
+# The parts of a table's entry.
+_READS_AS_ZEROS, _OFFSET, _IS_COMPRESSED = 1, (1 << 56) - 512, 1 << 62
+_SECTOR, _WORDS_AT_ONCE = 512, 8192
+_CUT_SHORT = "The image has been cut short, as by a broken download."
+
+# Takes an offset and a length.
+Read = Callable[[int, int], Awaitable[bytes]]
 
 
 class _Header(NamedTuple):
@@ -67,25 +75,85 @@ def virtual_size(head: bytes, disk_format: str, file_size: int) -> int:
     return header.virtual_size
 
 
-async def check_qcow2_end(
-    head: bytes, file_size: int, read: Callable[[int, int], Awaitable[bytes]]
-) -> None:
-    """The file must reach the last cluster that it counts as used. QEMU reads zeros past its end.
+async def check_qcow2_end(head: bytes, file_size: int, read: Read) -> None:
+    """The file must hold all that its tables name, as QEMU reads zeros past its end.
 
-    The header has been checked. `read` takes an offset and a length.
+    The header has been checked.
     """
+    header = _header(head)
+    if await _last_counted(head, read) >= file_size:
+        raise Invalid(_CUT_SHORT)
+    cluster, last_packed = 1 << header.cluster_bits, 0
+    # A compressed cluster's entry has its offset, and above that how many more sectors it touches.
+    offset_bits = 70 - header.cluster_bits
+    async for disk_offset, entries, bitmaps in _l2_pieces(header, file_size, read):
+        for index, entry in enumerate(entries):
+            if entry & _IS_COMPRESSED:
+                sectors, start = divmod(entry & (_IS_COMPRESSED - 1), 1 << offset_bits)
+                last_sector = start - start % _SECTOR + sectors * _SECTOR
+                if max(start, last_sector) >= file_size:
+                    raise Invalid(_CUT_SHORT)
+                if last_sector + _SECTOR > file_size:
+                    last_packed = max(last_packed, start)
+            elif (start := entry & _OFFSET) and start + cluster > file_size:
+                used = 0 if entry & _READS_AS_ZEROS else cluster
+                if bitmaps:
+                    used = (bitmaps[index] & 0xFFFF_FFFF).bit_length() * cluster // 32
+                used = min(used, header.virtual_size - disk_offset - index * cluster)
+                if used > 0 and start + used > file_size:
+                    raise Invalid(_CUT_SHORT)
+    # No table says where in its last sector a compressed cluster ends.
+    if last_packed and not _inflates(await read(last_packed, file_size - last_packed), cluster):
+        raise Invalid(_CUT_SHORT)
+
+
+async def _last_counted(head: bytes, read: Read) -> int:
+    """The offset of the last cluster that the file counts as used."""
     header = _header(head)
     cluster = 1 << header.cluster_bits
     bits = 1 << min(int.from_bytes(head[96:100]), 6) if header.version == 3 else 16
     length = min(header.refcounts_clusters * cluster, _MAX_REFCOUNT_TABLE_BYTES)
     table = await read(header.refcounts_offset, length)
     if (index := (len(table.rstrip(b"\0")) - 1) // 8) < 0:
-        return
+        return 0
     offset = int.from_bytes(table[8 * index : 8 * index + 8])
-    last_bit = int.from_bytes(await read(offset, cluster), "little").bit_length() - 1
-    last_used = (8 * index * cluster + last_bit) // bits * cluster if last_bit >= 0 else 0
-    if max(offset, last_used) >= file_size:
-        raise Invalid("The image has been cut short. `qemu-img check` shows what it lacks.")
+    last_bit = int.from_bytes(await read(offset & _OFFSET, cluster), "little").bit_length() - 1
+    return max(offset, (8 * index * cluster + last_bit) // bits * cluster if last_bit >= 0 else 0)
+
+
+async def _l2_pieces(
+    header: _Header, file_size: int, read: Read
+) -> AsyncIterator[tuple[int, Sequence[int], Sequence[int]]]:
+    """Runs of L2 entries, each with where on the disk it begins, and any bitmaps of subclusters."""
+    cluster, room = 1 << header.cluster_bits, file_size
+    width = 2 if header.version == 3 and header.features & _SUBCLUSTERS else 1
+    if 8 * header.l1_entries > _MAX_L1_TABLE_BYTES:
+        raise Invalid("The image has a damaged qcow2 header.")
+    async for first, tables in _words(read, header.l1_offset, header.l1_entries):
+        for number, entry in enumerate(tables, first):
+            if not (table := entry & _OFFSET):
+                continue
+            # It cannot hold more tables than this, which bounds the work by the file's size.
+            if (room := room - cluster) < 0 or table + cluster > file_size:
+                raise Invalid(_CUT_SHORT)
+            async for at, words in _words(read, table, cluster // 8):
+                disk_offset = (number * cluster // 8 + at) // width * cluster
+                yield disk_offset, words[::width], words[1::2] if width == 2 else ()
+
+
+async def _words(read: Read, offset: int, count: int) -> AsyncIterator[tuple[int, Sequence[int]]]:
+    """A table of 64-bit numbers in pieces, each with the index of its first."""
+    for first in range(0, count, _WORDS_AT_ONCE):
+        data = await read(offset + 8 * first, 8 * min(_WORDS_AT_ONCE, count - first))
+        yield first, struct.unpack_from(f">{len(data) // 8}Q", data)
+
+
+def _inflates(data: bytes, size: int) -> bool:
+    """Python reads no zstd, so such a file needs all of its last sector. qemu-img writes that."""
+    try:
+        return len(zlib.decompressobj(-zlib.MAX_WBITS).decompress(data, size)) == size
+    except zlib.error:
+        return False
 
 
 def blank_qcow2() -> bytes:

@@ -4,6 +4,7 @@ The record is written last and removed first, and until then and from then on th
 marked as rubbish. Every other change is safe to repeat after a crash. All calls block.
 """
 
+import asyncio
 import contextlib
 import json
 import math
@@ -284,6 +285,8 @@ def _create_overlay(disk: Path, base: Path, image_format: str, size_gb: int) -> 
     image_size = _image_size(base, image_format)
     if 0 < size_gb << 30 < image_size:
         raise GuestFailure(f"The image is larger than the flavor's disk of {size_gb} GB.")
+    if image_format == "qcow2":
+        _check_end(base)
     size = size_gb << 30 or image_size
     qemu_img("create", "-f", "qcow2", "-b", base.name, "-F", image_format, disk, str(size))
 
@@ -298,6 +301,20 @@ def _image_size(image: Path, image_format: str) -> int:
         raise GuestFailure(flaw.message) from None
     run_qemu_img("info", "--force-share", "-f", image_format, image, passes=(0,), under=_LIMITED)
     return size
+
+
+def _check_end(image: Path) -> None:
+    """No node has seen an image that comes from a location."""
+    with image.open("rb") as file:
+
+        async def read(offset: int, length: int) -> bytes:
+            return os.pread(file.fileno(), length, offset)
+
+        head = file.read(formats.HEAD_BYTES)
+        try:
+            asyncio.run(formats.check_qcow2_end(head, image.stat().st_size, read))
+        except Invalid as flaw:
+            raise GuestFailure(flaw.message) from None
 
 
 def _check_disk(disk: Path) -> None:
