@@ -16,7 +16,7 @@ The simulator destroys a site before it retires it, so the first reaction was to
 | Ask the other sites' disks, add keepers that answer and have room, wait for two copies, and then retire. | **Chosen.** |
 
 If no third site can take the file, or the image's region cannot record a new keeper, one copy elsewhere is enough. A region that is restoring may await this very retirement.
-The next retirement checks again.
+The next retirement checks again. [That now needs the operator's word](image-with-one-copy.md).
 
 ## What else a site can be the last to have
 

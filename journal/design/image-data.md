@@ -32,7 +32,7 @@ Only the last was built. The others were ruled out by argument, and have no numb
   waits for one crossing of the WAN.
 - **Only a fleet of one or two sites confirms a single copy.** The alternative was to do so whenever no other site answers.
   But a site that reaches its region and none of two other sites has met two faults, and may wait. In a fleet of two, one cut
-  site would stop the other. A site that answers and has no room is never a reason.
+  site would stop the other. A site that answers and has no room is never a reason. [The exception for two sites has since gone](../bugs/image-with-one-copy.md).
 - **The site ends an upload, with no token.** An upload can outlast its token, and a snapshot has none. The region takes
   the word of the site that the record names, once.
 - **A snapshot's step ends at the seal.** The first plan had the host wait for the region. A cut would then have kept the

@@ -63,14 +63,32 @@ def test_another_site_steps_in_for_one_that_is_cut_while_it_copies(fleet):
     fleet.world.run_until(lambda: not files_on(first))
 
 
-def test_in_a_fleet_of_two_a_cut_site_does_not_stop_the_others_uploads(make_fleet):
+def test_in_a_fleet_of_two_an_upload_waits_for_the_cut_site(make_fleet):
     fleet = make_fleet(sites=2)
     assert len(holding_sites(fleet, uploaded(fleet.tenant))) == 2
     fleet.cut("site-002")
     fleet.world.run_for(10)
-    image_id = uploaded(fleet.tenant)
+    upload(fleet.tenant, image_id := new_image(fleet.tenant)).expect(504)
+    fleet.world.run_for(200)
+    assert show(fleet.tenant, image_id)["status"] == "saving"
     fleet.heal()
+    wait_for_status(fleet.tenant, image_id, "active")
     fleet.world.run_until(lambda: len(holders(fleet, image_id)) == 6)
+
+
+def test_a_snapshot_that_awaits_its_second_site_outlives_all_but_one_of_its_copies(fleet):
+    tenant, (_, loses, misses) = fleet.tenant, fleet.nodes("site-001")
+    give_room(fleet, OTHERS, 0)
+    misses.program.shelf.room_bytes = lambda: 0
+    made = tenant.act(tenant.boot(site="site-001"), "createImage", {"name": "baked"})
+    fleet.world.run_for(10)
+    image_id = made.json["image_id"]
+    assert len(holders(fleet, image_id)) == 2
+    loses.kill(), loses.drive.wipe(), loses.start()
+    fleet.world.run_for(200)
+    assert len(holders(fleet, image_id)) == 2
+    give_room(fleet, OTHERS, 1 << 30)
+    wait_for_status(tenant, image_id, "active")
 
 
 def test_an_upload_whose_end_is_refused_does_not_say_that_nothing_was_done(fleet, monkeypatch):

@@ -3,10 +3,11 @@
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
+from simulation.fleet.images import staging_url
 from skerry.mapper import replace
 from skerry.node.repair import removal, replicas
 from skerry.runtime.errors import Conflict, OutcomeUnknown
-from tests.images.owner import DATA, download, holders, holding_sites, uploaded
+from tests.images.owner import DATA, download, files_on, holders, holding_sites, uploaded
 from tests.images.test_second_site import give_room
 from tests.operations.simulated import by_restore
 
@@ -69,11 +70,29 @@ def test_a_keeper_that_has_yet_to_get_its_copy_does_not_count(office):
     rest = {*office.fleet.sites} - {office.first, office.second}
     give_room(office.fleet, rest, 0)
     office.stop(office.first)
-    office.run(removal.retire, office.first)
+    with pytest.raises(Conflict, match=f"one site.*{office.image}"):
+        office.run(removal.retire, office.first)
+    assert office.run(removal.retire, office.first, give_up_data=True) == []
     office.world.run_for(20)
     office.stop(office.second)
     with pytest.raises(Conflict, match=office.image):
         office.run(removal.retire, office.second)
+
+
+def test_a_keeper_whose_copies_have_rotted_does_not_count(office):
+    fleet, staged = office.fleet, office.housing[0]
+    fleet.tenant.put(staging_url(office.image, staged), None).expect(202)
+    office.world.run_until(lambda: len(holders(fleet, office.image)) == 9)
+    office.stop(office.first)
+    for node in (*fleet.nodes(office.second), *fleet.nodes(staged)):
+        node.drive.files[files_on(node)[0]][100_000] ^= 1
+    with pytest.raises(Conflict, match=f"has the data of these images: {office.image}"):
+        office.run(removal.retire, office.first)
+    office.start(office.first)
+    office.world.run_for(30)
+    office.stop(office.first)
+    office.run(removal.retire, office.first)
+    assert read(office).expect(200).body == DATA
 
 
 def test_a_silent_site_is_passed_over_as_the_next_keeper(office):

@@ -48,7 +48,7 @@ class Keeper:
             sources,
         )
         self._copy, self._editor = copy, Editor(homes, copy)
-        self._unfinished = Unfinished(homes, copy, Spares(homes, copy, shelf))
+        self._unfinished = Unfinished(homes, copy, Spares(homes, shelf))
         self._holds: dict[str, asyncio.Task[SkerryError | None]] = {}
         self._ours = LocalIndex(homes, Image, lambda image: self._concerns_us(image) or None)
         self._copies: dict[str, asyncio.Task[None]] = {}

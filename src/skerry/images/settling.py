@@ -56,8 +56,7 @@ async def end_upload(homes: Homes, image: Image, file: ImageFile | None, spare: 
 
 
 def may_keep_alone(topology: Topology, site: str) -> bool:
-    """Whether waiting for a second copy would let one cut site stop that site's uploads."""
-    return sum(other.name != site for other in topology.served_sites()) <= 1
+    return all(other.name == site for other in topology.served_sites())
 
 
 async def choose_keepers(homes: Homes, image: Image) -> None:

@@ -71,7 +71,7 @@ class Shelf:
         return self.files.get(name) is not None and name not in self.damaged
 
     async def still_has(self, name: str) -> bool:
-        """A whole file may have gone since, or been cut short."""
+        """A whole file may have gone since, or been cut short. It may have rotted all the same."""
         if file := self.files.get(name):
             await self.read(file, blocks_in(file.size) - 1, 1)
         return self.is_whole(name)

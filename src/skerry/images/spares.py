@@ -4,9 +4,7 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory.copy import Copy
 from skerry.directory.nearby import first_answer
-from skerry.directory.placement import home_of
 from skerry.images.protocol import (
     CALL_TIMEOUT_S,
     FIND_SPARE,
@@ -18,7 +16,7 @@ from skerry.images.protocol import (
 from skerry.images.settling import may_keep_alone
 from skerry.images.shelf import Shelf
 from skerry.mapper import Homes
-from skerry.models.images import ImageFile, image_id_of
+from skerry.models.images import ImageFile
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Elsewhere, SkerryError, Unavailable
 
@@ -41,8 +39,8 @@ async def await_spare(homes: Homes, file: ImageFile) -> Spare:
 
 
 class Spares:
-    def __init__(self, homes: Homes, copy: Copy, shelf: Shelf) -> None:
-        self._homes, self._copy, self._shelf = homes, copy, shelf
+    def __init__(self, homes: Homes, shelf: Shelf) -> None:
+        self._homes, self._shelf = homes, shelf
         self._searches: dict[ImageFile, asyncio.Future[Spare]] = {}
         homes.rpc.serve(FIND_SPARE, self._find, homes.rpc.own_group)
 
@@ -72,18 +70,12 @@ class Spares:
 
     async def _search(self, file: ImageFile) -> Spare:
         homes = self._homes
+        if may_keep_alone(homes.topology, homes.site):
+            return Spare("")
         # Why each site that answered has no copy.
         causes: dict[str, str] = {}
         for _ in range(TRIES):
-            offer = await self._first_offer(file, causes)
-            if not (offer or causes) and may_keep_alone(homes.topology, homes.site):
-                try:  # The silence counts only if this site is not the one that is cut.
-                    await self._copy.catch_up(home_of(homes.topology, image_id_of(file.name)))
-                except SkerryError as error:
-                    return Spare(None, error.message)
-                if not ((offer := await self._first_offer(file, causes)) or causes):
-                    return Spare("")
-            if offer is None:
+            if (offer := await self._first_offer(file, causes)) is None:
                 break
             site, node = offer
             try:

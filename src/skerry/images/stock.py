@@ -5,7 +5,8 @@ from functools import partial
 import msgspec
 
 from skerry.directory import log
-from skerry.images.shelf import Shelf
+from skerry.images.protocol import PIECE_BLOCKS, POLL_S, Range
+from skerry.images.shelf import Shelf, blocks_in
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import Image
 from skerry.models.images import FileName, ImageFile
@@ -41,6 +42,8 @@ KEPT_AT = Procedure[tuple[str, str | None], KeptPage](
 )
 # Which of those files one node has.
 STOCK = Method[list[FileName], Stock]("images.stock", list[FileName], Stock)
+# Has a node read a file for a while, from that block. Gives the next, or None if one is bad.
+READ_BACK = Method[Range, int | None]("images.read_back", Range, int | None)
 
 
 def serve_catalog(homes: Homes) -> None:
@@ -52,7 +55,17 @@ def serve_stock(homes: Homes, shelf: Shelf) -> None:
         shelf.require_open()
         return Stock({name for name in names if await shelf.still_has(name)}, shelf.room_bytes())
 
+    async def read_back(_: Identity, wanted: Range) -> int | None:
+        now, file, first = homes.runtime.clock.monotonic, wanted.file, wanted.first
+        until = now() + POLL_S
+        while data := await shelf.read(file, first, PIECE_BLOCKS):
+            first += blocks_in(len(data))
+            if first >= blocks_in(file.size) or now() >= until:
+                return first
+        return None
+
     homes.rpc.serve(STOCK, stock, operators)
+    homes.rpc.serve(READ_BACK, read_back, operators)
 
 
 def _kept_at(is_region: bool, reader: Reader, wanted: tuple[str, str | None]) -> KeptPage:

@@ -113,11 +113,12 @@ async def _at_enough(
         return dict(sorted(replies.items()))
     causes = " ".join(f"{node}: {error}" for node, error in sorted(failures.items()))
     unanswered = sum(isinstance(error, OutcomeUnknown) for error in failures.values())
-    if method.name == SEAL.name and len(replies) + unanswered >= LEAST_COPIES:
-        raise OutcomeUnknown(f"The image may have been stored, and then becomes active. {causes}")
+    # Every node gives these alike, or else the image's region does.
     for error in failures.values():
         if isinstance(error, Invalid | TooLarge | Conflict):
             raise error
+    if method.name == SEAL.name and (replies or unanswered):  # The others copy from one seal.
+        raise OutcomeUnknown(f"The image may have been stored, and then becomes active. {causes}")
     raise Unavailable(
         f"Fewer than {LEAST_COPIES} nodes of {rpc.site} can keep the image, so nothing was stored. "
         f"Try again, or through another site. {causes}"

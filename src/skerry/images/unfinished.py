@@ -9,9 +9,10 @@ from collections import Counter
 from contextlib import suppress
 
 from skerry.directory.copy import Copy
+from skerry.directory.image_rules import free_bytes
 from skerry.directory.placement import home_of
 from skerry.images.intake import SILENCE_S
-from skerry.images.protocol import CALL_TIMEOUT_S, LEAST_COPIES, PROGRESS
+from skerry.images.protocol import CALL_TIMEOUT_S, HOLD, LEAST_COPIES, PROGRESS
 from skerry.images.settling import end_upload
 from skerry.images.spares import Spares
 from skerry.mapper import Homes
@@ -40,15 +41,20 @@ class Unfinished:
         with suppress(SkerryError):
             # In this order, as a snapshot's file is sealed before its step ends.
             is_awaited = await self._is_awaited(image)
-            asked = (self._ask(node, image) for node in homes.topology.names_in(homes.site))
-            answers = await asyncio.gather(*asked)
+            nodes = homes.topology.names_in(homes.site)
+            answers = await asyncio.gather(*(self._ask(node, image) for node in nodes))
             seals = Counter(file for _, sealed in answers for file in sealed)
             file, count = seals.most_common(1)[0] if seals else (None, 0)
             may_seal = sum(is_arriving for is_arriving, _ in answers)
-            if count < LEAST_COPIES and (is_awaited or count + may_seal >= LEAST_COPIES):
+            if count < LEAST_COPIES and (is_awaited or may_seal >= LEAST_COPIES):
                 return False
-            if file is None or count < LEAST_COPIES:
+            if file is None:
                 await end_upload(homes, image, None, None)
+            elif count < LEAST_COPIES and file.size <= free_bytes(homes.local, image.owner):
+                # Its sender may have been told that it is stored, before another disk was lost.
+                lacking = (n for n, (_, has) in zip(nodes, answers, strict=True) if file not in has)
+                await asyncio.gather(*(self._have_copied(node, file) for node in lacking))
+                return False
             elif spare := self._spares.take(file):
                 await end_upload(homes, image, file, spare.site)
             else:
@@ -56,6 +62,10 @@ class Unfinished:
             await self._copy.catch_up(home_of(homes.topology, image.id))
             return True
         return False
+
+    async def _have_copied(self, node: str, file: ImageFile) -> None:
+        with suppress(SkerryError):
+            await self._homes.rpc.call(node, HOLD, file, CALL_TIMEOUT_S)
 
     async def _is_awaited(self, image: Image) -> bool:
         """Whether its sender may have yet to begin."""

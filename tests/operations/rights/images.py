@@ -20,5 +20,6 @@ RIGHTS = {
     # Before a site is retired.
     "images.kept_at": OPERATOR,
     "images.stock": OPERATOR,
+    "images.read_back": OPERATOR,
     "images.add_keepers": OPERATOR,
 }

@@ -12,8 +12,11 @@ from msgspec.structs import replace
 
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.placement import home_of
+from skerry.images.protocol import CALL_TIMEOUT_S, Range
 from skerry.images.settling import ADD_KEEPERS, KEEPING_SITES
-from skerry.images.stock import IMAGES_A_PAGE, KEPT_AT, STOCK, Kept, Stock
+from skerry.images.shelf import blocks_in
+from skerry.images.stock import IMAGES_A_PAGE, KEPT_AT, READ_BACK, STOCK, Kept, Stock
+from skerry.models.images import ImageFile
 from skerry.node.operator import CALLS_AT_ONCE, MAP_TIMEOUT_S
 from skerry.node.repair.crew import Crew, listed
 from skerry.runtime.errors import OTHER_VERSION, Conflict, SkerryError
@@ -22,21 +25,23 @@ LOOK_AGAIN_S = 1.0
 
 
 async def hand_over(crew: Crew, site: str, give_up: bool) -> list[str]:
-    """Wait until two other sites have each of its images, or as many as can take it now.
+    """Wait until two other sites have read back each of its images, or one if that is all.
 
     Returns the images that no other site showed, of which there are none unless they are given up.
     """
     alone: list[Kept] = []
+    read_back: set[tuple[str, str]] = set()
 
     async def obstacle() -> str | None:
         nonlocal alone
-        survey = _Survey(crew, site)
+        survey = _Survey(crew, site, read_back)
         await survey.run()
         alone = [image for image in survey.images.values() if not survey.holders(image)]
         if give_up:
             return None
         _refuse_to_lose(site, alone, survey.unseen_regions())
         if not (copying := await survey.add_keepers()):
+            _refuse_one_copy(site, survey.short_of_copies())
             return None
         await asyncio.sleep(LOOK_AGAIN_S)
         return f"{listed(copying)} has yet to copy them. {site} is not retired until then."
@@ -48,8 +53,7 @@ async def hand_over(crew: Crew, site: str, give_up: bool) -> list[str]:
 def _refuse_to_lose(site: str, alone: list[Kept], unseen: set[str]) -> None:
     if alone:
         others = {name for image in alone for name in image.keepers} - {site}
-        named = ", ".join(sorted(f"{image.id} (project {image.owner})" for image in alone))
-        cause = f"No other site that answers has the data of these images: {named}."
+        cause = f"No other site that answers has the data of these images: {_named(alone)}."
         repair = f"Bring back {site}" + f", or a keeper among {listed(others)}" * bool(others)
     elif unseen:
         cause = (
@@ -66,16 +70,32 @@ def _refuse_to_lose(site: str, alone: list[Kept], unseen: set[str]) -> None:
     )
 
 
+def _refuse_one_copy(site: str, short: list[Kept]) -> None:
+    if short:
+        raise Conflict(
+            f"Only one site would have the data of these images: {_named(short)}. No other site "
+            f"that answers has room, or their region is down. {site} was not retired. Mend that, "
+            "and run this again. To go on with one copy, give --give-up-data."
+        )
+
+
+def _named(images: list[Kept]) -> str:
+    return ", ".join(sorted(f"{image.id} (project {image.owner})" for image in images))
+
+
 class _Survey:
     """One look at the fleet, without the site that is leaving."""
 
-    def __init__(self, crew: Crew, site: str) -> None:
+    def __init__(self, crew: Crew, site: str, read_back: set[tuple[str, str]]) -> None:
+        """It adds to `read_back` each node and file that this command has had read whole."""
         self._crew, self._site, self._topology = crew, site, crew.operator.topology
+        self._read_back = read_back
         self._others = [group for group in self._topology.sites() if group.name != site]
         self.images: dict[str, Kept] = {}
         # The groups whose whole catalog was read.
         self._heard: set[str] = set()
-        self._stocks: dict[str, list[Stock]] = {}
+        # By site, and then by node.
+        self._stocks: dict[str, dict[str, Stock]] = {}
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
 
     async def run(self) -> None:
@@ -84,8 +104,10 @@ class _Survey:
             await asyncio.gather(*(self._read(site.name) for site in self._others))
         images = self.images.values()
         await self._take_stock(name for image in images for name in image.keepers)
+        await asyncio.gather(*map(self._check_copies, images))
         short = [image for image in images if len(self.holders(image)) < KEEPING_SITES]
         await self._take_stock(name for image in short for name in image.staged_at)
+        await asyncio.gather(*map(self._check_copies, (i for i in short if i.staged_at)))
 
     def unseen_regions(self) -> set[str]:
         """Those whose confirmed changes need not be at any group that answered (`copied.py`)."""
@@ -98,11 +120,43 @@ class _Survey:
 
     def holders(self, image: Kept) -> list[str]:
         """Its keepers first."""
-        return [
-            site
-            for site in dict.fromkeys(image.keepers + image.staged_at)
-            if any(image.file.name in stock.whole for stock in self._stocks.get(site, ()))
-        ]
+        sites = dict.fromkeys(image.keepers + image.staged_at)
+        return [site for site in sites if self._has_shown(site, image.file)]
+
+    def short_of_copies(self) -> list[Kept]:
+        others = sum(site.name != self._site for site in self._topology.served_sites())
+        least = min(KEEPING_SITES, others)
+        return [image for image in self.images.values() if len(self.holders(image)) < least]
+
+    def _claimants(self, site: str, file: ImageFile) -> list[str]:
+        stocks = self._stocks.get(site, {})
+        return sorted(node for node, stock in stocks.items() if file.name in stock.whole)
+
+    def _has_shown(self, site: str, file: ImageFile) -> bool:
+        return any((node, file.name) in self._read_back for node in self._claimants(site, file))
+
+    async def _check_copies(self, image: Kept) -> None:
+        """A seal says only that a file was once whole."""
+        for site in dict.fromkeys(image.keepers + image.staged_at):
+            if len(self.holders(image)) >= KEEPING_SITES:
+                return
+            for node in self._claimants(site, image.file):
+                if not self._has_shown(site, image.file):
+                    await self._have_read_back(node, image)
+
+    async def _have_read_back(self, node: str, image: Kept) -> None:
+        call, file = self._crew.rpc.call, image.file
+        first: int | None = 0
+        try:
+            while first is not None and first < blocks_in(file.size):
+                async with self._turns:
+                    first = await call(node, READ_BACK, Range(file, first), CALL_TIMEOUT_S)
+        except SkerryError as error:
+            return self._crew.tell(f"{node} did not check its copy of {image.id}: {error}")
+        if first is None:
+            return self._crew.tell(f"{node} has a damaged copy of {image.id}.")
+        self._read_back.add((node, file.name))
+        return None
 
     async def add_keepers(self) -> set[str]:
         """Returns the keepers that answer and have room, but lack a file."""
@@ -130,7 +184,7 @@ class _Survey:
 
     def _has_room(self, site: str, image: Kept) -> bool:
         """Its leader fetches the file, and any node may lead."""
-        stocks = self._stocks.get(site)
+        stocks = self._stocks.get(site, {}).values()
         return bool(stocks and all(stock.room_bytes >= image.file.size for stock in stocks))
 
     def _unread_regions(self) -> set[str]:
@@ -169,9 +223,9 @@ class _Survey:
                     async with self._turns:
                         some = names[first : first + IMAGES_A_PAGE]
                         stock = await self._crew.rpc.call(node, STOCK, some, MAP_TIMEOUT_S)
-                    self._stocks[site].append(stock)
+                    self._stocks[site].setdefault(node, stock).whole.update(stock.whole)
 
         wanted = {*sites} - self._stocks.keys()
         asked = [site for site in self._others if site.name in wanted]
-        self._stocks.update({site.name: [] for site in asked})
+        self._stocks.update({site.name: {} for site in asked})
         await asyncio.gather(*(ask(s.name, member.name) for s in asked for member in s.members))
