@@ -21,8 +21,7 @@ from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members, templates
 from skerry.directory import unconfirmed
-from skerry.directory.placement import home_of
-from skerry.directory.standing import awaits
+from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader
 from skerry.models.hosts import Host
 from skerry.models.operations import CREATE, HARD_REBOOT, REBOOT, START, STOP
@@ -84,7 +83,7 @@ class SetAtSite:
 
     def plan(self, timing: Timing) -> Plan:
         homed = (self._id, self.wish.user_id) if self.wish else (self._id,)
-        if any(awaits(self._reader, home_of(self._topology, each).name) for each in homed):
+        if any(awaited_for(self._reader, self._topology, each) for each in homed):
             return Plan(_RESTORED, is_trouble=True)
         if (wish := self.wish) is None:
             return Plan(_UNKNOWN, is_trouble=True) if self.is_confirmed else Plan(_UNCONFIRMED)
