@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.compute.far_ports.follower import MEMBERS_LAST_S
+from skerry.directory.membership import Memberships
 from skerry.models.far_ports import FarPage, FarSite
 from skerry.models.filters import FarNic
 from skerry.models.plans import PlanCopy
 from skerry.models.servers import Server
+from skerry.node.install.token_keys import only_signing_with
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_filters import told
@@ -115,6 +117,53 @@ def test_far_members_follow_their_groups_and_lapse_in_a_cut(fleet, boot, neutron
     fleet.heal()
     fleet.world.run_for(10)
     assert east.admits(other) and other.admits(east)
+
+
+def publish(fleet, group):
+    fleet.operator.run(Memberships(fleet.operator.program).put(None, group))
+    fleet.world.run_for(5)
+
+
+def test_a_retired_site_leaves_every_network(fleet, boot, neutron):
+    network = neutron.network()
+    east, north, _ = (boot(site, network) for site in (EAST, NORTH, WEST))
+    fleet.sites.remove(WEST)
+    publish(fleet, replace(fleet.groups[WEST], retired=True))
+    assert east.reaches() == {north.way}
+    assert [far.site for far in east.site.store.query(FarSite)] == [NORTH]
+
+
+def test_a_site_is_out_of_every_network_while_all_its_nodes_are_revoked(fleet, boot, neutron):
+    network = neutron.network()
+    east, north, west = (boot(site, network) for site in (EAST, NORTH, WEST))
+    fleet.cut(WEST)
+    group = whole = fleet.groups[WEST]
+    for member in whole.members:
+        assert east.reaches() == {north.way, west.way}
+        group = group.revoking(member.name).changing(member.name, only_signing_with)
+        publish(fleet, group)
+    assert east.reaches() == {north.way} and not east.admits(west)
+    publish(fleet, replace(whole, version=group.version + 1))
+    fleet.heal()
+    fleet.world.run_for(20)
+    assert east.reaches() == {north.way, west.way} and east.admits(west)
+
+
+def test_a_port_does_not_pass_for_a_member_that_has_its_address_elsewhere(fleet, boot, neutron):
+    front, back = neutron.network(), neutron.network("back", "192.168.2.0/24")
+    neutron.router(front, back)
+    neutron.make("subnet", network_id=front["id"], cidr="192.168.2.0/24", ip_version=4)
+    same = {"fixed_ips": [{"ip_address": "192.168.2.209"}]}
+    near, far = boot(WEST, back), boot(EAST, back)
+    member = boot(WEST, neutron.port(front, **same))
+
+    def is_admitted():
+        senders = near.filters.groups[near.port.groups[0]].senders
+        return {far.admits(member), "192.168.2.209/32" in (prefix for _, prefix in senders)}
+
+    assert is_admitted() == {True}
+    boot(WEST, neutron.port(back, security_groups=[], **same))
+    assert is_admitted() == {False}
 
 
 def test_a_site_that_can_store_nothing_confirms_no_stale_member(fleet, boot, neutron):

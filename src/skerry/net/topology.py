@@ -100,6 +100,12 @@ class Group(msgspec.Struct, frozen=True):
     def has_enough_keys(self) -> bool:
         return 2 * sum(bool(member.token_keys) for member in self.members) >= len(self.members)
 
+    @property
+    def is_shut_out(self) -> bool:
+        """It is retired, or all its nodes are revoked. Such a node has no key until it rejoins."""
+        has_keys = any(member.token_keys for member in self.members)
+        return self.retired or (self.is_enrolled and not has_keys)
+
     def changing(self, name: str, change: Callable[[Member], Member]) -> "Group":
         members = (change(member) if member.name == name else member for member in self.members)
         return replace(self, members=tuple(members))

@@ -1,6 +1,7 @@
 """A site's leader copies the ports that its own can reach at other sites.
 
 The way to a port is kept however long its site is silent. Its place in groups is not.
+Both go when that site is revoked or retired, and hosts then trade no packet with its hosts.
 """
 
 import asyncio
@@ -16,10 +17,10 @@ from skerry.mapper import Homes, Reader, RecordChange, Transaction
 from skerry.models.far_ports import FarBeat, FarPage, FarSite, check_ports
 from skerry.models.plans import PlanCopy, Share
 from skerry.net.channel import MALFORMED, PATIENCE_S
-from skerry.net.topology import Identity
+from skerry.net.topology import Group, Identity
 from skerry.networks import shares
 from skerry.networks.asking import STEP_S
-from skerry.networks.peers import Doubts
+from skerry.networks.peers import Doubts, set_peer
 from skerry.runtime.errors import SkerryError
 
 READ_EVERY_S = 10.0
@@ -52,6 +53,7 @@ class Follower:
         homes.watch(FarPage, self._note_pages)
         homes.watch(PlanCopy, self._note_plans)
         homes.watch(Share, self._note_shares)
+        homes.topology.watch(self._note_groups)
         homes.while_leading(self._lead)
 
     async def _lead(self) -> None:
@@ -85,6 +87,11 @@ class Follower:
         for change in changes or ():
             if change.stored.before is None and (far := change.after):
                 self._wake(far.site, far.project_id)
+
+    def _note_groups(self, groups: list[Group]) -> None:
+        for group in groups:
+            if news := self._news.get(group.name):
+                news.has_any.set()
 
     def _note_pages(self, changes: list[RecordChange[FarPage]] | None) -> None:
         for each in self._news.values() if changes is None else ():
@@ -126,6 +133,8 @@ class Follower:
         retry_s, whole_at = protocol.LEAST_GAP_S, now()
         while homes.is_leader and (shared := homes.local.query(FarSite).where(site=site)).first():
             news.has_any.clear()
+            with suppress(SkerryError):
+                await self._forget_if_shut_out(site)
             woken, news.project_ids, heard = news.project_ids, set(), set[str]()
             due = sorted(woken)
             if (began_at := now()) + protocol.LEAST_GAP_S >= whole_at:
@@ -153,6 +162,15 @@ class Follower:
             with suppress(TimeoutError):
                 await asyncio.wait_for(news.has_any.wait(), min(wait_s, whole_at - now()))
         del self._news[site]
+
+    async def _forget_if_shut_out(self, site: str) -> None:
+        """A revoked site may rejoin, so it stays a peer, and is then read anew."""
+        local, group = self._homes.local, self._homes.topology.find(site)
+        if group is None or not group.is_shut_out:
+            return
+        for far in local.query(FarSite).where(site=site).all():
+            if group.retired or _known(local, far.project_id, site):
+                await self._homes.write_now(partial(_forget, far, not group.retired))
 
     def _interests(self, site: str, due: Iterable[str], woken: set[str]) -> dict[str, Interest]:
         local, found = self._homes.local, {}
@@ -209,6 +227,13 @@ def _store(site: str, new: dict[str, Digests], changed: list[FarPage], tx: Trans
     for page in changed:
         if page.site == site and tx.row(FarSite, page.project_id, site):
             tx.put(page)
+
+
+def _forget(far: FarSite, stays_a_peer: bool, tx: Transaction) -> None:
+    if stays_a_peer:
+        _store(far.site, {far.project_id: {}}, [], tx)
+    else:
+        set_peer(tx, far.project_id, far.site, is_peer=False)
 
 
 def _misjudged(

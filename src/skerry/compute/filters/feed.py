@@ -21,8 +21,7 @@ from skerry.compute.filters.beats import Beats
 from skerry.compute.filters.machine import MachineFilters
 from skerry.compute.filters.project import ProjectFilters, Wiring, wiring_of
 from skerry.compute.site.settings import settings_of
-from skerry.directory import project_region
-from skerry.directory.standing import awaits
+from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader, RecordChange
 from skerry.models.far_ports import FarPage, FarSite
 from skerry.models.filters import DEFAULT_GROUP, Filters
@@ -151,7 +150,7 @@ class FilterFeed:
         if (plan or Plan()).version < names.sequence:
             unknown = names.groups.keys() - (plan or Plan()).items.keys()
         # A restored site may have forgotten that the project has edited its default group.
-        if plan is None and awaits(reader, project_region(self._homes.topology, project_id)):
+        if plan is None and awaited_for(reader, self._homes.topology, project_id):
             unknown.add(DEFAULT_GROUP)
         is_live = self._beats.are_recent()
         basis, kept = (plan and plan.version, unknown, is_live), self._projects.get(project_id)

@@ -3,6 +3,7 @@
 import hashlib
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import cached_property
 from ipaddress import IPv4Network
 from typing import NamedTuple
 
@@ -163,7 +164,8 @@ class ProjectFilters:
                 if port.is_on_site_network:
                     members.append(Nic(port.address, port.mac))
                 elif network := self.network_of(port):
-                    prefixes[self.domain(network)] += port.address, *port.pairs
+                    own = [port.address] * self._proves(key, network, port.address)
+                    prefixes[self.domain(network)] += *own, *port.pairs
             senders = [(at, each) for at in sorted(prefixes) for each in collapsed(prefixes[at])]
             named = [
                 replace(rule, remote_group=rule.remote_group and self._name(rule.remote_group))
@@ -181,9 +183,28 @@ class ProjectFilters:
             for network in self.plan.all(Network)
             if key in self._remote and self._has_far_members
             for port in self._far[network.id]
-            if key in port.groups
+            if key in port.groups and self._proves(key, network, port.way.nic.address)
             for prefix in port.prefixes
         )
+
+    def _proves(self, key: str, network: Network, address: str) -> bool:
+        """A subnet that is not routed may overlap one on another network of the same router.
+
+        Hosts cannot tell two ports apart that have one address there, so both must be members.
+        """
+        return all(key in groups for groups in self._groups_at[self.domain(network), address])
+
+    @cached_property
+    def _groups_at(self) -> dict[tuple[int, str], list[tuple[str, ...]]]:
+        """By domain and address: the groups of each port that has it."""
+        found = defaultdict(list)
+        for port in self._ports:
+            if network := self.network_of(port):
+                found[self.domain(network), port.address].append(port.groups)
+        for network in self.plan.all(Network):
+            for far in self._far[network.id]:
+                found[self.domain(network), far.way.nic.address].append(far.groups)
+        return found
 
     def _rules_by_group(self) -> dict[str, list[Rule]]:
         found = {name: list(fixed.rules) for name, fixed in FIXED_GROUPS.items()}
