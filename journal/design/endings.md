@@ -23,6 +23,11 @@ which errs towards no access.
 
 A password cannot be set this way, as that also gives access. A project cannot be deleted, as its quota is at its home.
 
+## One reading
+
+At first each reader applied the endings itself, and [several forgot](../bugs/disabled-project-listed-as-enabled.md). Now every read that shows a record ends in `lapses.current`,
+which also hides the credentials that an ending will delete. An ending comes from [what a request asks](../bugs/empty-edit-disabled-a-project.md), and not from how the site's copy would differ.
+
 ## Costs
 
 A look-up of a user, project, role or credential reads one more index. A token's check does so once for each change of the directory. Endings of accounts are kept for good. Those of

@@ -3,7 +3,6 @@
 from collections.abc import Callable, Iterator
 from typing import TypeVar
 
-from skerry.directory import endings
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
@@ -40,9 +39,8 @@ class Accounts:
 
     def all(self, kind: type[Account], after_id: str) -> Iterator[Account]:
         """By id, so that one that is renamed during a pause still comes exactly once."""
-        local = self._copy.local
-        stored = resumable(local.query(kind).where(id__gt=after_id))
-        return filter(None, (endings.applied(local, account) for account in stored))
+        stored = resumable(self._copy.local.query(kind).where(id__gt=after_id))
+        return filter(None, map(self._copy.current, stored))
 
     async def create(self, caller: Caller, account: Account) -> Account:
         """Store it under a fresh id."""
@@ -87,14 +85,14 @@ class Accounts:
         self, project_id: str | None, user_id: str | None, from_project_id: str = ""
     ) -> Iterator[tuple[Grant, Project, User] | None]:
         """By project and user; None for a grant that has lost either. It may be paused."""
-        local = self._copy.local
+        local, current = self._copy.local, self._copy.current
         named = {"project_id": project_id, "user_id": user_id}
         grants = local.query(Grant).where(**{k: v for k, v in named.items() if v is not None})
         if project_id is None:
             grants = grants.where(project_id__gte=from_project_id)
         for grant in resumable(grants):
-            project, user = local.get(Project, grant.project_id), local.get(User, grant.user_id)
-            held, user = endings.applied(local, grant), endings.applied(local, user)
+            project = current(local.get(Project, grant.project_id))
+            held, user = current(grant), current(local.get(User, grant.user_id))
             yield (held, project, user) if held and project and user else None
 
     async def grant(self, caller: Caller, project_id: str, user_id: str, role: Role) -> None:

@@ -2,7 +2,6 @@
 
 import base64
 
-from skerry.directory import endings
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
@@ -143,11 +142,7 @@ class Credentials:
 
     def _of(self, user_id: str) -> list[ApplicationCredential]:
         held = self._copy.local.query(ApplicationCredential).where(user_id=user_id)
-        return [
-            each
-            for each in held
-            if not (each.trustee_id or endings.pending(self._copy.local, each))
-        ]
+        return [each for each in held if not each.trustee_id and self._copy.current(each)]
 
 
 def _place(group: ServerGroup) -> tuple[int, str]:

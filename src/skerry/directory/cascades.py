@@ -1,18 +1,22 @@
-"""What a region deletes because of another region's change.
+"""What a region erases after a change, its own or another region's, in steps of a bounded size.
 
 A grant is homed with its project and a credential with its user. So a deleted user's home cannot
 remove all their grants, nor a project's home all the credentials that a lost role ends.
 A credential from 0.6.0 is not in its user's slot, so a move may part those two as well.
 
-A region that may not write its own log just now notes what is due, and does it once it may.
+No limit bounds how much that is. So the change only notes what is due, and can always be stored or
+copied. What waits to be erased gives no access, and no client sees it (`lapses.py`).
 """
 
+import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
 from functools import partial
 
 import msgspec
 
-from skerry.directory import log
-from skerry.directory.rules import MAX_CASUALTIES, lost_credentials
+from skerry.directory import lapses, log
+from skerry.directory.rules import left_by
 from skerry.mapper import Homes, Reader, Transaction, decode_record
 from skerry.models.directory import (
     ApplicationCredential,
@@ -20,94 +24,155 @@ from skerry.models.directory import (
     DueCascade,
     Grant,
     LogEntry,
+    Project,
     User,
 )
 from skerry.recovery import Taking, tenure
+from skerry.runtime.errors import SkerryError
+
+ERASED_A_STEP, PAUSE_S = 100, 0.25
+"""Deletions are sent ahead of other changes. These take under half of the worst link."""
+READ_A_STEP = 2000
+
+_CAUSES = {kind.schema.name: kind for kind in (User, Project, Grant)}
 
 
 class Cascades:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._group = homes, homes.topology.group(homes.group)
 
-    def before(self, tx: Transaction, batch: log.LogBatch) -> None:
-        for entry in log.news(tx, batch):
-            if entry.kind == Grant.schema.name:
-                project_id, user_id = log.entry_key(entry)
-                due = DueCascade(user_id=user_id, project_id=project_id, sequence=entry.sequence)
-                after = None if entry.body is None else decode_record(Grant, entry.body)
-                self._follow(tx, due, tx.get(Grant, project_id, user_id), after)
-            elif entry.kind == User.schema.name and entry.body:
-                user = decode_record(User, entry.body)
-                if (old := tx.get(User, user.id)) and old.disabled_at < user.disabled_at:
-                    self._follow(tx, _due_for(user.id, user.disabled_at), None, None)
+    def follow(self) -> None:
+        """At a region, whose leader does what is due whenever it may write its own log."""
+        homes, has_changed = self._homes, asyncio.Event()
+
+        async def run() -> None:
+            while True:
+                has_changed.clear()
+                if not homes.local.query(DueCascade).first():
+                    await has_changed.wait()
+                with suppress(SkerryError):
+                    await homes.write_now(self.do_some_due)
+                await asyncio.sleep(PAUSE_S)
+
+        homes.watch(DueCascade, lambda _: has_changed.set())
+        homes.while_leading(run)
+
+    def before(self, tx: Transaction, batch: log.LogBatch, is_own: bool) -> None:
+        for entry in log.news(tx, batch, is_own):
+            if kind := _CAUSES.get(entry.kind):
+                key = log.entry_key(entry)
+                after = None if entry.body is None else decode_record(kind, entry.body)
+                self.note(tx, kind, key, tx.get(kind, *key), after, entry.sequence)
+
+    def note(
+        self,
+        tx: Transaction,
+        kind: type[DirectoryRecord],
+        key: log.Key,
+        before: DirectoryRecord | None,
+        after: DirectoryRecord | None,
+        sequence: int,
+    ) -> None:
+        if self._group.kind != "region" or not _may_end_others(kind, before, after):
+            return
+        due = _due_for(kind, key, sequence)
+        # A restored region may have yet to take back what the change ends.
+        if log.is_restoring(tx) or any(_suspects(tx, due, is_deleted=after is None)):
+            tx.put(due)
 
     def missed_for(self, reader: Reader, record: DirectoryRecord) -> Taking:
         """What is due for a record that has moved here, as for a while it had no working home."""
-
-        def was_deleted(kind: type[DirectoryRecord], *key: str) -> bool:
-            entry = reader.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key))
-            return entry is not None and entry.body is None
-
-        if isinstance(record, Grant | ApplicationCredential) and was_deleted(User, record.user_id):
-            return partial(self.after_deletion, user_id=record.user_id)
-        if not isinstance(record, ApplicationCredential):
+        if not isinstance(record, Grant | ApplicationCredential):
             return None
-        key = project_id, user_id = record.project_id, record.user_id
-        grant = reader.get(Grant, *key)
-        if (
-            grant.has_ended(record.project_sequence, record.role)
-            if grant
-            else was_deleted(Grant, *key)
-        ):
-            sequence = log.version(reader, self._group.number, Grant, key)
-            due = DueCascade(user_id=user_id, project_id=project_id, sequence=sequence)
-            # One from before 0.6.0 does not say when it was made.
-            if record.project_sequence:
-                return lambda tx: self._follow(tx, due, None, tx.get(Grant, *key))
+        project_id, user_id = record.project_id, record.user_id
+        causes: list[tuple[type[DirectoryRecord], log.Key]] = [(User, (user_id,))]
+        if isinstance(record, Grant):
+            causes.append((Project, (project_id,)))
+        elif record.project_sequence:  # One from before 0.6.0 does not say when it was made.
+            causes.append((Grant, (project_id, user_id)))
+        for kind, key in causes:
+            if entry := reader.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key)):
+                due = _due_for(kind, key, entry.sequence)
+                if self._is_ended(reader, due, record):
+                    return partial(_put, due=due)
         return None
 
-    def after_deletion(self, tx: Transaction, user_id: str) -> None:
-        self._follow(tx, _due_for(user_id, 0), None, None)
-
-    def after_trim(self, tx: Transaction, gone: DirectoryRecord, floor: int) -> None:
-        if isinstance(gone, User):
-            self.after_deletion(tx, gone.id)
-        elif isinstance(gone, Grant):
-            due = DueCascade(user_id=gone.user_id, project_id=gone.project_id, sequence=floor + 1)
-            self._follow(tx, due, gone, None)
-
     def do_some_due(self, tx: Transaction) -> None:
-        for due in tx.while_room(tx.query(DueCascade).limit(log.MAX_BATCH_ENTRIES).all()):
-            tx.delete(due)
-            self._follow(tx, due, None, tx.get(Grant, due.project_id, due.user_id))
-
-    def _follow(
-        self, tx: Transaction, due: DueCascade, before: Grant | None, after: Grant | None
-    ) -> None:
-        if self._group.kind != "region":
-            return
-        held = tx.query(ApplicationCredential).where(user_id=due.user_id)
-        if due.project_id and not (self._is_home(tx, due.user_id) or held.first()):
-            return
         if log.is_restoring(tx):
-            tx.put(due)
             return
-        ended: list[DirectoryRecord] = []
-        if due.project_id:
-            ended += lost_credentials(tx, due.project_id, due.user_id, before, after, due.sequence)
-        elif not tx.row(User, due.user_id):
-            ended += (*tx.query(Grant).where(user_id=due.user_id).limit(MAX_CASUALTIES), *held)
-        elif due.sequence:
-            slot_of = self._homes.topology.slots.slot_of
-            ended += (each for each in held if slot_of(each.id) != slot_of(due.user_id))
-        for record in ended:
+        to_erase, to_read = ERASED_A_STEP, READ_A_STEP
+        for due in tx.query(DueCascade).limit(log.MAX_BATCH_ENTRIES).all():
+            ended = []
+            for record in _suspects(tx, due, _is_deleted(tx, due)):
+                to_read -= 1
+                if self._is_own(tx, record) and self._is_ended(tx, due, record):
+                    ended.append(record)
+                    if len(ended) == to_erase:
+                        break
+            for record in tx.while_room(ended):
+                self.erase(tx, record)
+                to_erase -= 1
+            if not (to_erase and tx.has_room):
+                return
+            tx.delete(due)
+            if to_read <= 0:
+                return
+
+    def erase(self, tx: Transaction, record: DirectoryRecord) -> None:
+        """Unless it is another region's, which then does so itself."""
+        if self._is_own(tx, record):
             origin, kind, key = self._group.number, type(record), log.key_of(record)
-            if self._is_home(tx, key[0]) and not log.is_taken_over(tx, origin, kind, key):
-                log.append(tx, origin, kind, key, None)
+            self.note(tx, kind, key, record, None, log.next_sequence(tx, origin))
+            log.append(tx, origin, kind, key, None)
 
-    def _is_home(self, tx: Transaction, key: str) -> bool:
-        return tenure.holds(self._homes, tx, key)
+    def _is_own(self, tx: Transaction, record: DirectoryRecord) -> bool:
+        origin, key = self._group.number, log.key_of(record)
+        is_home = tenure.holds(self._homes, tx, key[0])
+        return is_home and not log.is_taken_over(tx, origin, type(record), key)
+
+    def _is_ended(self, reader: Reader, due: DueCascade, record: DirectoryRecord) -> bool:
+        """By the cause as it is now. A credential made since access was given again is spared."""
+        if not isinstance(record, ApplicationCredential):
+            return _is_deleted(reader, due)
+        if not due.project_id:
+            user = reader.get(User, due.user_id)
+            return not user or lapses.went_with_a_disabling(self._homes.topology, record, user)
+        if record.project_id != due.project_id:
+            return False
+        if grant := reader.get(Grant, due.project_id, due.user_id):
+            return grant.has_ended(record.project_sequence, record.role)
+        return record.project_sequence < due.sequence
 
 
-def _due_for(user_id: str, disabled_at: int) -> DueCascade:
-    return DueCascade(user_id=user_id, project_id="", sequence=disabled_at)
+def _may_end_others(
+    kind: type[DirectoryRecord], before: DirectoryRecord | None, after: DirectoryRecord | None
+) -> bool:
+    if isinstance(after, Grant):
+        return not (isinstance(before, Grant) and _demotion(before) == _demotion(after))
+    if isinstance(after, User):
+        return isinstance(before, User) and before.disabled_at < after.disabled_at
+    return after is None and kind in _CAUSES.values()
+
+
+def _demotion(grant: Grant) -> tuple[int, int]:
+    return grant.tokens_from, grant.demoted_at or grant.tokens_from
+
+
+def _due_for(kind: type[DirectoryRecord], key: log.Key, sequence: int) -> DueCascade:
+    user_id, project_id = "" if kind is Project else key[-1], "" if kind is User else key[0]
+    return DueCascade(user_id=user_id, project_id=project_id, sequence=sequence)
+
+
+def _put(tx: Transaction, due: DueCascade) -> None:
+    tx.put(due)
+
+
+def _is_deleted(reader: Reader, due: DueCascade) -> bool:
+    """Of a user or project."""
+    return not (reader.row(User, due.user_id) or reader.row(Project, due.project_id))
+
+
+def _suspects(tx: Transaction, due: DueCascade, is_deleted: bool) -> Iterable[DirectoryRecord]:
+    if is_deleted and not (due.user_id and due.project_id):
+        return left_by(tx, User if due.user_id else Project, due.user_id or due.project_id)
+    return tx.query(ApplicationCredential).where(user_id=due.user_id)

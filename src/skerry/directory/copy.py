@@ -14,7 +14,7 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.directory import endings, log, new_kinds, signed_batches, sweeping, unconfirmed
+from skerry.directory import endings, lapses, log, new_kinds, signed_batches, sweeping, unconfirmed
 from skerry.directory.cascades import Cascades
 from skerry.directory.log import Cursor, LogBatch, Span
 from skerry.directory.nearby import unfenced
@@ -89,6 +89,10 @@ class Copy:
         """For a request that only reads, this lacks the changes that are not confirmed."""
         return unconfirmed.state_for_errand(self._homes)
 
+    def current(self, record: R | None) -> R | None:
+        """A record of `local` as clients must see it. Every read that shows one ends here."""
+        return lapses.current(self._homes.topology, self.local, record)
+
     async def find(self, kind: type[R], *key: str) -> R | None:
         """The record; None only if its home says that there is none."""
         if self.standing.is_level_for_errand():
@@ -146,7 +150,7 @@ class Copy:
         if record is None:
             await self._bring_level(kind, *key)
             record = self.local.get(kind, *key)
-        return endings.applied(self.local, record)
+        return self.current(record)
 
     async def _bring_level(self, kind: type[R], *key: str) -> None:
         await self.catch_up(home_of(self._homes.topology, key[0]))
@@ -163,7 +167,7 @@ class Copy:
             if owner_id is not None:
                 await self._bring_level(kind, owner_id)
                 record = self.named(kind, name)
-        return endings.applied(self.local, record)
+        return self.current(record)
 
     def named(self, kind: type[R], name: str) -> R | None:
         """While a name passes from one home to another, the copy may show it on two records."""
@@ -310,13 +314,11 @@ class Copy:
         for batch in batches:
             if batch.origin in fenced:
                 continue
-            if is_region:
-                self.cascades.before(tx, batch)
             is_own = is_region and (adopts or batch.origin == self._group.number)
+            if is_region:
+                self.cascades.before(tx, batch, is_own)
             before = log.position(tx, batch.origin) if batch.signature else None
-            for entry in log.apply(tx, batch, keep_log=is_region, is_own=is_own):
-                if entry.kind == User.schema.name and entry.body is None:
-                    self.cascades.after_deletion(tx, log.entry_key(entry)[0])
+            log.apply(tx, batch, keep_log=is_region, is_own=is_own)
             if before:
                 signed_batches.keep(tx, batch, before)
 
@@ -328,4 +330,4 @@ class Copy:
                 tx.delete(record)
                 if entry := tx.get(LogEntry, name, msgspec.msgpack.encode(key)):
                     tx.delete(entry)
-                self.cascades.after_trim(tx, record, each.floor)
+                self.cascades.note(tx, type(record), key, record, None, each.floor + 1)

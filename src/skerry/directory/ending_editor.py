@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from skerry.directory import endings, ticks
-from skerry.directory.editor import Editor, not_found
+from skerry.directory.editor import Editor
 from skerry.directory.log import Key, key_of
 from skerry.directory.nearby import NEXT_AFTER_S, abandon, first_region
 from skerry.directory.placement import hex_id_in, home_of
@@ -48,7 +48,8 @@ class EndingEditor(Editor):
         at_home = super().create(token, record)
         if not isinstance(record, Revocation):
             return await at_home
-        return await self._or_elsewhere(token, at_home, None, record) or record
+        ending = endings.for_change(record, lambda _: record)
+        return await self._or_elsewhere(token, at_home, ending, lambda: record) or record
 
     async def create_or_edit(
         self, token: str | None, first: R, change: Callable[[R | None], R]
@@ -63,18 +64,57 @@ class EndingEditor(Editor):
     ) -> R | None:
         if kind not in endings.KINDS:
             return await super().edit(token, kind, key, change)
-        before = self._homes.local.get(kind, *key)
-        for ending in endings.pending(self._homes.local, before):
-            if ending.effect == "delete":
-                refusal = not_found(kind, key[-1])
-                if await self.before_refusal(Ending, (ending.id,))(refusal):
-                    raise refusal
+        local, at_home = self._homes.local, self._edit_after_endings(token, kind, key, change)
+        before, ending = endings.read(local, kind, *key), None
         try:
-            after = change(before)
+            ending = endings.for_change(before, change)
+        except NotFound:
+            return await self._or_ended_already(at_home, kind, key, change)
         except SkerryError:
-            before = after = None  # Only the home can say so.
-        at_home = self._edit_after_endings(token, kind, key, change)
-        return await self._or_elsewhere(token, at_home, before, after)
+            pass  # Only the home can say so.
+
+        def outcome() -> R | None:
+            if not (before and ending and ending.effect == "disable"):
+                return change(before)
+            # The copy may have lacked its home's last changes, which have been passed on by now.
+            now = replace(endings.read(local, kind, *key) or before, enabled=False)
+            if change(now) != now:
+                raise OutcomeUnknown(
+                    f"The {kind.schema.name} is disabled, but the other changes need its home "
+                    "region, which is silent. Make them again."
+                )
+            return now
+
+        return await self._or_elsewhere(token, at_home, ending, outcome)
+
+    async def _or_ended_already(
+        self,
+        at_home: Awaitable[R | None],
+        kind: type[R],
+        key: Key,
+        change: Callable[[R | None], R | None],
+    ) -> R | None:
+        """The home comes first, as it may have given the access again since an ending took it."""
+        local = self._homes.local
+
+        def refusal_of_a_repeat() -> SkerryError | None:
+            if _refusal(change, record := local.get(kind, *key)):
+                return None
+            return _refusal(change, endings.applied(local, record))
+
+        if not refusal_of_a_repeat():
+            return await at_home
+        attempt = asyncio.ensure_future(at_home)
+        try:
+            await asyncio.wait([attempt], timeout=HOME_PATIENCE_S)
+            if _is_unanswered(attempt) and (refusal := refusal_of_a_repeat()):
+                earlier = endings.pending(local, local.get(kind, *key))
+                checks = [self.before_refusal(Ending, (each.id,)) for each in earlier]
+                if all([await stands(refusal) for stands in checks]):
+                    raise refusal
+            return await attempt
+        finally:
+            abandon([attempt])
 
     async def _edit_after_endings(
         self, token: str | None, kind: type[R], key: Key, change: Callable[[R | None], R | None]
@@ -93,9 +133,12 @@ class EndingEditor(Editor):
         return await edit(with_endings)
 
     async def _or_elsewhere(
-        self, token: str | None, at_home: Awaitable[R | None], before: R | None, after: R | None
+        self,
+        token: str | None,
+        at_home: Awaitable[R | None],
+        ending: Ending | None,
+        outcome: Callable[[], R | None],
     ) -> R | None:
-        ending = endings.for_change(before, after)
         if ending is None or not (others := self._stand_ins(ending)):
             return await at_home
         attempt = asyncio.ensure_future(at_home)
@@ -103,14 +146,14 @@ class EndingEditor(Editor):
             await asyncio.wait([attempt], timeout=HOME_PATIENCE_S - LOOK_AHEAD_S)
             if not attempt.done():
                 others = await self._once_one_answers(others, unless=attempt)
-            if not attempt.done() or isinstance(attempt.exception(), Unavailable | OutcomeUnknown):
+            if _is_unanswered(attempt):
                 for region in others:
                     with suppress(Refused):  # Even a 401, which this very change may have caused.
                         with suppress(Conflict):  # It has taken the same before.
                             fresh = replace(ending, id=hex_id_in(self._homes, region))
                             await super().create(token, fresh)
                         await self._let_it_spread(ending, region)
-                        return after
+                        return outcome()
             return await attempt
         finally:
             abandon([attempt])
@@ -169,6 +212,18 @@ class EndingEditor(Editor):
         others = (region for region in topology.homes() if region is not home)
         count = REGIONS_TO_TRY * ticks.has_begun(self._homes.local)
         return topology.nearest(self._homes.group, others)[:count]
+
+
+def _is_unanswered(attempt: asyncio.Future[R | None]) -> bool:
+    return not attempt.done() or isinstance(attempt.exception(), Unavailable | OutcomeUnknown)
+
+
+def _refusal(change: Callable[[R | None], R | None], record: R | None) -> SkerryError | None:
+    try:
+        change(record)
+    except SkerryError as refusal:
+        return refusal
+    return None
 
 
 def carry_out_endings(homes: Homes) -> None:

@@ -6,6 +6,7 @@ itself, and lists the Ending's id in the record. The id and the change are in on
 of arrival can revive a token, or let an old Ending undo a later enabling or grant.
 """
 
+from collections.abc import Callable
 from typing import TypeVar
 
 from skerry.directory.log import Key, key_of
@@ -57,8 +58,16 @@ def applied(reader: Reader, record: R | None) -> R | None:
     return record
 
 
-def for_change(before: DirectoryRecord | None, after: DirectoryRecord | None) -> Ending | None:
-    """None unless the change does nothing but end access. It has no id yet."""
+def read(reader: Reader, kind: type[R], *key: str) -> R | None:
+    return applied(reader, reader.get(kind, *key))
+
+
+def for_change(before: R | None, change: Callable[[R | None], R | None]) -> Ending | None:
+    """None unless the change asks for nothing but to end access. It has no id yet."""
+    if isinstance(before, User | Project):
+        # On a disabled one, an edit that changes nothing could not be told from a disabling.
+        before = replace(before, enabled=True)
+    after = change(before)
     if (record := before or after) is None:
         return None
     subject_id, *rest = key_of(record)

@@ -98,9 +98,10 @@ class DirectoryHome:
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
         key = log.key_of(after) if after else key  # A revocation may have joined a share.
         body = log.append(tx, self._origin, kind, key, after)
+        cascades = self._tokens.copy.cascades
         for record in rules.casualties(context, before, after)[: rules.MAX_CASUALTIES]:
-            if tenure.holds(self._homes, tx, log.key_of(record)[0]):
-                log.append(tx, self._origin, type(record), log.key_of(record), None)
+            cascades.erase(tx, record)
+        cascades.note(tx, kind, key, before, after, context.sequence)
         return body
 
     def _claim(self, tx: Transaction, claim: Claim) -> None:

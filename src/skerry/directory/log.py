@@ -526,15 +526,15 @@ def was_deleted_early(reader: Reader, kind: type[DirectoryRecord], key: Key, aft
     return early is not None and early.body is None and early.sequence > after
 
 
-def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False) -> list[LogEntry]:
-    """Copy the part of a batch that is new here, and return that part.
+def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False) -> None:
+    """Copy the part of a batch that is new here.
 
     A region that takes its own log back may find no source as far as its horizon. So it reads each
     source from where it is settled, and fills in what it had skipped.
     """
     held = position(tx, batch.origin)
     if batch.after > held.sequence:
-        return []
+        return
     confirmed = END if is_own else max(held.confirmed, batch.confirmed)
     if not keep_log:
         if held.unconfirmed_after is not None:
@@ -549,9 +549,9 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
             _store(tx, kind, entry_key(entry), entry.body)
         if isinstance(entry, EarlyEntry):
             tx.put(entry)
-    current = [entry for entry in fresh if not (keep_log and is_outdated(tx, entry))]
-    for entry in current if keep_log else ():
-        tx.put(entry)
+    for entry in fresh if keep_log else ():
+        if not is_outdated(tx, entry):
+            tx.put(entry)
     # The log may end in a deletion that was trimmed.
     ends = (fresh[-1].sequence if fresh else 0, batch.settled or 0, batch.floor * bool(batch.span))
     sequence, trim = max(held.sequence, *ends), _note_trims(tx, batch, fresh)
@@ -569,7 +569,6 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
         tx.put(moved)
         for early in tx.query(EarlyEntry).where(origin=held.origin, sequence__lte=sequence).all():
             tx.delete(early)
-    return current
 
 
 def _note_trims(tx: Transaction, batch: LogBatch, fresh: list[LogEntry]) -> LogTrim:

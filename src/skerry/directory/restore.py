@@ -23,7 +23,6 @@ from skerry.directory.taking_back import RETRY_S, Search, search_of, unheard_nam
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.directory import (
     DirectoryRecord,
-    DueCascade,
     EarlyEntry,
     KeyPair,
     LogEntry,
@@ -73,11 +72,6 @@ class Restorer:
                     await homes.write_now(self._end)
             except SkerryError:
                 await asyncio.sleep(RETRY_S)
-        while homes.local.query(DueCascade).first():
-            with suppress(SkerryError):
-                await homes.write_now(self._copy.cascades.do_some_due)
-                continue
-            await asyncio.sleep(RETRY_S)
         await self._recover_names()
 
     async def _recover_names(self) -> None:

@@ -4,11 +4,12 @@ These rules run in the home's transaction, on the token that came with the chang
 only authority: whatever the asking site checked beforehand merely gives an earlier error.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any
 
-from skerry.directory import endings, image_rules, revocations, set_rules, ticks
+from skerry.directory import endings, image_rules, lapses, revocations, set_rules, ticks
 from skerry.directory.caller import Caller
 from skerry.directory.placement import home_of
 from skerry.directory.quota_class import logged_limit
@@ -40,8 +41,8 @@ MAX_CREDENTIALS_PER_USER = 100
 MAX_TRUSTS_PER_USER = 1000
 MAX_SERVER_GROUPS_PER_PROJECT = 100
 MAX_IMAGES_PER_PROJECT = 200
-MAX_CASUALTIES = 5000
-"""More might not fit in a transaction, which would refuse the deletion. What is left is inert."""
+MAX_CASUALTIES = 4000
+"""Enough for all of a user's credentials, and few enough for a transaction. See `cascades.py`."""
 _KEPT_BY_THE_HOME = ("limit", "restored_at", "reserves", "reserves_era")
 
 
@@ -113,7 +114,8 @@ def vet(
                 kept = before.demoted_at if isinstance(before, Grant) and not is_voiding else 0
                 after = replace(after, demoted_at=kept)
             if isinstance(after, User) and isinstance(before, User):
-                is_disabled = not (before.enabled and after.enabled)
+                # While 0.6.0 runs, no credential is parted from its user, and more may be made.
+                is_disabled = not (before.enabled and after.enabled) and ticks.has_begun(context.tx)
                 disabled_at = context.sequence if is_disabled else before.disabled_at
                 after = replace(after, disabled_at=disabled_at)
             return replace(after, tokens_from=context.sequence if is_voiding else _since(before))
@@ -136,53 +138,20 @@ def casualties(
         return [*revocations.spent_endings(tx, context.topology, after)]
     if isinstance(after, ServerSet) and after.deleted:
         return [*set_rules.long_deleted(tx, after)]
-    owned: tuple[type[DirectoryRecord], ...]
-    if after is None and isinstance(before, User):
-        owned = (KeyPair, ApplicationCredential, Revocation, Grant)
-        return [row for kind in owned for row in _some(tx, kind, user_id=before.id)]
-    if after is None and isinstance(before, Project):
-        owned = (Grant, ServerGroup, ServerSet, RoomReserve)
-        rows = [row for kind in owned for row in _some(tx, kind, project_id=before.id)]
-        grants = [row for row in rows if isinstance(row, Grant)]
-        return [*rows, *(row for grant in grants for row in casualties(context, grant, None))]
+    if after is None and isinstance(before, User | Project):
+        return list(islice(left_by(tx, type(before), before.id), MAX_CASUALTIES))
     if isinstance(before, User) and isinstance(after, User):
         is_disabled = not (before.enabled and after.enabled)
         return list(tx.query(ApplicationCredential).where(user_id=after.id)) if is_disabled else []
-    if isinstance(grant := after or before, Grant):
-        old, new = (each if isinstance(each, Grant) else None for each in (before, after))
-        return [*lost_credentials(tx, grant.project_id, grant.user_id, old, new, context.sequence)]
     return []
 
 
-def _some(tx: Transaction, kind: type[DirectoryRecord], **owner: str) -> Query[DirectoryRecord]:
-    return tx.query(kind).where(**owner).limit(MAX_CASUALTIES)
-
-
-def lost_credentials(
-    tx: Transaction,
-    project_id: str,
-    user_id: str,
-    before: Grant | None,
-    after: Grant | None,
-    sequence: int,
-) -> list[ApplicationCredential]:
-    """Those that were made before the user last lost a role in the project."""
-    if before and after and _demotion(before) == _demotion(after):
-        return []
-    held = tx.query(ApplicationCredential).where(user_id=user_id)
-    return [
-        each
-        for each in held.keep(lambda each: each.project_id == project_id)
-        if (
-            after.has_ended(each.project_sequence, each.role)
-            if after
-            else each.project_sequence < sequence
-        )
-    ]
-
-
-def _demotion(grant: Grant) -> tuple[int, int]:
-    return grant.tokens_from, grant.demoted_at or grant.tokens_from
+def left_by(tx: Transaction, kind: type[User | Project], its_id: str) -> Iterator[DirectoryRecord]:
+    owned: tuple[type[DirectoryRecord], ...] = (ServerGroup, ServerSet, RoomReserve, Grant)
+    if kind is User:
+        owned = (KeyPair, ApplicationCredential, Revocation, Grant)
+    for each in owned:
+        yield from tx.query(each).where(**{f"{kind.schema.name}_id": its_id})
 
 
 def _since(record: Any) -> int:
@@ -328,13 +297,14 @@ def _credential(context: Context, credential: ApplicationCredential, is_new: boo
     if caller.project_id != credential.project_id or credential.role not in caller.roles:
         raise Forbidden("An application credential can have only the roles of your token.")
     _check_beside(context, credential.id, credential.user_id)
-    _check_name(tx, credential)
-    held = tx.query(ApplicationCredential).where(user_id=credential.user_id)
-    held = held.keep(lambda each: bool(each.trustee_id) == bool(credential.trustee_id))
-    if credential.trustee_id:
-        _check_room(held, MAX_TRUSTS_PER_USER, "trusts from one user")
-    else:
-        _check_room(held, MAX_CREDENTIALS_PER_USER, "application credentials for one user")
+    grant = tx.get(Grant, credential.project_id, credential.user_id)
+    if grant and caller.claims.proof and caller.claims.withdrawals > len(grant.endings):
+        # Its home will date the loss when it carries it out, and so end all that is made before.
+        raise Unavailable(
+            "The project's region has yet to hear that you lost a role there, and would then "
+            "delete this credential or trust. Nothing was done. Try again once it is back."
+        )
+    _check_name_and_room(context, credential)
 
 
 def _gains_its_key(before: ApplicationCredential | None, after: ApplicationCredential) -> bool:
@@ -343,10 +313,21 @@ def _gains_its_key(before: ApplicationCredential | None, after: ApplicationCrede
     return after == replace(before, secret=after.secret)
 
 
-def _check_name(tx: Transaction, credential: ApplicationCredential) -> None:
-    held = tx.query(ApplicationCredential).where(user_id=credential.user_id)
-    if any(other.name == credential.name and other.id != credential.id for other in held):
+def _check_name_and_room(context: Context, credential: ApplicationCredential) -> None:
+    """One that has ended, and has yet to be erased, takes neither."""
+
+    def lives(each: ApplicationCredential) -> bool:
+        return lapses.current(context.topology, context.tx, each) is not None
+
+    held = context.tx.query(ApplicationCredential).where(user_id=credential.user_id)
+    if any(other.name == credential.name and lives(other) for other in held):
         raise Conflict(f"You already have an application credential named {credential.name!r}.")
+    limit, what = MAX_CREDENTIALS_PER_USER, "application credentials for one user"
+    if credential.trustee_id:
+        limit, what = MAX_TRUSTS_PER_USER, "trusts from one user"
+    held = held.keep(lambda each: bool(each.trustee_id) == bool(credential.trustee_id))
+    if held.count() >= limit:
+        _check_room(held.keep(lives), limit, what)
 
 
 def _revocation(context: Context, revocation: Revocation, is_new: bool) -> None:

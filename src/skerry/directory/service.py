@@ -64,6 +64,7 @@ class Directory:
             Trimmer(homes)
             Ticker(homes)
             carry_out_endings(homes)
+            copy.cascades.follow()
             migrate_region(homes)
             serve_openings(homes)
         else:

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from skerry.directory import log, proofs, ticks
+from skerry.directory import endings, lapses, log, proofs, ticks
 from skerry.directory.caller import Caller, implied_roles, strongest
 from skerry.directory.claims import MAX_BETWEEN, Claims, Method, Proof, Trustee, parse
 from skerry.directory.editor import Editor
@@ -42,6 +42,7 @@ from skerry.runtime.errands import TIMEOUT_S, time_left
 from skerry.runtime.errors import (
     Conflict,
     Forbidden,
+    NotFound,
     OutcomeUnknown,
     SkerryError,
     Unauthenticated,
@@ -52,6 +53,8 @@ ELEVATED_TOKEN_LIFE_S = 4 * 3600
 REGIONS_TIMEOUT_S = 5.0
 """For all that are tried. A fleet's only region needs that long for an election."""
 SIGNING_S = 0.5
+PASSWORD_LOOKS = 2
+"""Before and after the wait for a change of the user to be confirmed."""
 
 
 class Login(msgspec.Struct, frozen=True, array_like=True):
@@ -177,7 +180,7 @@ class SignIn:
     async def _check_original(self, user_id: str, original: str, asker: str | None) -> None:
         """To a caller who repeats a change, 401 says that it has succeeded."""
         homes = self._homes
-        while True:
+        for _ in range(PASSWORD_LOOKS):
             with suppress(Unauthenticated):
                 stored = (await self._enabled_user(user_id)).password
                 if await self._passwords.matches(original, stored, urgent_for=asker):
@@ -186,6 +189,7 @@ class SignIn:
             if confirmed_state(homes).row(User, user_id) == homes.local.row(User, user_id):
                 raise wrong_credentials()
             await self._copy.await_confirmed(user_id)
+        raise Unavailable("The user's last change is not confirmed. Nothing was done. Try again.")
 
     async def _judge(self, login: Login) -> Claims:
         now_s = int(self._homes.runtime.clock.wall())
@@ -304,7 +308,13 @@ class SignIn:
         return _Proven(await self._delegate(claims, credential), (credential.secret, key))
 
     async def _entrust(self, claims: Claims, trust_id: str) -> Claims:
-        trust = await find_trust(self._copy, trust_id)
+        try:
+            trust = await find_trust(self._copy, trust_id)
+        except NotFound:
+            ended = endings.read(self._homes.local, ApplicationCredential, trust_id)
+            if ended and ended.trustee_id == claims.user_id:
+                raise wrong_credentials() from None
+            raise
         if claims.credential_id is not None or claims.user_id != trust.trustee_id:
             raise Forbidden("Only its trustee may log in with a trust.")
         trustee = Trustee(claims.user_id, claims.user_sequence, trust.acts_as_trustee)
@@ -319,15 +329,16 @@ class SignIn:
 
     async def _delegate(self, claims: Claims, credential: ApplicationCredential) -> Claims:
         user = await self._enabled_user(credential.user_id)
+        topology = self._homes.topology
+        if lapses.went_with_a_disabling(topology, credential, user):
+            raise wrong_credentials()
         if credential.expires_at_us is not None:
             lapses_s = credential.expires_at_us // 1_000_000
             if lapses_s <= claims.issued_at_s:
                 kind = "trust" if credential.trustee_id else "application credential"
                 raise Unauthenticated(f"The {kind} has expired.")
             claims = _capped(claims, lapses_s)
-        # One from 0.6.0 is not in its user's slot, so a move may have put it in another log.
-        slot_of = self._homes.topology.slots.slot_of
-        is_apart = log.term_of(credential.sequence) and slot_of(credential.id) != slot_of(user.id)
+        is_apart = log.term_of(credential.sequence) and lapses.can_be_parted(topology, credential)
         return replace(
             claims,
             user_id=user.id,
@@ -343,7 +354,8 @@ class SignIn:
         """Its `project_sequence` is a credential's, if any: no role may have been lost since."""
         if claims.project_id is None:
             await self._copy.standing.confirm()
-            grants = self._homes.local.query(Grant).where(user_id=claims.user_id)
+            stored = self._homes.local.query(Grant).where(user_id=claims.user_id)
+            grants = filter(None, map(self._copy.current, stored))
             is_admin = claims.elevated and any("admin" in grant.roles for grant in grants)
             return replace(claims, elevated=is_admin)
         project = await self._copy.find(Project, claims.project_id)
@@ -405,6 +417,7 @@ class SignIn:
         seen = request.seen
         for record_id, sequence in (
             (seen.user_id, seen.user_sequence),
+            (seen.login.user_id, seen.login.user_sequence),
             (seen.project_id, seen.project_sequence),
         ):
             home = home_of(self._homes.topology, record_id or "")

@@ -16,7 +16,7 @@ A token ends by the checker's wall clock or by counted time (`ticks.py`), whiche
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -42,6 +42,7 @@ from skerry.models.directory import (
     SecretHash,
     User,
 )
+from skerry.models.endings import Ending
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity, group_of
 from skerry.runtime.errors import Unauthenticated, Unavailable
@@ -139,17 +140,21 @@ class Tokens:
         return await self.authenticate(token)
 
     async def authenticate(self, token: str, shown_at: str = "") -> Caller:
-        """Like `check`, but catches up with each home that may know more about the token."""
-        asked: set[tuple[bool, str]] = set()
+        """Like `check`, but catches up with each home that may know more about the token.
+
+        A wait may return at once, so no doubt gets a second one.
+        """
+        asked, awaited = set[tuple[bool, str]](), set[str]()
         while True:
             try:
                 return self.check(token, shown_at)
             except NotYetConfirmed as doubt:
-                try:
-                    await self.copy.await_confirmed(doubt.details["homed_with"])
-                except Unavailable:
-                    raise Unavailable(doubt.message) from None
-                continue
+                if (homed_with := doubt.details["homed_with"]) not in awaited:
+                    awaited.add(homed_with)
+                    with suppress(Unavailable):
+                        await self.copy.await_confirmed(homed_with)
+                        continue
+                raise Unavailable(doubt.message) from None
             except NotYetCopied as doubt:
                 is_about_key = isinstance(doubt, UnknownSigner)
                 home = home_of(self._homes.topology, doubt.details["homed_with"])
@@ -276,8 +281,8 @@ class Tokens:
             if claims.role is not None:
                 raise _badly_signed()
             return
-        project = local.get(Project, claims.project_id)
-        grant = endings.applied(local, local.get(Grant, claims.project_id, claims.user_id))
+        project = endings.read(local, Project, claims.project_id)
+        grant = endings.read(local, Grant, claims.project_id, claims.user_id)
         is_held = grant and claims.role in implied_roles(strongest(grant.roles))
         if not (project and project.enabled and is_held):
             raise self._unfounded(caller, shown_at, claims.project_id, claims.project_sequence)
@@ -357,30 +362,49 @@ class Tokens:
 
     def _require_not_ended(self, caller: Caller, shown_at: str) -> None:
         homes, claims = self._homes, caller.claims
+        again = partial(self.authenticate, caller.token, shown_at)
         try:
-            self._require_not_void(homes.local, claims, lambda held: held.settled)
+            self._require_not_void(homes.local, claims, lambda held: held.settled, again)
         except Unauthenticated as refusal:
             if homes.rpc.identity.role == "region":
                 raise
             shown = confirmed_state(homes)
-            self._require_not_void(shown, claims, lambda held: min(held.settled, held.confirmed))
+            # If a restore undid the record that a confirmed Ending names, the token would go too.
+            if shown.row(Ending, refusal.details["homed_with"]):
+                raise
+            with suppress(NotYetCopied):
+                self._require_not_void(shown, claims, _whole_and_confirmed, again)
             raise NotYetConfirmed(
                 "The change that ended this token is not confirmed, so a restore could undo it. "
                 "Nothing was done. Try again, or log in again.",
-                partial(self.authenticate, caller.token, shown_at),
+                again,
                 **refusal.details,
             ) from None
 
     def _require_not_void(
-        self, local: Reader, claims: Claims, whole_to: Callable[[LogPosition], int]
+        self,
+        local: Reader,
+        claims: Claims,
+        whole_to: Callable[[LogPosition], int],
+        again: Callable[[], Awaitable[Caller]],
     ) -> None:
         user_id, project_id = claims.user_id, claims.project_id
 
         def is_void(kind: type[_Basis], key: log.Key, seen: int, version: int) -> bool:
             record = local.get(kind, *key)
             for ending in endings.pending(local, record):
-                if not _came_after(claims, endings.applied(local, record)):
-                    raise _void("its access was ended", ending.id)
+                if _came_after(claims, endings.applied(local, record)):
+                    break
+                held = home_position(self._homes.topology, local, key[0])
+                is_older = record and max(record.sequence, whole_to(held)) < version
+                if is_older and ending.effect != "delete":
+                    raise NotYetCopied(
+                        "This node does not know yet whether the token's access was given again. "
+                        "Try again.",
+                        again,
+                        homed_with=key[0],
+                    )
+                raise _void("its access was ended", ending.id)
             if record is None or (isinstance(record, User | Project) and not record.enabled):
                 dated_by = user_id if kind is ApplicationCredential else key[0]
                 if whole_to(home_position(self._homes.topology, local, dated_by)) >= seen:
@@ -390,7 +414,7 @@ class Tokens:
             return not isinstance(record, ApplicationCredential) and record.tokens_from > version
 
         if claims.trustee:
-            self._require_not_void(local, claims.login, whole_to)
+            self._require_not_void(local, claims.login, whole_to, again)
         seen = claims.user_sequence
         if is_void(User, (user_id,), seen, seen):
             raise _void("its user was deleted or disabled, or has a new password", user_id)
@@ -423,6 +447,10 @@ def _make_room(cache: dict[str, _Verified] | dict[str, _Doubted], limit: int) ->
 def _void(reason: str, homed_with: str) -> Unauthenticated:
     message = f"The token is no longer valid: {reason}. Log in again."
     return Unauthenticated(message, homed_with=homed_with)
+
+
+def _whole_and_confirmed(held: LogPosition) -> int:
+    return min(held.settled, held.confirmed)
 
 
 def _came_after(claims: Claims, ended: _Basis | None) -> bool:

@@ -5,7 +5,7 @@ So it is copied, revoked and restored as a credential is, and ends with the role
 
 from collections.abc import Iterator
 
-from skerry.directory import endings, ticks
+from skerry.directory import ticks
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
@@ -35,7 +35,7 @@ class Trusts:
             raise Forbidden("Give your own id as trustor_user_id or as trustee_user_id.")
         held = self._copy.local.query(ApplicationCredential)
         return (
-            endings.applied(self._copy.local, each)
+            self._copy.current(each)
             if each.trustee_id and trustee_id in (None, each.trustee_id)
             else None
             for each in resumable(held if trustor_id is None else held.where(user_id=trustor_id))
