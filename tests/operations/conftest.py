@@ -1,6 +1,7 @@
 import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -36,18 +37,27 @@ def desk(make_desk: Callable[..., Desk]) -> Desk:
 
 
 @pytest.fixture(scope="session")
-def built_release(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return last_release.build(tmp_path_factory.mktemp("release"))
+def build_release(tmp_path_factory: pytest.TempPathFactory) -> Callable[[str], Path]:
+    @cache
+    def build(version: str) -> Path:
+        return last_release.build(tmp_path_factory.mktemp("release"), last_release.COMMITS[version])
+
+    return build
+
+
+@pytest.fixture(scope="session")
+def built_release(build_release: Callable[[str], Path]) -> Path:
+    return build_release(last_release.VERSION)
 
 
 @pytest.fixture
 def make_old_desk(
-    built_release: Path, tmp_path: Path
+    build_release: Callable[[str], Path], tmp_path: Path
 ) -> Iterator[Callable[..., last_release.OldDesk]]:
-    """Starts a lab of the last release. Takes the options of `skerry lab up`."""
+    """Starts a lab of an earlier `version`. Takes the options of `skerry lab up`."""
     with ExitStack() as stack:
-        yield lambda **settings: stack.enter_context(
-            last_release.old_desk(built_release, tmp_path, **settings)
+        yield lambda version=last_release.VERSION, **settings: stack.enter_context(
+            last_release.old_desk(build_release(version), tmp_path, **settings)
         )
 
 

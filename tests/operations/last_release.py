@@ -1,4 +1,4 @@
-"""The release before this one, for tests that run its processes beside this checkout's."""
+"""The releases before this one, for tests that run their processes beside this checkout's."""
 
 import compileall
 import io
@@ -15,7 +15,9 @@ from skerry.lab.control import Lab
 from tests.lab.real_fleet import RealFleet
 from tests.operations.desk import SKERRY, Desk
 
-COMMIT, VERSION = "d69bfba", "0.6.0"
+COMMITS = {"0.6.0": "d69bfba", "0.7.0": "8608fc88"}
+# The oldest that may run beside this one.
+VERSION, COMMIT = min(COMMITS.items())
 PRESENT = Path(skerry.__file__).parents[1]
 
 

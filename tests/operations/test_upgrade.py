@@ -12,6 +12,7 @@ from skerry.directory.claims import parse
 from skerry.directory.upgrade import ASK_EVERY_S
 from skerry.lab.chaos.history import History, Launch
 from skerry.lab.client import Client
+from skerry.store.formats import LEFT_BEHIND_AFTER_S
 from tests.lab.waiting import eventually
 from tests.operations import last_release
 from tests.operations.datagrams import every_site_takes_datagrams
@@ -19,13 +20,15 @@ from tests.operations.desk import free_address
 
 SITES = [f"site-{number:03}" for number in range(1, 5)]
 CORES = 24
+# Old sites and an old region are left for later.
+SOME_FIRST = ((SITES[0], SITES[2]), ("region-01",))
 
 pytestmark = pytest.mark.slow
 
 
 @pytest.fixture
-def desk(make_old_desk):
-    return make_old_desk(sites=len(SITES), regions=2, hosts=3)
+def desk(make_old_desk, version):
+    return make_old_desk(version, sites=len(SITES), regions=2, hosts=3)
 
 
 def fill(tenant, site):
@@ -43,16 +46,16 @@ def launches_by_status(desk):
 
 
 @pytest.mark.parametrize(
-    "first_steps",
-    [(), ((SITES[0], SITES[2]), ("region-01",))],
-    ids=["in one go", "with old sites and an old region left for later"],
+    ("version", "first_steps"),
+    [("0.6.0", ()), ("0.6.0", SOME_FIRST), ("0.7.0", SOME_FIRST)],
+    ids=["0.6.0 in one go", "0.6.0 in steps", "0.7.0 in steps"],
 )
-def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, first_steps):
+def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, version, first_steps):
     tenants = {site: desk.fleet.new_tenant(f"at-{site}", cores=CORES) for site in SITES}
     for tenant in tenants.values():
         for site in SITES:
             eventually(lambda: tenant.launch(site).status == 202)  # noqa: B023
-    assert set(desk.versions().values()) == {last_release.VERSION}
+    assert set(desk.versions().values()) == {version}
     read = Counter()
 
     def read_limits():
@@ -78,6 +81,32 @@ def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, firs
         launched = list(pool.map(fill, tenants.values(), tenants))
     assert launched == [CORES - len(SITES)] * len(SITES)
     assert desk.attempt("doctor").returncode == 0
+
+
+@pytest.mark.parametrize("version", last_release.COMMITS)
+def test_a_node_that_missed_the_upgrade_is_shut_out_until_a_restart_takes_it_along(
+    make_old_desk, version
+):
+    desk, site = make_old_desk(version, sites=1, hosts=3), SITES[0]
+    *others, behind = (f"{site}/node-{number}" for number in (1, 2, 3))
+
+    def is_named():
+        return "counts as down" in " ".join(desk.attempt("doctor").stdout.split())
+
+    desk.lab.kill(behind)
+    desk.install_present()
+    for name in others:
+        desk.lab.kill(name)
+        desk.spawn("node", "run", desk.folder.config(name), log=desk.folder.logs / "by-hand.log")
+    desk.run("restart", "region-01")
+    time.sleep(LEFT_BEHIND_AFTER_S + 2)
+    desk.lab.start(behind)  # On the code that the lab began with.
+    eventually(is_named)
+    assert "Its agent runs an older release" in " ".join(desk.attempt("doctor").stdout.split())
+    assert "could not take over" in desk.refusal("group", "hand-over", site, "--to", behind)
+    desk.run("restart")
+    assert set(desk.versions().values()) == {metadata.version("skerry")}
+    eventually(lambda: desk.attempt("doctor").returncode == 0)
 
 
 def test_datagrams_begin_once_the_last_node_is_upgraded(make_old_desk):

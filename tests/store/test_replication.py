@@ -5,8 +5,8 @@ import pytest
 from simulation.world import Weather, World
 from skerry.net.rpc import Method
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.store.formats import RAFT
 from skerry.store.messages import TakeOver
-from skerry.store.replica import RAFT
 from tests.store.group import TABLE, SimulatedGroup
 
 

@@ -6,22 +6,26 @@ so it keeps counting if its hash slot gets another home.
 
 No region starts to count while a node of 0.6.0 runs, which would not store the record. So the first
 Tick also says that the upgrade has ended, and that every token must carry its user's signature.
+The end of any later upgrade is told by `Tick.format`.
 """
 
 import asyncio
 import itertools
 import math
 from contextlib import suppress
+from functools import partial
 
 from skerry.directory.editor import Editor
 from skerry.directory.log import is_restoring
 from skerry.directory.placement import home_of
-from skerry.directory.upgrade import until_upgraded
+from skerry.directory.upgrade import ASK_EVERY_S, is_new_fleet, until_all_use_format, until_upgraded
 from skerry.mapper import Homes, Reader, RecordChange, replace
 from skerry.models.directory import Tick
+from skerry.models.formats import fleet_uses
 from skerry.net.topology import Topology
 from skerry.recovery import tenure
 from skerry.runtime.errors import SkerryError
+from skerry.runtime.release import FORMAT
 
 TOKEN_LIFE_S = 12 * 3600
 TICK_S = 300.0
@@ -55,6 +59,7 @@ class Ticker:
         self._ticked_at = self._now()
         homes.watch(Tick, self._note)
         homes.while_leading(tenure.after_each_move(homes, self._run))
+        homes.while_leading(self._announce_format)
 
     def _note(self, changes: list[RecordChange[Tick]] | None) -> None:
         if changes is None or any(c.after and self._is_home(c.after.id) for c in changes):
@@ -71,11 +76,24 @@ class Ticker:
                 await self._tick_if_due()
             await asyncio.sleep(max(self._ticked_at + TICK_S - self._now(), min(RETRY_S, TICK_S)))
 
+    async def _announce_format(self) -> None:
+        local = self._homes.local
+        is_announced = partial(fleet_uses, local, FORMAT)
+        while not is_announced():
+            if own := local.query(Tick).keep(lambda tick: self._is_home(tick.id)).first():
+                await until_all_use_format(self._homes, is_announced)
+                with suppress(SkerryError):
+                    await self._editor.update(
+                        None, Tick, (own.id,), lambda old: replace(old, format=FORMAT)
+                    )
+            await asyncio.sleep(ASK_EVERY_S)
+
     async def _tick_if_due(self) -> None:
         homes = self._homes
         ids = (f"tick-{number}" for number in itertools.count())
         if not homes.local.row(Tick, first := next(filter(self._is_home, ids))):
-            await self._editor.create(None, Tick(id=first))
+            is_new = is_new_fleet(homes.local) and not has_begun(homes.local)
+            await self._editor.create(None, Tick(id=first, format=FORMAT if is_new else 0))
         elif self._now() >= self._ticked_at + TICK_S:
             for tick in homes.local.query(Tick).keep(lambda tick: self._is_home(tick.id)).all():
                 await self._editor.update(

@@ -192,6 +192,8 @@ class Tick(DirectoryRecord, kw_only=True, frozen=True):
 
     id: Name
     count: int = 0
+    # The latest format that every group of the fleet is known to use. See models/formats.py.
+    format: int = 0
 
 
 @model("flavor", home="any", key=("id",), indexes=[("name",)])

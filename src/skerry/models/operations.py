@@ -9,6 +9,8 @@ from typing import Literal
 
 import msgspec
 
+from skerry.runtime.release import V0_7
+
 Disk = Literal[
     # These three fail if the host has no such guest.
     "keep",
@@ -31,6 +33,8 @@ class Operation(msgspec.Struct, frozen=True, gc=False):
     disk: Disk = "keep"
     # The site may erase the guest's other copy on its success, so the disk must be seen to open.
     proves_disk: bool = False
+    # The first format that has it. No agent of an older one is given it.
+    since: int = 0
 
     @property
     def brings_guest(self) -> bool:
@@ -66,7 +70,7 @@ ARRIVE = Operation("resize_finish", disk="fetch", proves_disk=True)
 RETURN = Operation("resize_returning", proves_disk=True)
 CONFIRM = Operation("resize_confirming", proves_disk=True)
 # Copies its disk into an image, and changes nothing of the guest.
-SNAPSHOT = Operation("image_snapshot")
+SNAPSHOT = Operation("image_snapshot", since=V0_7)
 REMOVE = Operation("deleting")
 # Cuts the power of a copy that is not, or no longer, its server's own, and changes nothing else.
 SET_ASIDE = Operation("setting_aside")

@@ -34,7 +34,7 @@ _ROUTINE_FINDINGS |= {
     "lost_set",
 }
 _ROUTINE_FINDINGS |= {"failing", "switched_off", "fence_held", "fence_failed", "bmc"}
-_ROUTINE_FINDINGS |= {"short_room"}
+_ROUTINE_FINDINGS |= {"short_room", "old_release"}
 _UNFIT_TO_JUDGE = {"replica", "index"}
 
 

@@ -108,8 +108,17 @@ async def ask_group(homes: Homes, group: str, ask: Ask, timeout_s: float) -> Gro
         # The one that answered may stand at a cut site, while the rest of its region is well.
         with suppress(SkerryError):
             second = await call(group, GROUP_REPORT, ask, timeout_s, hedge_s, others)
-            return max(report, second, key=lambda r: (r.has_leader, len(r.heard)))
-    return report
+            report = max(report, second, key=lambda r: (r.has_leader, len(r.heard)))
+    if _tells_formats(report):
+        return report
+    # A node of an older release drops the others' formats from its report.
+    asked = (call(group, GROUP_REPORT, ask, timeout_s, None, [name]) for name in report.heard)
+    reports = await asyncio.gather(*asked, return_exceptions=True)
+    return next((r for r in reports if isinstance(r, GroupReport) and _tells_formats(r)), report)
+
+
+def _tells_formats(report: GroupReport) -> bool:
+    return any(node.status.own_format for node in report.heard.values())
 
 
 class Reporter:

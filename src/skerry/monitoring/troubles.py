@@ -8,7 +8,8 @@ from msgspec import Struct
 from skerry.listing.query import BOUND_MS
 from skerry.monitoring.health import health_of
 from skerry.monitoring.reports import GroupReport
-from skerry.store.interface import Status
+from skerry.runtime.release import FORMAT
+from skerry.store.interface import Status, left_behind
 
 MAX_FEED_SILENCE_S = 5.0
 MAX_REPLICA_LAG = 10_000
@@ -23,6 +24,7 @@ ADVICE = {
     "cut_off": "Check its WAN link. It still serves its own clients, within the rights it holds.",
     "no_leader": "Start its stopped nodes. After a power cut, see `skerry group vouch`.",
     "replica": "Start it, or mend its disk or link. If it is lost, see `skerry group replace`.",
+    "old_release": "Install the fleet's version on it, and run `skerry restart` for its group.",
     "held_up": "Start that replica or those hosts' agents. If all are lost: `skerry group vouch`.",
     "left_out": "A power cut might now need a vouch. Check its disk, its CPU and its link.",
     "resumed": "Nothing was lost. Mend the silent replica, as the site can lose no other.",
@@ -87,10 +89,18 @@ def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
         heard = f"{len(report.heard)} of its {len(report.members)} replicas answer"
         yield Trouble("critical", "no_leader", group, f"It has no leader, and {heard}.")
     commit = max((node.status.commit for node in report.heard.values()), default=0)
+    shut_out = left_behind(node.status for node in report.heard.values())
     for name, node in report.members.items():
         if isinstance(node, str):
             yield Trouble("warning", "replica", name, node)
             continue
+        if name in shut_out:
+            message = "It runs an older release than its group, and so counts as down."
+            yield Trouble("warning", "old_release", name, message)
+            continue
+        if node.status.own_format < FORMAT:
+            message = "It runs an older release, so the upgrade has not ended."
+            yield Trouble("warning", "old_release", name, message)
         health = health_of(node.status)
         yield from _done_by_itself(report, node.status)
         if node.status.held_up:

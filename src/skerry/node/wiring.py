@@ -26,6 +26,7 @@ from skerry.compute.usage.users import serve_site_users
 from skerry.directory import Directory, Tokens, ticks
 from skerry.directory.moves.heir import serve_moves
 from skerry.directory.taking_back import serve_taking_back
+from skerry.directory.upgrade import keep_format
 from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
 from skerry.images.shelf import Shelf
@@ -105,6 +106,7 @@ async def start_node(
     stop_when_revoked(homes, network, on_revoked)
     if before_leading:
         homes.before_leading(partial(before_leading, homes))
+    keep_format(homes)
     tokens = Tokens(homes, signing_key)
     directory = Directory(homes, tokens, password_cost=password_cost)
     serve_taking_back(homes)

@@ -12,8 +12,9 @@ from skerry.net.topology import group_of
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, Disk
 from skerry.runtime.errors import Conflict, Invalid
+from skerry.runtime.release import FORMAT
 from skerry.store.files import ReplicaFiles
-from skerry.store.messages import Base, Config, Entry, HardState, Write
+from skerry.store.messages import FORMAT_IN_USE, Base, Config, Entry, HardState, Write
 from skerry.store.snapshot import Snapshot, read_snapshot
 from skerry.store.tables import RESTORED_AT, REVISION_LEAD
 
@@ -30,7 +31,7 @@ async def init_replica(
     """Every founder runs this, with the same voters. The group starts when all of them are up."""
     config = _config(group_name, voters)
     files = await _empty_files(disk, boot_memory, group_name, runtime)
-    await files.append(Write(HardState(term=1), 0, [Entry(1, b"", config)], 1))
+    await files.append(Write(_first_state(1), 0, [Entry(1, b"", config)], 1))
     boot_memory.write(b"")
 
 
@@ -72,8 +73,13 @@ async def restore_replica(
     head = replace(head, base=base, term=revision, stamp_floor_ms=floor_ms, keys=len(values))
     head = replace(head, unwritten=0)
     await files.prepare(Snapshot(head, values).pieces(files.new_salt()))
-    await files.append(Write(HardState(term=revision), revision, [], revision, base))
+    await files.append(Write(_first_state(revision), revision, [], revision, base))
     boot_memory.write(b"")
+
+
+def _first_state(term: int) -> HardState:
+    """A backup may hold records of this format, which an older replica would spoil."""
+    return HardState(term=term, incarnations={FORMAT_IN_USE: FORMAT})
 
 
 def _config(group_name: str, voters: Sequence[str]) -> Config:

@@ -7,7 +7,7 @@ committed and leadership was confirmed after the request arrived.
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from typing import Any, Protocol, TypeVar
 
 import msgspec
@@ -158,10 +158,20 @@ class Status(msgspec.Struct, frozen=True):
     resumed_by: str | None = None
     # A dead voter, and the spare that was given its vote. An operator's next change clears it.
     replaced: tuple[str, str] | None = None
+    # The latest format that its release knows, and the one that it knows its group to use.
+    own_format: int = 0
+    group_format: int = 0
 
     @property
     def can_serve(self) -> bool:
         return self.leader is not None and self.recovering is None
+
+
+def left_behind(statuses: Iterable[object]) -> list[str]:
+    """The replicas that their group shuts out until they are upgraded. Failures are passed over."""
+    heard = [status for status in statuses if isinstance(status, Status)]
+    in_use = max((status.group_format for status in heard), default=0)
+    return [status.name for status in heard if status.own_format < in_use]
 
 
 Allow = Callable[[Identity], bool]
@@ -199,6 +209,10 @@ class LocalReplica(Protocol):
 
         There may then have been no running replica to notice that their disks went back.
         """
+
+    @property
+    def format(self) -> int:
+        """It ignores replicas of any older format. So will a majority, after its next commit."""
 
     @property
     def last_written(self) -> int:

@@ -40,6 +40,7 @@ class Follower:
     is_awaited: bool = False
     # It runs 0.6.0. None until it has answered.
     is_old: bool | None = None
+    format: int = 0
     silent_beats: int = 0
     is_eager: bool = True
     is_healthy: bool = False
@@ -162,7 +163,7 @@ class Leadership:
     def hear_ack(self, follower: Follower, ack: Ack, now: float, is_carried: bool) -> None:
         """A leader must hear its quorum directly, or some voters would be two detours away."""
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
-        follower.is_old = not ack.heeds_witnesses
+        follower.is_old, follower.format = not ack.heeds_witnesses, ack.format
         if ack.is_late:
             follower.late_at = now
         follower.is_late = now - follower.late_at < PROMPT_FOR_S

@@ -17,6 +17,8 @@ VOUCHED, LOSS_ACCEPTED = "vouched", "loss accepted"
 LOSS_SHOWN = "loss shown"
 # And a count that rises whenever a replica finds most of the group recovering.
 BLACKOUTS = "blackouts"
+# And the format below which no replica takes part. See `formats.py`.
+FORMAT_IN_USE = "format"
 # Left out in place of a replica, this voids every ticket that those witnesses stand for, for good.
 EVERYBODY = "every replica"
 
@@ -145,6 +147,8 @@ class Ack(_Message, frozen=True, tag=2):
     is_late: bool = False
     # False from 0.6.0, here and in the messages below.
     heeds_witnesses: bool = False
+    # The latest that its release knows.
+    format: Count = 0
 
 
 class ReadRequest(_Message, frozen=True, tag=3):

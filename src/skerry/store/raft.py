@@ -15,8 +15,10 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from random import Random
 
+from skerry.runtime.release import FORMAT
 from skerry.store.detours import Detours
 from skerry.store.election import Campaign, ElectionTimer
+from skerry.store.formats import adopt_if_due
 from skerry.store.leadership import Leadership
 from skerry.store.log import BrokenInvariant
 from skerry.store.messages import (
@@ -163,6 +165,7 @@ class Raft:
     def tick(self, now: float) -> None:
         self.has_news = True
         if self.leadership:
+            adopt_if_due(self.stable, self.leadership, self.timing)
             if not self.leadership.tick(now):
                 self._stand_down(now)
             elif self.has_disk_trouble(now) and not self.leadership.successor:
@@ -288,6 +291,10 @@ class Raft:
             self.recovery.hear_witness(now)
         elif self.campaign and not self.campaign.is_pre_vote:
             self._lead_if_elected(self.campaign, now)
+
+    def tell_format(self, member: str) -> None:
+        """It may be upgraded, and only behind. A probe changes nothing else."""
+        self.stable.send(member, Probe(self.state.term, self.state.incarnations, 0))
 
     def dismiss_witnesses(self, term: int, now: float) -> None:
         """On an operator's word, for a replica that is not recovering."""
@@ -506,6 +513,7 @@ class Raft:
                 rejected_round,
                 self.is_late,
                 True,
+                FORMAT,
             )
             self.stable.outbox.append((self.leader, ack))
 

@@ -13,14 +13,16 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any, TypeVar
 
-from skerry.net.rpc import Method, Rpc
+from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.errors import Overloaded, Refused, Unavailable
+from skerry.runtime.release import FORMAT
 from skerry.store.compaction import Compaction
 from skerry.store.feeds import Notify
 from skerry.store.files import Loaded, ReplicaFiles
+from skerry.store.formats import OLDER_RAFT, RAFT, format_in
 from skerry.store.founding import leap
 from skerry.store.interface import AppliedView, Change, Status, Writes
 from skerry.store.leadership import Leadership
@@ -49,7 +51,6 @@ T = TypeVar("T")
 # A read's ticket, its deadline, and whom to tell how it ended.
 Reader = tuple[int, float, Callable[[Refused | None], None]]
 
-RAFT: Method[Message, None] = Method("raft", Message, None, may_detour=True)
 MAX_WAITING_READS = 16_384
 LOCAL_PATIENCE_S = 8.0
 REVIEW_EVERY_S = 0.2
@@ -101,11 +102,14 @@ class Replica:
         self._is_woken = self._is_stopped = False
         self._withdrawn: str | None = None
         self._fears_blackouts = False
+        # The members whose latest message was ignored, as it was in an older format.
+        self.shut_out: set[str] = set()
         self.machine.receipts = self._replayed = Replayed()
         self._apply(now)
         self.machine.receipts = None
         self._witness_polls = WitnessPolls(rpc, self.raft, self._hear_witness)
         rpc.receive(RAFT, self._receive, rpc.own_group)
+        rpc.receive(OLDER_RAFT, self._receive_older, rpc.own_group)
         rpc.carrier_for = lambda member: self.raft.detours.carrier_for(member, self._now())
         rpc.on_disconnect(self._lose_connection)
         runtime.spawn(asyncio.Event().wait(), "run the replica").add_done_callback(self._stop)
@@ -134,6 +138,10 @@ class Replica:
     @property
     def follows_blackout(self) -> bool:
         return self.raft.state.follows_blackout
+
+    @property
+    def format(self) -> int:
+        return format_in(self.raft.state)
 
     @property
     def last_written(self) -> int:
@@ -224,6 +232,8 @@ class Replica:
             held_up=self._hold_up(),
             resumed_by=raft.resumed_by,
             replaced=config.replaced,
+            own_format=FORMAT,
+            group_format=self.format,
         )
 
     async def sync(self, timeout_s: float) -> None:
@@ -374,9 +384,18 @@ class Replica:
     def _receive(self, peer: Identity, message: Message) -> None:
         if self._withdrawn:
             return
+        if self.shut_out:
+            self.shut_out.discard(peer.name)
         now = self._now()
         self.raft.receive(peer.name, message, now)
         self._advance(now)
+
+    def _receive_older(self, peer: Identity, message: Message) -> None:
+        if self.format < FORMAT:
+            return self._receive(peer, message)
+        self.shut_out.add(peer.name)
+        self.raft.tell_format(peer.name)
+        self.wake()
 
     def _hear_witness(self, seat: str, nonce: int, stored: Statement) -> None:
         if not self._withdrawn:
@@ -451,12 +470,13 @@ class Replica:
 
     def _send(self, member: str, message: Message, now: float) -> None:
         kind, detours = type(message), self.raft.detours
+        method = RAFT if format_in(self.raft.state) >= FORMAT else OLDER_RAFT
         if detours.ways and kind in MAY_DETOUR:
-            return self._rpc.send(member, RAFT, message)
-        self._rpc.send_directly(member, RAFT.name, message)
+            return self._rpc.send(member, method, message)
+        self._rpc.send_directly(member, method.name, message)
         if kind is Vote or kind is VoteRequest:
             for carrier in detours.vote_carriers(member, now):
-                self._rpc.send_through(carrier, member, RAFT, message)
+                self._rpc.send_through(carrier, member, method, message)
 
     def _apply(self, now: float) -> None:
         log, machine, transactions = self.raft.log, self.machine, self._transactions

@@ -33,6 +33,7 @@ RIGHTS = {
     "directory.reread": NODES,
     "directory.find": NODES,
     "directory.signs_logins": REGIONS,
+    "directory.uses_format": REGIONS,
     "directory.find_named": NODES,
     "directory.check_token": NODES,
     "directory.position": NODES | OPERATOR,

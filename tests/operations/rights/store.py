@@ -9,6 +9,7 @@ RIGHTS = {
     "store.snapshot_piece": OPERATOR | PEER,
     # Inside one group.
     "raft": PEER,
+    "raft.8": PEER,
     "store.forward": PEER,
     "store.forward_batch": PEER,
     "store.witness": OWN_AGENT,

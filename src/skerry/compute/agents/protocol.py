@@ -33,6 +33,8 @@ class Greeting(HostSpec, frozen=True, omit_defaults=True):
     since: int = 0
     # It answers a SerialAsk, which an older agent does not.
     has_serial: bool = False
+    # The latest format that it knows. An agent of 0.7.0 gives none, and shows by `has_serial`.
+    format: int = 0
 
 
 class Welcome(msgspec.Struct, frozen=True):

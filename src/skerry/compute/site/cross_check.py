@@ -16,6 +16,7 @@ from skerry.models.hosts import Claim, Host
 from skerry.models.kept_room import KeptRoom
 from skerry.models.servers import Server, Shape
 from skerry.models.size import Size
+from skerry.runtime.release import FORMAT
 
 STUCK_AFTER_S = 120
 # The kind of finding for each state of a host's BMC.
@@ -109,6 +110,9 @@ def _drivers(reader: Reader) -> Steps:
         if image.location:
             real_images.add(image.id)
         yield None
+    for host in (host for host in hosts if host.up and host.format < FORMAT):
+        message = "Its agent runs an older release, and is given no step that it does not know."
+        yield Finding("old_release", host.name, message)
     for host in (host for host in hosts if host.filter_trouble and not host.fenced):
         message = f"{host.filter_trouble}. It boots no guest with a NIC, and holds {host.guests}."
         yield Finding("unfiltered", host.name, message)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from skerry.compute import claims
+from skerry.compute.agents.protocol import Greeting
 from skerry.compute.attachments.pins.books import note_layout
 from skerry.compute.orders import HostChange, HostDetail, HostSpec
 from skerry.compute.server_groups import groups
@@ -30,6 +31,7 @@ from skerry.models.layouts import HostLayout, Layout
 from skerry.models.servers import Server, Shape
 from skerry.net.topology import Group
 from skerry.runtime.errors import Conflict, Invalid, NotFound
+from skerry.runtime.release import V0_7
 
 MAX_HOSTS = 2000
 MAX_HOST_UNITS = 2**40
@@ -74,6 +76,8 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
             host = tx.add(replace(new, tombstones=_revive_tombstones(tx, spec.name)))
         told = replace(host, real_guests=spec.real_guests, hypervisor=spec.hypervisor)
         told = replace(told, physical=spec.shape, ip=spec.ip or host.ip)
+        if isinstance(spec, Greeting):
+            told = replace(told, format=spec.format or (V0_7 if spec.has_serial else 0))
         told = replace(told, capacity=told.capacity_at(ratios), up=host.up and not told.trouble)
         host = host if told == host else silence.put_host(tx, told)
         registered.append(note_layout(tx, host, spec.layout))

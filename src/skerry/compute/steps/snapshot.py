@@ -8,11 +8,13 @@ from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import NO_GUEST
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import (
+    OLD_AGENT,
     Answer,
     Table,
     at_rest,
     in_error,
     instructed,
+    is_known_at,
     only_stage,
     starting,
 )
@@ -35,6 +37,8 @@ def _end(tx: Transaction, _: Books, server: Server, answer: Answer) -> Server:
         return in_error(tx, server, NO_GUEST)
     if answer.error:
         history.record_failure(tx, server, answer.error)
+    elif not is_known_at(tx, answer.claim.host, operations.SNAPSHOT):
+        history.record_failure(tx, server, OLD_AGENT)
     return at_rest(server)
 
 

@@ -14,6 +14,9 @@ from skerry.mapper import Transaction, replace
 from skerry.models.hosts import Claim, Guest, GuestOptions, Host
 from skerry.models.operations import Operation
 from skerry.models.servers import Fault, Move, Power, Server, ServerFlavor
+from skerry.runtime.errors import Unavailable
+
+OLD_AGENT = "The server's host runs an older release, which cannot do that."
 
 
 class Stage(NamedTuple):
@@ -99,6 +102,14 @@ def guest_of(
     )
 
 
+def is_known_at(tx: Transaction, host: str, operation: Operation) -> bool:
+    """An agent of 0.6.0 reports an operation that it does not know as done."""
+    if not operation.since:
+        return True
+    record = tx.get(Host, host)
+    return record is not None and record.format >= operation.since
+
+
 def instructed(
     tx: Transaction,
     server: Server,
@@ -108,6 +119,8 @@ def instructed(
     flavor: ServerFlavor | None = None,
 ) -> Server:
     """Enter that stage, and give its instruction. With no power, only a stopped guest stays off."""
+    if not is_known_at(tx, host, stage.operation):
+        raise Unavailable(f"{OLD_AGENT} Nothing was done. Try again once it is upgraded.")
     generation = claims.next_generation(tx, server.generation)
     server = replace(entering(server, stage), generation=generation)
     guest = guest_of(server, stage.operation, power or kept_power(server), flavor)

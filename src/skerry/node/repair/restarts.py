@@ -17,7 +17,7 @@ from skerry.node.repair import versions
 from skerry.node.repair.crew import Crew, Failures, first_unwell
 from skerry.node.version import VERSION, is_older
 from skerry.runtime.errors import Conflict, OutcomeUnknown, SkerryError, Unavailable
-from skerry.store.interface import Status
+from skerry.store.interface import Status, left_behind
 
 
 class RollingRestart:
@@ -100,7 +100,12 @@ class RollingRestart:
     async def _restart_group(self, group: Group) -> None:
         crew = self._crew
         statuses = await crew.statuses(group.name)
-        if unwell := first_unwell(statuses):
+        # These count as down already, so restarting them costs the group nothing.
+        behind = [m for m in crew.machines([group]) if m.name in left_behind(statuses.values())]
+        if behind:
+            await asyncio.gather(*(self._try_restart(m, awaited=[m.name]) for m in behind))
+            statuses = await crew.statuses(group.name)
+        if not self.failures and (unwell := first_unwell(statuses)):
             self.skipped[group.name] = unwell
             return
         leaders = [n for n, s in statuses.items() if isinstance(s, Status) and s.role == "leader"]
@@ -109,12 +114,16 @@ class RollingRestart:
         for machine in machines:
             if self.failures:
                 return
-            try:
-                await self._restart(machine)
-            except SkerryError as error:
-                self.failures[machine.name] = error.message
+            if machine not in behind:
+                await self._try_restart(machine, awaited=list(statuses))
 
-    async def _restart(self, machine: Machine) -> None:
+    async def _try_restart(self, machine: Machine, awaited: list[str]) -> None:
+        try:
+            await self._restart(machine, awaited)
+        except SkerryError as error:
+            self.failures[machine.name] = error.message
+
+    async def _restart(self, machine: Machine, awaited: list[str]) -> None:
         crew = self._crew
         try:
             life = (await crew.order(machine, Inspect())).life
@@ -136,5 +145,5 @@ class RollingRestart:
 
         await crew.until(machine.name, restarted)
         if machine.group:
-            await crew.until_well(machine.group)
+            await crew.until_well(machine.group, awaited)
         crew.tell(f"restarted {machine.name}, on version {self.versions[machine.name]}")

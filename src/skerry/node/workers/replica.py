@@ -29,7 +29,7 @@ from skerry.store.waiting import settle
 class BorrowedReplica:
     is_leader = is_recovering = follows_blackout = False
     working_since = math.inf
-    last_written = 0
+    last_written = format = 0
     unbroken_s = 0.0
 
     def __init__(

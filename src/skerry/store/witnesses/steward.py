@@ -13,6 +13,7 @@ import re
 
 from msgspec.structs import replace
 
+from skerry.store.formats import format_in
 from skerry.store.leadership import MAX_LAZY_ENTRIES, Leadership
 from skerry.store.messages import EVERYBODY, Stage, Statement, Witnessing
 from skerry.store.stable import Stable
@@ -151,8 +152,9 @@ class Steward:
 
     def _choose_seats(self, witnessing: Witnessing, now: float) -> tuple[str, ...]:
         # A replica of 0.6.0 would lead without them. If one is away now, it is given no vote.
-        followers = self._leadership.followers.values()
-        if len(self._log.config.voters) < MIN_VOTERS or any(f.is_old for f in followers):
+        followers, is_shut_out = self._leadership.followers.values(), format_in(self._stable.state)
+        has_old_replica = any(f.is_old and (f.is_heard or not is_shut_out) for f in followers)
+        if len(self._log.config.voters) < MIN_VOTERS or has_old_replica:
             return ()
         if not witnessing.seats and any(f.is_old is None and f.is_heard for f in followers):
             return ()

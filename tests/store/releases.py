@@ -1,0 +1,54 @@
+"""Simulated replicas that speak as an older release does."""
+
+from msgspec.structs import replace
+
+from skerry.net.rpc import Rpc
+from skerry.store import founding, raft
+from skerry.store.formats import OLDER_RAFT, RAFT
+from skerry.store.messages import Ack, HardState
+from skerry.store.replica import Replica
+
+
+class Releases:
+    """Groups are founded with no format, and each node is old until it is upgraded."""
+
+    def __init__(self, monkeypatch):
+        self._new = new = set()
+        receive, send, status = Rpc.receive, Replica._send, Replica.status
+        receive_older, adopt = Replica._receive_older, raft.adopt_if_due
+
+        def receive_if_known(rpc, method, *rest):
+            if method is not RAFT or rpc.name in new:
+                receive(rpc, method, *rest)
+
+        def receive_as_before(replica, *rest):
+            (receive_older if replica.raft.name in new else Replica._receive)(replica, *rest)
+
+        def send_as_before(replica, member, message, now):
+            if replica.raft.name in new:
+                return send(replica, member, message, now)
+            message = replace(message, format=0) if isinstance(message, Ack) else message
+            replica._rpc.send(member, OLDER_RAFT, message)
+
+        def status_as_before(replica):
+            found = status(replica)
+            return found if found.name in new else replace(found, own_format=0, group_format=0)
+
+        monkeypatch.setattr(founding, "_first_state", lambda term: HardState(term=term))
+        monkeypatch.setattr(raft, "adopt_if_due", lambda s, *a: s.name in new and adopt(s, *a))
+        monkeypatch.setattr(Rpc, "receive", receive_if_known)
+        monkeypatch.setattr(Replica, "_receive_older", receive_as_before)
+        monkeypatch.setattr(Replica, "_send", send_as_before)
+        monkeypatch.setattr(Replica, "status", status_as_before)
+
+    def upgrade(self, world, *nodes):
+        for node in nodes:
+            node.kill()
+            self._new.add(node.name)
+            node.start()
+            world.run_for(4)
+
+    def downgrade(self, node):
+        node.kill()
+        self._new.remove(node.name)
+        node.start()
