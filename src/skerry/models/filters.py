@@ -222,6 +222,10 @@ class Router(Struct, frozen=True):
     legs: tuple[Leg, ...]
     outside: Outside | None = None
 
+    @property
+    def subnets(self) -> tuple[str, ...]:
+        return collapsed(address for leg in self.legs for address in leg.addresses)
+
 
 class Filters(Struct, frozen=True):
     """A host's ports by their `port_key`, and whatever those need."""

@@ -27,7 +27,7 @@ from skerry.models.filters import (
     mac_of,
     router_mac,
 )
-from tests.agent.guard.wire import EVERYONE, HOST, VLAN, Wire, arp, frame, in_udp, packet
+from tests.agent.guard.wire import EVERYONE, HOST, VLAN, Wire, arp, frame, in_udp, packet, too_large
 from tests.agent.machines import need_networks
 from tests.lab.waiting import eventually
 
@@ -77,12 +77,15 @@ class Site:
         # Or a tunnel's first packet may wait a second for the hosts to ask for each other again.
         wires[0].shell(f"timeout 20 sh -c 'until busybox ping -c 1 -W 1 {ENDS[1]}; do :; done'")
 
-    def order(self, floating=None, own=None, **changes):
-        """`changes` give some guests' ports other fields. `own` is a group that they may name."""
+    def order(self, floating=None, own=None, also=(), **changes):
+        """`changes` give some guests' ports other fields. `own` is a group that they may name.
+
+        The router `also` has those addresses on the back network.
+        """
         groups = {"open": SecurityGroup((OUT, Rule("ingress"))), "own": own or SecurityGroup()}
         legs = tuple(
-            Leg(vni, (gateway,), tuple(g.nic for g in GUESTS.values() if g.network == vni))
-            for vni, gateway in ((FRONT, "192.168.1.1/24"), (BACK, "192.168.2.1/24"))
+            Leg(vni, gateways, tuple(g.nic for g in GUESTS.values() if g.network == vni))
+            for vni, gateways in ((FRONT, ("192.168.1.1/24",)), (BACK, ("192.168.2.1/24", *also)))
         )
         for host, wire in enumerate(self.wires):
             ports = {
@@ -203,6 +206,42 @@ def test_a_floating_address_follows_its_port_and_leaves_no_connection_behind(sit
     assert knock(site.from_outside(FLOATING)) == {"red2"} and not knock(here)
 
 
+@pytest.mark.parametrize("gateway", ["10.0.9.1/16", f"{SITE_GATEWAY.address}/24"])
+def test_a_subnet_that_holds_the_sites_network_is_routed_and_lets_no_stranger_in(site, gateway):
+    site.order(also=(gateway,))
+    far = replace(SITE_GATEWAY, address="192.0.2.9")
+    for address in ("10.0.0.5", OUTLETS[1]):
+        member = replace(BACK_1, address=address)
+        site.order("red2", also=(gateway,), back={"nic": member})
+        site.send("back", arp(member, routed(gateway.partition("/")[0])))
+        assert site.reached("red2", packet(RED_2, routed(address))) == {"back"}
+        assert site.reached("back", packet(member, routed(RED_2.address))) == {"red2"}
+        floating = site.from_outside(FLOATING)
+        assert not site.reached("wire", packet(Nic(address, mac_of(address, "blue")), floating))
+    assert site.reached("wire", packet(far, floating)) == {"red2"}
+    needs_fragments = b"\0\0" + (1450).to_bytes(2) + b"\x45"
+    assert (
+        source_of(site.send("wire", too_large(far, floating), needs_fragments)["wire"]) == FLOATING
+    )
+    outlet = site.from_outside(OUTLETS[1])
+    out = site.send("back", packet(member, routed(far.address)))["wire"]
+    assert (source_of(out), out[:6].hex(":")) == (OUTLETS[1], SITE_GATEWAY.mac)
+    reply = packet(far, outlet, port=int.from_bytes(out[34:36]), source_port=80)
+    assert site.reached("wire", reply) == {"back"}
+
+
+def test_nobody_beyond_a_router_passes_for_a_members_address_pair(site):
+    rules = Rule("ingress", remote_group="own"), Rule("egress", remote_group="own")
+    own = SecurityGroup(rules, senders=((FRONT, "0.0.0.0/0"),))
+    site.order("red1", own, red1={"groups": ("own",)}, red3={"pairs": ("0.0.0.0/0",)})
+    paired, floating = replace(RED_3, address="192.0.2.9"), site.from_outside(FLOATING)
+    assert site.reached("red3", packet(paired, RED_1)) == {"red1"}
+    assert site.reached("red1", packet(RED_1, paired)) == {"red3"}
+    assert site.reached("red1", packet(RED_1, routed(BACK_1.address))) == {"back"}
+    assert not site.reached("wire", packet(replace(SITE_GATEWAY, address=paired.address), floating))
+    assert not site.send("red1", packet(RED_1, routed(paired.address)))
+
+
 def test_only_the_sites_hosts_can_send_into_a_tunnel(site):
     def tunnelled(sender):
         inner = struct.pack("!II", 8 << 24, FRONT << 8) + packet(RED_2, RED_1)
@@ -239,6 +278,7 @@ def test_links_go_with_their_networks(site):
 def test_a_subnet_that_overlaps_the_sites_network_troubles_no_other_tenant(site, gateway):
     outside = Outside("10.0.0.0/24", SITE_GATEWAY.address, {}, OUTLETS[0])
     router = Router(router_mac("red", "0"), (Leg(FRONT, (gateway,)),), outside)
-    filters = Filters(networks={FRONT: Segment(FRONT, 68)}, routers={FRONT: router})
+    ports = {"red1": Port(RED_1, network=FRONT)}
+    filters = Filters(ports, networks={FRONT: Segment(FRONT, 68)}, routers={FRONT: router})
     assert site.wires[0].order(filters).error is None
     assert site.from_outside(FLOATING) is None

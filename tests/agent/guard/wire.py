@@ -71,6 +71,12 @@ def complaint(sender, receiver, about):
     return _in_ip(sender, receiver, ICMP, _summed(b"\3\4" + bytes(6) + about[14:], 2))
 
 
+def too_large(sender, receiver):
+    """For a tenant's network. It may not be fragmented."""
+    body = struct.pack("!HHHH", 20_000 + next(_tags), 80, 1480, 0) + _tag().rjust(1472)
+    return _in_ip(sender, receiver, UDP, body, 0x4000)
+
+
 def fragments(sender, receiver, port):
     """Of one UDP packet. The last ends in its tag."""
     body = struct.pack("!HHHH", 20_000 + next(_tags), port, 2024, 0) + bytes(2000) + _tag()
@@ -90,6 +96,10 @@ def arp(sender, wanted, claimed=None):
     body = struct.pack("!HHBBH", 1, IPV4, 6, 4, 1) + _mac(claimed.mac)
     body += socket.inet_aton(claimed.address) + bytes(6) + socket.inet_aton(wanted.address)
     return frame(sender, EVERYONE, ARP, body + _tag())
+
+
+def _awaited(filters):
+    return {key for key, port in filters.ports.items() if {*port.groups} <= filters.groups.keys()}
 
 
 class Wire:
@@ -130,9 +140,15 @@ class Wire:
         self.guard.kill()
         self.guard.wait()
 
+    def ask(self, order):
+        return asyncio.run(enforce(self.socket, order))
+
     def order(self, filters, kept=(), bridge="site0", age_s=0):
+        """As an agent does, it asks again until the ports are ready."""
         order = Order(bridge, filters, frozenset(kept), age_s=age_s)
-        outcome = asyncio.run(enforce(self.socket, order))
+        deadline = time.monotonic() + 60
+        while not (outcome := self.ask(order)).error and _awaited(filters) - outcome.ports.keys():
+            assert time.monotonic() < deadline
         if fresh := {"wire", *outcome.ports} - self._taps.keys():
             self._taps |= {name: self._attach(name) for name in fresh}
             eventually(lambda: "disabled" not in self.shell("bridge link"))

@@ -5,6 +5,7 @@ sends each one's frames straight to that port's host. So no broadcast leaves a s
 """
 
 import json
+from collections.abc import Iterator, Set
 
 from pyroute2 import IPRoute
 
@@ -21,17 +22,22 @@ class FarTunnels:
         # As this process has made them, with its own end of each.
         self._made: dict[int, tuple[tuple[FarNic, ...], str | None]] = {}
 
-    def match(self, filters: Filters, own_end: str | None, found: set[str]) -> None:
-        """`links.connect` then plugs in the new ones, and deletes those that are left over."""
+    def keep(self, found: Set[str]) -> None:
+        """Forget all but those that the host still has."""
         self._made = {vni: made for vni, made in self._made.items() if far_tunnel_of(vni) in found}
+
+    def match(self, filters: Filters, own_end: str | None) -> Iterator[None]:
+        """`links.connect` then plugs in the new ones."""
         for vni in filters.far_ends():
             name, far = far_tunnel_of(vni), filters.networks[vni].far
-            if self._made.pop(vni, None) != (far, own_end):
+            if self._made.get(vni) != (far, own_end):
+                self._made.pop(vni, None)
                 with IPRoute() as kernel:
                     make_tunnel(kernel, name, vni, own_end, **_SETTINGS)
                 _set_ways(name, vni, far)
                 links.set_neighbours(name, (each.nic for each in far))
-            self._made[vni] = far, own_end
+                self._made[vni] = far, own_end
+                yield
 
 
 def _set_ways(name: str, vni: int, far: tuple[FarNic, ...]) -> None:

@@ -7,18 +7,22 @@ flushed, or its bridge hooks missing, the host passes nothing.
 
 import json
 import re
+import socket
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
 from skerry.agent.guard import names
 from skerry.agent.guard.names import BRIDGE, INNER_END, OUTER_END
-from skerry.agent.guard.protocol import TAP_PREFIX, tap_of
+from skerry.agent.guard.protocol import TAP_PREFIX, Order, tap_of
 from skerry.models.filters import Filters, Nic
 
 PASSED = 0x534B0000
 TOOL_TIMEOUT_S = 8
+LINKS_A_STEP = 16
+# The group of the links that are about to be deleted. No domain has so high a number.
+_DOOMED = str(PASSED)
 BRIDGE_HOOKS = Path("/proc/sys/net/bridge")
 # A bridge takes the lowest address of its ports, and the site's must keep the one that it has.
 LAST_MAC = "fe:ff:ff:ff:ff:ff"
@@ -29,6 +33,9 @@ _WALL = f"1,{_DROP}"
 _OF_TENANTS = re.compile(
     f"({names.BRIDGE_PREFIX}|{names.FAR_TUNNEL_PREFIX}?|{names.LEG_PREFIX}|{names.OUTSIDE_PREFIX})[0-9a-f]{{6}}"
 )
+
+# Each link's bridge and MTU, in the order in which they are to come up.
+Places = dict[str, tuple[str | None, int]]
 
 
 class ToolFailure(Exception):
@@ -52,27 +59,48 @@ def listed() -> dict[str, Any]:
     return {link["ifname"]: link for link in json.loads(run("ip", "-json", "link"))}
 
 
-def connect(site_bridge: str, filters: Filters, saved_taps: frozenset[str]) -> dict[str, int]:
-    """Make the links match, and return their MTUs. One joins a bridge only once it has its gate."""
-    found = listed()
-    if site_bridge not in found:
-        raise ToolFailure(f"It has no bridge {site_bridge}")
-    places = _places(site_bridge, found[site_bridge]["mtu"], filters)
-    places |= dict.fromkeys(sorted(saved_taps - places.keys()), places[INNER_END])
+def without_spare(found: dict[str, Any], wanted: set[str]) -> dict[str, Any]:
+    """Delete those that are left over, and return the rest.
+
+    They go as one group, because the kernel pauses after each deletion.
+    """
+    spare = {name for name in found.keys() - wanted if _is_spare(found[name])}
+    spare |= {name for name, link in found.items() if link.get("group") == _DOOMED}
+    if spare:
+        grouping = [f"link set {name} group {_DOOMED}" for name in sorted(spare)]
+        batch("ip", [*grouping, f"link delete group {_DOOMED}"])
+    return {name: link for name, link in found.items() if name not in spare}
+
+
+def connect(site_bridge: str, wanted: Places, found: dict[str, Any]) -> Iterator[None]:
+    """Put each link in its place, a few at a step. One may have been made anew since `found`."""
+
+    def is_in_place(name: str) -> bool:
+        link = found.get(name)
+        return (
+            link is not None
+            and "UP" in link["flags"]
+            and (link.get("master"), link["mtu"]) == wanted[name]
+            and link["ifindex"] == socket.if_nametoindex(name)
+        )
+
+    due = [name for name in wanted if not is_in_place(name)]
+    for at in range(0, len(due), LINKS_A_STEP):
+        _plug_in(site_bridge, {name: wanted[name] for name in due[at : at + LINKS_A_STEP]}, found)
+        yield
+
+
+def _plug_in(site_bridge: str, due: Places, found: dict[str, Any]) -> None:
+    """A link joins a bridge only once it has its gate."""
     # Any user could attach to a tap that has no owner.
     made = {
         BRIDGE: f"link add {BRIDGE} type bridge nf_call_iptables 1 mcast_snooping 0",
         INNER_END: f"link add {INNER_END} type veth peer name {OUTER_END} address {LAST_MAC}",
-    } | {tap: f"tuntap add {tap} mode tap user 0" for tap in places if tap.startswith(TAP_PREFIX)}
-    changes = [command for name, command in made.items() if name not in found]
-    changes += [f"link delete {name}" for name in found.keys() - places if _is_spare(found[name])]
-    batch("ip", changes)
+    } | {tap: f"tuntap add {tap} mode tap user 0" for tap in due if tap.startswith(TAP_PREFIX)}
+    batch("ip", [command for name, command in made.items() if name in due and name not in found])
 
     gates, joins = [], []
-    for name, (master, mtu) in places.items():
-        link = found.get(name)
-        if link and "UP" in link["flags"] and (link.get("master"), link["mtu"]) == (master, mtu):
-            continue
+    for name, (master, mtu) in due.items():
         if master != site_bridge or name.startswith(names.OUTSIDE_PREFIX):
             # What a bridge itself receives is for the host.
             hook, program = ("egress", _GATE) if master else ("ingress", _WALL)
@@ -86,7 +114,6 @@ def connect(site_bridge: str, filters: Filters, saved_taps: frozenset[str]) -> d
         ]
     batch("tc", gates)
     batch("ip", joins)
-    return {name: mtu for name, (_, mtu) in places.items()}
 
 
 def learn(mac: str, tap: str) -> None:
@@ -106,19 +133,25 @@ def change(tool: str, table: str, held: set[str], wanted: set[str]) -> None:
     batch(tool, gone + [f"{table} replace {entry}" for entry in sorted(wanted - held)])
 
 
-def _places(site_bridge: str, mtu: int, filters: Filters) -> dict[str, tuple[str | None, int]]:
-    """Each link's bridge and MTU, in the order in which they are to come up."""
-    mtus = {None: mtu} | {vni: segment.mtu for vni, segment in filters.networks.items()}
+def places(order: Order, mtu: int, filters: Filters) -> Places:
+    """For the filters of one domain, or of the site's own network, which has that MTU."""
+    mtus: dict[int | None, int] = {vni: segment.mtu for vni, segment in filters.networks.items()}
+    if is_the_sites := not (mtus or filters.routers):
+        mtus[None] = mtu
     networks = {names.uplink_of(vni): vni for vni in mtus}
     networks |= {names.far_tunnel_of(vni): vni for vni in filters.far_ends()}
     networks |= {tap_of(key): port.network for key, port in sorted(filters.ports.items())}
     legs = (leg for router in filters.routers.values() for leg in router.legs)
     networks |= {names.leg_of(leg.network): leg.network for leg in legs}
     outer = [names.outside_of(domain) for domain, each in filters.routers.items() if each.outside]
+    if is_the_sites:
+        outer.append(OUTER_END)
+        taps = map(tap_of, order.filters.ports if order.filters and order.saved_taps else ())
+        networks |= dict.fromkeys(sorted(order.saved_taps.difference(taps)))
     return {
         **{names.bridge_of(vni): (None, mtus[vni]) for vni in mtus},
         **{name: (names.bridge_of(vni), mtus[vni]) for name, vni in networks.items()},
-        **dict.fromkeys((OUTER_END, *outer), (site_bridge, mtu)),
+        **dict.fromkeys(outer, (order.site_bridge, mtu)),
     }
 
 

@@ -1,7 +1,9 @@
 """A network namespace for each router, which routes and translates for this host's guests only."""
 
-from contextlib import closing
-from dataclasses import dataclass
+import json
+from collections.abc import Iterator, Set
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
 from ipaddress import IPv4Interface
 from pathlib import Path
 from socket import AF_INET
@@ -13,106 +15,159 @@ from skerry.agent.guard import links
 from skerry.agent.guard.announcements import announce
 from skerry.agent.guard.names import LEG_PREFIX, OUTSIDE_PREFIX, leg_of, outside_of
 from skerry.agent.guard.namespaces import Namespace
-from skerry.models.filters import GATEWAY_MAC, Nic, Outside, Router
+from skerry.models.filters import GATEWAY_MAC, Leg, Nic, Outside, Router
 
 _SETTINGS = {
     "ipv4/ip_forward": 1,
     # Each link answers only for its own addresses, and takes only sources that lie behind it.
     "ipv4/conf/all/arp_ignore": 1,
     "ipv4/conf/all/arp_announce": 2,
-    "ipv4/conf/all/rp_filter": 1,
+    "ipv4/conf/all/rp_filter": 0,
     "ipv4/conf/default/rp_filter": 1,
+    "ipv4/conf/all/src_valid_mark": 1,
     "ipv4/conf/all/send_redirects": 0,
     "ipv4/conf/default/send_redirects": 0,
     "ipv6/conf/default/disable_ipv6": 1,
 }
+# The kernel's last table. It has all that lies outside, so a subnet of the tenant's always wins.
+_OUTER_TABLE = 253
+# Of every IP packet that arrives, and so of no ARP.
+_IP_MARK = 1
 
 
 @dataclass
 class _Copy:
     namespace: Namespace
     # Each one's MAC address by its name.
-    links: dict[str, str]
-    # None until it has been set up, or while that has failed.
-    router: Router | None = None
+    links: dict[str, str] = field(default_factory=dict)
+    # What each has been set up with.
+    settings: dict[str, Leg | Outside] = field(default_factory=dict)
+    # None while that is not known.
+    rules: str | None = ""
 
 
 class Routers:
     def __init__(self) -> None:
         self._copies: dict[int, _Copy] = {}
 
-    def make_links(self, routers: dict[int, Router], found: set[str]) -> None:
-        """`links.connect` then plugs in the new ones, and deletes those that are left over."""
-        for domain in self._copies.keys() - routers.keys():
-            # The kernel would take its links away only a moment later, under `links.connect`.
-            with IPRoute() as kernel, closing((gone := self._copies.pop(domain)).namespace):
-                for name in gone.links.keys() & found:
-                    kernel.link("del", ifname=name)
+    @contextmanager
+    def keeping(self, routers: dict[int, Router], found: Set[str]) -> Iterator[set[str]]:
+        """Let go of all else. It gives the links that are yet to be made, whose names must be free.
+
+        A namespace is closed only afterwards, or its links would vanish while they are deleted.
+        """
+        with ExitStack() as afterwards:
+            for domain in self._copies.keys() - routers.keys():
+                afterwards.callback(self._copies.pop(domain).namespace.close)
+            unmade = set[str]()
+            for domain, router in routers.items():
+                wanted = _links_of(domain, router)
+                if copy := self._copies.get(domain):
+                    copy.links = {
+                        n: m for n, m in wanted.items() & copy.links.items() if n in found
+                    }
+                    copy.settings = {n: s for n, s in copy.settings.items() if n in copy.links}
+                unmade |= wanted.keys() - (copy.links if copy else ())
+            yield unmade
+
+    def load_rules(self, routers: dict[int, Router]) -> Iterator[None]:
         for domain, router in routers.items():
-            copy = self._copies[domain] = self._copies.get(domain) or _Copy(_new_namespace(), {})
-            wanted = {leg_of(leg.network): GATEWAY_MAC for leg in router.legs}
-            wanted |= {outside_of(domain): router.mac} if router.outside else {}
-            copy.links = {n: mac for n, mac in copy.links.items() if n in found and n in wanted}
-            for name, mac in sorted(wanted.items() - copy.links.items()):
+            copy = self._copies[domain] = self._copies.get(domain) or _Copy(_new_namespace(domain))
+            if copy.rules != (rules := _rules(router)):
+                copy.rules = None
+                with copy.namespace.entered():
+                    links.run("nft", "-f", "-", lines=["flush ruleset", rules])
+                copy.rules = rules
+                yield
+
+    def make_links(self, routers: dict[int, Router]) -> Iterator[None]:
+        """`links.connect` then plugs them in."""
+        for domain, router in routers.items():
+            copy = self._copies[domain]
+            for name, mac in sorted(_links_of(domain, router).items() - copy.links.items()):
                 with IPRoute() as kernel:
-                    # Another router may have had it, or a guard that has died.
-                    for index in kernel.link_lookup(ifname=name):
-                        kernel.link("del", index=index)
                     peer = {"ifname": name, "address": mac, "net_ns_fd": copy.namespace.descriptor}
                     kernel.link("add", ifname=name, address=links.LAST_MAC, kind="veth", peer=peer)
-                copy.links[name], copy.router = mac, None
+                copy.links[name] = mac
+                yield
 
-    def set_up(self, routers: dict[int, Router], mtus: dict[str, int]) -> None:
+    def set_up(self, routers: dict[int, Router], places: links.Places) -> Iterator[None]:
         for domain, router in routers.items():
-            if (copy := self._copies[domain]).router != router:
-                before, copy.router = copy.router, None
-                with copy.namespace.entered(), IPRoute() as kernel:
-                    _set_up(kernel, domain, before, router, mtus)
-                copy.router = router
+            copy, wanted = self._copies[domain], dict[str, Leg | Outside]()
+            if router.outside:
+                wanted[outside_of(domain)] = router.outside
+            wanted |= {leg_of(leg.network): leg for leg in router.legs}
+            for name, setting in wanted.items():
+                if copy.settings.get(name) != setting:
+                    copy.settings.pop(name, None)
+                    with copy.namespace.entered(), IPRoute() as kernel:
+                        kernel.link("set", ifname=name, mtu=places[name][1], state="up")
+                        if isinstance(setting, Leg):
+                            _set_up_leg(kernel, name, setting)
+                        else:
+                            _free_gateway(kernel, copy, setting.gateway)
+                            _set_up_outside(kernel, name, router, setting)
+                    copy.settings[name] = setting
+                    yield
 
 
-def _new_namespace() -> Namespace:
-    namespace = Namespace()
+def _links_of(domain: int, router: Router) -> dict[str, str]:
+    legs = {leg_of(leg.network): GATEWAY_MAC for leg in router.legs}
+    return legs | ({outside_of(domain): router.mac} if router.outside else {})
+
+
+def _configure(settings: dict[str, int]) -> None:
+    for name, value in settings.items():
+        if (path := Path("/proc/sys/net", name)).exists():
+            path.write_text(str(value))
+
+
+def _new_namespace(domain: int) -> Namespace:
+    namespace, outside = Namespace(), outside_of(domain)
     with namespace.entered():
-        for name, value in _SETTINGS.items():
-            if (path := Path("/proc/sys/net", name)).exists():
-                path.write_text(str(value))
+        _configure(_SETTINGS)
+        # It answers ARP for its outside addresses even if a subnet of the tenant's has them too.
+        links.batch("ip", [f"rule add iif {outside} fwmark 0/{_IP_MARK} table {_OUTER_TABLE}"])
     return namespace
 
 
-def _set_up(
-    kernel: Any, domain: int, before: Router | None, router: Router, mtus: dict[str, int]
-) -> None:
-    def with_addresses(name: str, wanted: set[str]) -> int:
-        (index,) = kernel.link_lookup(ifname=name)
-        kernel.link("set", index=index, mtu=mtus[name], state="up")
-        held = {
-            f"{a.get('address')}/{a['prefixlen']}" for a in kernel.get_addr(AF_INET, index=index)
-        }
-        for verb, addresses in (("del", held - wanted), ("add", wanted - held)):
-            for each in map(IPv4Interface, sorted(addresses)):
-                kernel.addr(
-                    verb, index=index, address=str(each.ip), prefixlen=each.network.prefixlen
-                )
-        return int(index)
+def _set_addresses(kernel: Any, name: str, wanted: set[str]) -> None:
+    (index,) = kernel.link_lookup(ifname=name)
+    held = {f"{a.get('address')}/{a['prefixlen']}" for a in kernel.get_addr(AF_INET, index=index)}
+    for verb, addresses in (("del", held - wanted), ("add", wanted - held)):
+        for each in map(IPv4Interface, sorted(addresses)):
+            kernel.addr(verb, index=index, address=str(each.ip), prefixlen=each.network.prefixlen)
 
-    outside = router.outside
-    if is_outside_new := before is None or before.outside != outside:
-        links.run("nft", "-f", "-", lines=["flush ruleset", _rules(outside) if outside else ""])
-    for leg in (leg for leg in router.legs if before is None or leg not in before.legs):
-        index = with_addresses(leg_of(leg.network), set(leg.addresses))
-        # It cannot ask for another host's guest, whose reply would go to that host's own copy.
-        links.set_neighbours(leg_of(leg.network), leg.neighbours)
-    if outside:
-        index = with_addresses(outside_of(domain), {f"{each}/32" for each in outside.addresses})
-        # A subnet of the tenant's that overlaps the site's network wins.
-        kernel.route("replace", dst=outside.network, oif=index, scope="link", priority=1)
-        own = {each.partition("/")[0] for leg in router.legs for each in leg.addresses}
-        if outside.gateway not in own.union(_broadcasts(router)):
-            way = {"gateway": outside.gateway, "oif": index, "flags": ["onlink"]}
-            kernel.route("replace", dst="0.0.0.0/0", **way)
-        for address in outside.addresses if is_outside_new else ():
-            announce(outside_of(domain), Nic(address, router.mac))
+
+def _set_up_leg(kernel: Any, name: str, leg: Leg) -> None:
+    _set_addresses(kernel, name, set(leg.addresses))
+    # It cannot ask for another host's guest, whose reply would go to that host's own copy.
+    links.set_neighbours(name, leg.neighbours)
+
+
+def _free_gateway(kernel: Any, copy: _Copy, gateway: str) -> None:
+    """The kernel adds no route by way of its own address, so a leg with it is set up afterwards."""
+    for held in kernel.get_addr(AF_INET, address=gateway):
+        copy.settings.pop(name := held.get("label"), None)
+        _set_addresses(kernel, name, set())
+
+
+def _set_up_outside(kernel: Any, name: str, router: Router, outside: Outside) -> None:
+    # The site's gateway may ask from an address of the tenant's. `_rules` checks packets' sources.
+    _configure({f"ipv4/conf/{name}/rp_filter": 0, f"ipv4/conf/{name}/accept_local": 1})
+    _set_addresses(kernel, name, {f"{each}/32" for each in outside.addresses})
+    routes = {each: f"local {each}" for each in outside.addresses}
+    routes[outside.network] = outside.network
+    if outside.gateway not in _broadcasts(router):
+        routes["default"] = f"default via {outside.gateway} onlink"
+    link, table = f"dev {name}", f"table {_OUTER_TABLE}"
+    changes = [f"route replace {route} {link} {table}" for route in routes.values()]
+    links.batch("ip", [*changes, f"route flush table local {link}"])
+    held = json.loads(links.run("ip", "-json", "route", "show", *table.split()))
+    spare = (each for each in held if each["dst"] not in routes)
+    links.batch("ip", [f"route del {each.get('type', '')} {each['dst']} {table}" for each in spare])
+    for address in outside.addresses:
+        announce(name, Nic(address, router.mac))
 
 
 def _broadcasts(router: Router) -> set[str]:
@@ -120,20 +175,42 @@ def _broadcasts(router: Router) -> set[str]:
     return {str(subnet.broadcast_address) for subnet in subnets}
 
 
-def _rules(outside: Outside) -> str:
-    """A connection is dropped once its floating address has left its port."""
+def _rules(router: Router) -> str:
+    """A connection is dropped once its floating address has left its port.
+
+    Guests trust the addresses of their router's subnets. So it exchanges nothing with a stranger
+    that has one of those, nor does it translate a guest to one on the way to another guest.
+    A guest that happens to have the outlet's own address is not translated, and still gets replies.
+    """
+    if (outside := router.outside) is None:
+        return ""
 
     def elements(form: str) -> str:
         listed = ", ".join(form.format(*pair) for pair in outside.floating.items())
         return f"elements = {{ {listed} }};" if listed else ""
 
     out, outlet = f'"{OUTSIDE_PREFIX}*"', outside.outlet or "0.0.0.0"
+    inside = f"elements = {{ {', '.join(router.subnets)} }};" * bool(router.legs)
     return f"""table ip router {{
         map inward {{ type ipv4_addr : ipv4_addr; {elements("{0} : {1}")} }}
         map outward {{ type ipv4_addr : ipv4_addr; {elements("{1} : {0}")} }}
         set bound {{ type ipv4_addr . ipv4_addr; {elements("{0} . {1}")} }}
+        set inside {{ type ipv4_addr; flags interval; {inside} }}
+        chain entering {{
+            type filter hook prerouting priority raw
+            iifname {out} ip saddr @inside drop
+            iifname {out} ip saddr {{ {", ".join(outside.addresses)} }} drop
+            meta mark set {_IP_MARK}
+        }}
+        chain translated {{
+            type filter hook postrouting priority srcnat + 1
+            oifname {out} ip daddr @inside drop
+            iifname "{LEG_PREFIX}*" oifname != {out} ct direction original ct status snat \\
+                ip saddr @inside drop
+        }}
         chain arriving {{
             type nat hook prerouting priority dstnat
+            iifname != {out} ip daddr @inside accept
             dnat to ip daddr map @inward
         }}
         chain leaving {{
@@ -148,7 +225,7 @@ def _rules(outside: Outside) -> str:
         chain passing {{
             type filter hook forward priority 0
             iifname {out} ct state invalid,untracked drop
-            iifname {out} ct status & (dnat | snat) == 0 drop
+            iifname {out} ct status & (dnat | snat) == 0 ct reply ip daddr != {outlet} drop
             ct status dnat ct original ip daddr . ct reply ip saddr != @bound drop
             ct status snat ct reply ip daddr != {outlet} \\
                 ct reply ip daddr . ct original ip saddr != @bound drop

@@ -36,6 +36,8 @@ SLOT_MASK = (1 << SLOT_BITS) - 1
 # Of every end that has no rules here: another host, a router, or a port with no port security.
 UPLINK_SLOT = 1
 MAX_PORTS = SLOT_MASK - UPLINK_SLOT
+# Two further bits say that a packet's source, or its destination, lies beyond a router's gateway.
+_BEYOND = {"saddr": 1 << 2 * SLOT_BITS, "daddr": 2 << 2 * SLOT_BITS}
 # Keeps guests' connections apart from the host's own. Each tenant network has a later one.
 ZONE = 0x534B
 _WAYS: tuple[Direction, ...] = ("ingress", "egress")
@@ -48,7 +50,7 @@ _TUNNELS, _LEGS, _OUTSIDES = (
 
 # Each with its tap's name, which ends in a hash of its key.
 _Slots = dict[int, tuple[str, Port]]
-# By group: the tests of which a member passes one. Each has a gap for `saddr` or `daddr`.
+# By group: the tests of which a member passes one. Each has gaps for an entry of `_BEYOND`.
 _Remotes = dict[str, list[str]]
 
 
@@ -234,12 +236,19 @@ def _ip_table(
     yield _base_chain(
         "tunnels", "input priority 0", strangers, *far_strangers * bool(filters.networks)
     )
+    routed = (f"{at} . {each}" for at, router in filters.routers.items() for each in router.subnets)
+    yield f"set routed {{ type devgroup . ipv4_addr; flags interval; {_elements(routed)} }}"
     yield _base_chain(
         "judge",
         "forward priority 0",
         f"iifname != {{ {', '.join(by_bridge)} }} accept",
         f"meta mark {PASSED} accept",
         "ct state invalid,untracked drop",
+        *(
+            f"{by_router} iifgroup . ip {end} != @routed meta mark set meta mark | {bit}"
+            for end, bit in _BEYOND.items()
+            for by_router in (f"ether {end} {GATEWAY_MAC}", _by_prefix(end, "==", MAC_PREFIXES[2]))
+        ),
         f"meta mark & {SLOT_MASK} == {UPLINK_SLOT} goto sent",
         "udp sport 67 udp dport 68 drop",
         _switch(f"meta mark & {SLOT_MASK}", {str(slot): f"egress_of_{slot}" for slot in slots}),
@@ -248,8 +257,10 @@ def _ip_table(
 
 
 def _tests_of(group: SecurityGroup, number: int) -> list[str]:
-    tests = ["ip {0} . ether {0} @members", "iifgroup . ip {0} @senders"]
-    tests += ["iifgroup . ip {0} @far"] * bool(group.far_senders)
+    """A member may have any address as a pair, and a stranger beyond its router may have it too."""
+    within = "meta mark & {1} == 0 iifgroup . ip {0}"
+    tests = ["ip {0} . ether {0} @members", f"{within} @senders"]
+    tests += [f"{within} @far"] * bool(group.far_senders)
     return [f"{test}_{number}" for test in tests]
 
 
@@ -286,7 +297,8 @@ def _matches(rule: Rule, way: Direction, remotes: _Remotes) -> list[str]:
         match += f" icmp type {kind}" + f" icmp code {code}" * (code is not None)
     if rule.remote_group is None:
         return [match]
-    return [f"{test.format(peer)} {match}" for test in remotes.get(rule.remote_group, ())]
+    tests = remotes.get(rule.remote_group, ())
+    return [f"{test.format(peer, _BEYOND[peer])} {match}" for test in tests]
 
 
 def _elements(items: Iterable[str]) -> str:

@@ -12,23 +12,22 @@ from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
-from pyroute2 import NetlinkError
 
 from skerry.agent.guard import links, loading
 from skerry.agent.guard.announcements import announce
 from skerry.agent.guard.dhcp import Dhcp
-from skerry.agent.guard.far_tunnels import FarTunnels
 from skerry.agent.guard.links import ToolFailure
 from skerry.agent.guard.names import BRIDGE, uplink_of
+from skerry.agent.guard.plumbing import FAILURES, Plumbing, domain_of
 from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S, MAX_ORDER_BYTES, Order, Outcome, tap_of
-from skerry.agent.guard.routers import Routers
 from skerry.agent.guard.ruleset import MAX_PORTS, ruleset, zones_for
-from skerry.agent.guard.tunnels import Tunnels
 from skerry.models.filters import Filters, SecurityGroup, server_of
 from skerry.runtime.socket_paths import short_path
 
 LOOK_EVERY_S = 0.2
 ORDER_WITHIN_S = 2.0
+# On links, before it answers or looks for the next order.
+WORK_FOR_S = 0.3
 _NETLINK_NETFILTER, _OF_LINKS = 12, 1
 # A netlink header for NFT_MSG_GETGEN, and an empty netfilter one.
 _GET_GENERATION = struct.pack("=IHHII4x", 20, 10 << 8 | 16, 1, 0, 0)
@@ -42,8 +41,7 @@ class Guard:
         # With all of its filters. None before the first.
         self._order: Order | None = None
         self._zones: dict[int, int] = {}
-        self._tunnels, self._routers, self.dhcp = Tunnels(), Routers(), Dhcp()
-        self._far_tunnels = FarTunnels()
+        self._plumbing, self.dhcp = Plumbing(), Dhcp()
         # None once they have lapsed.
         self._far_members_end_at: float | None = None
         # The ports whose guests have been announced since they last started.
@@ -64,6 +62,10 @@ class Guard:
     def _filters(self) -> Filters:
         return (self._order.filters if self._order else None) or Filters()
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._plumbing.unfinished)
+
     def take(self, sent: bytes) -> Outcome:
         try:
             if len(sent) > MAX_ORDER_BYTES:
@@ -77,14 +79,18 @@ class Guard:
         if order.filters is not None:
             left_s = FAR_MEMBERS_LAST_S - order.age_s
             self._far_members_end_at = time.monotonic() + left_s if left_s > 0 else None
-        if (order := replace(order, filters=filters, kept=frozenset(), age_s=0.0)) != self._order:
+        order = replace(order, filters=filters, kept=frozenset(), age_s=0.0)
+        if is_new := order != self._order:
             self._order = order
             self._save(order)
-        self._apply(order)
-        known = {
-            k: p.nic.mac for k, p in filters.ports.items() if {*p.groups} <= filters.groups.keys()
+        self._apply(order, is_new)
+        ready = {
+            key: port.nic.mac
+            for key, port in filters.ports.items()
+            if {*port.groups} <= filters.groups.keys()
+            and domain_of(filters, port) not in self._plumbing.unfinished
         }
-        return Outcome(self._error, {} if self._error else known)
+        return Outcome(self._error, {} if self._error else ready)
 
     def look(self) -> None:
         """Anybody's change to the firewall may have touched its tables."""
@@ -92,6 +98,8 @@ class Guard:
             self._far_members_end_at = None
         if self._order and (has_lapsed or self._generation != _generation()):
             self._apply(self._order)
+        elif self.is_busy:
+            self._work()
 
     def announce_arrivals(self) -> None:
         """A guest that has moved here may send nothing, and be sought on its old host."""
@@ -121,21 +129,28 @@ class Guard:
             self._generation = before + loading.load(parts, self._loaded if is_untouched else {})
             self._loaded, self._loaded_filters = parts, filters
 
-    def _apply(self, order: Order) -> None:
-        error, filters = None, self._filters
+    def _apply(self, order: Order, is_new: bool = False) -> None:
+        """The rules come first, and wait for no link."""
         try:
-            self._load(filters)
-            self._tunnels.match(filters.networks, order.tunnel_address, set(_indexes()))
-            self._far_tunnels.match(filters, order.tunnel_address, set(_indexes()))
-            self._routers.make_links(filters.routers, set(_indexes()))
-            mtus = links.connect(order.site_bridge, filters, order.saved_taps)
-            self._routers.set_up(filters.routers, mtus)
-            self.dhcp.match(filters, _indexes())
+            self._load(self._filters)
+            if is_new or not self.is_busy:
+                self._plumbing.begin(order, self._filters)
+        except FAILURES as failure:
+            self._plumbing.give_up(failure)
+        self._work()
+
+    def _work(self) -> None:
+        self._plumbing.work(WORK_FOR_S)
+        error = None
+        try:
+            self.dhcp.match(self._filters, _indexes())
+            if self._plumbing.failure:
+                raise self._plumbing.failure
             if not links.BRIDGE_HOOKS.exists():
                 raise ToolFailure("Its kernel has not loaded br_netfilter")
         except ToolFailure as failure:
             error = str(failure)
-        except (OSError, NetlinkError) as failure:
+        except FAILURES as failure:
             error = f"Its guard cannot set up a tenant network: {failure}"
         if error != self._error:
             log.warning("%s", error or "the filters are in force again")
@@ -174,11 +189,11 @@ def _generation() -> int:
         return int.from_bytes(kernel.recv(4096)[24:28])
 
 
-def _readable(sockets: list[socket.socket]) -> set[socket.socket]:
+def _readable(sockets: list[socket.socket], within_s: float) -> set[socket.socket]:
     with selectors.PollSelector() as selector:
         for each in sockets:
             selector.register(each, selectors.EVENT_READ, each)
-        return {key.data for key, _ in selector.select(LOOK_EVERY_S)}
+        return {key.data for key, _ in selector.select(within_s)}
 
 
 def serve(path: Path, on_ready: Callable[[], None]) -> None:
@@ -198,7 +213,8 @@ def serve(path: Path, on_ready: Callable[[], None]) -> None:
         guard.look()
         on_ready()
         while True:
-            ready = _readable([listener, link_news, *guard.dhcp.listeners])
+            within_s = 0 if guard.is_busy else LOOK_EVERY_S
+            ready = _readable([listener, link_news, *guard.dhcp.listeners], within_s)
             for asked in ready - {listener, link_news}:
                 guard.dhcp.answer(asked)
             if link_news in ready:

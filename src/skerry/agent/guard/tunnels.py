@@ -4,6 +4,7 @@ A frame for an address that the link has not learned is sent to each of those ho
 """
 
 import json
+from collections.abc import Iterator, Set
 from typing import Any
 
 from msgspec.structs import replace
@@ -21,23 +22,25 @@ class Tunnels:
         # As this process has made them, with its own end of each.
         self._made: dict[int, tuple[Segment, str | None]] = {}
 
-    def match(self, networks: dict[int, Segment], own_end: str | None, links: set[str]) -> None:
-        """`links` are those that the host has. `links.connect` plugs in the new ones."""
-        wanted = {vni: (replace(segment, far=()), own_end) for vni, segment in networks.items()}
+    def keep(self, links: Set[str]) -> None:
+        """Forget all but those that the host still has."""
         self._made = {
             vni: made
             for vni, made in self._made.items()
-            if vni in wanted and {bridge_of(vni), tunnel_of(vni)} <= links
+            if links >= {bridge_of(vni), tunnel_of(vni)}
         }
-        if wanted == self._made:
-            return
-        with IPRoute() as kernel:
-            for vni, (segment, _) in wanted.items():
-                if self._made.get(vni) != wanted[vni]:
+
+    def match(self, networks: dict[int, Segment], own_end: str | None) -> Iterator[None]:
+        """`links.connect` then plugs in the new ones."""
+        for vni, segment in networks.items():
+            if self._made.get(vni) != (wanted := (replace(segment, far=()), own_end)):
+                self._made.pop(vni, None)
+                with IPRoute() as kernel:
                     _make_bridge(kernel, vni, segment)
                     index = make_tunnel(kernel, tunnel_of(vni), vni, own_end, vxlan_port=VXLAN_PORT)
                     _set_peers(kernel, tunnel_of(vni), index, segment.peers)
-                    self._made[vni] = wanted[vni]
+                self._made[vni] = wanted
+                yield
 
 
 def _make_bridge(kernel: Any, vni: int, segment: Segment) -> None:
