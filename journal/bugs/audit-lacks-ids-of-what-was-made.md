@@ -1,0 +1,19 @@
+# The audit trail lacks the ids of batches and snapshots
+
+**Open.** Found by a model, testing the clients. Its test in `tests/monitoring/test_audit_gaps.py` is expected to fail.
+
+## What happened
+
+An entry should have "the id of what was made", so that a search by id finds who made it.
+
+A search by id found no creation for two of a batch's three servers, for a snapshot, or for two rules made in one
+request. Made singly, each was found.
+
+## Cause
+
+`_created` in `src/skerry/monitoring/audit/entries.py` reads one `id` from the reply. A batch's reply has only its first
+server, a snapshot's has `image_id`, and a bulk reply has a list.
+
+## What could mend it
+
+Let the handler give the ids.

@@ -1,0 +1,20 @@
+# At a cut site, a worker accepts a launch that its node refuses
+
+**Open.** Found by a model, testing the clients. Its test in `tests/api/test_client_gaps.py` is expected to fail.
+
+## What happened
+
+A client should not be able to tell a worker from its node, and a request that cannot be decided should be refused.
+
+A cut site lacked the rules of a tenant's group. Its node answered a launch in that group with 503, "lacks those
+security groups". After a burst of reads had started a worker, the same launch got 202, and the server was ACTIVE in
+that group on a fake host. Real hosts were not tried.
+
+## Cause
+
+`Networks.require_can_learn` asks `rpc.is_down` and `rpc.is_out_of_reach`. In `src/skerry/node/workers/relay.py` both
+always say no.
+
+## What could mend it
+
+Let the node or the leader decide, or tell workers which regions are out of reach.
