@@ -13,17 +13,20 @@ def network(neutron):
     return neutron.network(port_security_enabled=False)
 
 
-@pytest.fixture(params=["launch", "make"])
+@pytest.fixture(params=["launch", "attach", "make"])
 def new_port(request, fleet, neutron, network, monkeypatch):
     """From now on, a site fetches the plan only when a request makes it."""
-    fleet.tenant.boot(1, FAR, **on(network))
+    server_id = fleet.tenant.boot(1, FAR, **on(network))
     neutron.port(network, availability_zone_hints=[FAR])
     fleet.world.run_for(5)
 
     def new_port(neutron):
         if request.param == "launch":
             return neutron.ports_of(neutron.client.boot(1, FAR, **on(network)))[0]
-        return neutron.port(network, availability_zone_hints=[FAR])
+        if request.param == "make":
+            return neutron.port(network, availability_zone_hints=[FAR])
+        reply = neutron.attach(server_id, net_id=network["id"]).expect(200)
+        return neutron.show("port", {"id": reply.json["interfaceAttachment"]["port_id"]})
 
     with monkeypatch.context() as patch:
         patch.setattr(Copier, "_is_due", lambda *_: False)

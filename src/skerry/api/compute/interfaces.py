@@ -69,7 +69,8 @@ async def attach(call: Call) -> Response:
 
     async def attempt() -> Server:
         await sites.site_for(call.services, call.request, server.project_id, [nic], server.site)
-        return await change_ports(call, orders.Attach(server.id, nic))
+        version = call.services.networks.names(server.project_id).sequence
+        return await change_ports(call, orders.Attach(server.id, nic, version))
 
     changed = await whereabouts.chasing(call.services, attempt)
     return json_response({"interfaceAttachment": _attachments(call, changed)[-1]})

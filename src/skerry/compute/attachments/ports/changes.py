@@ -62,7 +62,7 @@ def serve_changes(homes: Homes, tokens: Tokens) -> None:
             _require_takes_nics(tx, caller, server)
         match order:
             case orders.Attach():
-                server = _attach(tx, site, server, order.nic)
+                server = _attach(tx, site, server, order.nic, order.version)
             case orders.Detach():
                 server = _detach(tx, server, order.port_id)
             case orders.Regroup():
@@ -150,12 +150,14 @@ def _require_takes_nics(tx: Transaction, caller: Caller, server: Server) -> None
         raise Conflict(f"The host of instance {server.id} gives no guest a NIC. Nothing was done.")
 
 
-def _attach(tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder) -> Server:
+def _attach(
+    tx: Transaction, site: SiteFacts, server: Server, nic: NicOrder, version: int
+) -> Server:
     if len(server.ports) + bool(server.address) >= MAX_NICS:
         raise Invalid(f"A server has at most {MAX_NICS} NICs. Nothing was done.")
     if nic.port_id:
         port = ports.free_port(tx, site, server.project_id, nic.port_id).port
-    elif not (port := _draft(tx, site, server.project_id, nic, 0)).address:
+    elif not (port := _draft(tx, site, server.project_id, nic, version)).address:
         message = f"Network {nic.network_id} has no subnet. Nothing was done."
         raise shares.unready(Readiness(server.project_id), message, Invalid, tries=1)
     elif port.has_security:

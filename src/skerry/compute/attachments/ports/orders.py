@@ -72,6 +72,8 @@ class EditFloating(Struct, frozen=True, tag=True):
 class Attach(Struct, frozen=True, tag=True):
     server_id: str
     nic: NicOrder
+    # As in `MakePort`.
+    version: int = 0
 
 
 class Detach(Struct, frozen=True, tag=True):
