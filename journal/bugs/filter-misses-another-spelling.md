@@ -4,14 +4,19 @@ Found by a model, testing the clients. `protocol: TCP` made a rule, which is sto
 searched for `TCP`, found nothing and reported success, so port 22 stayed open. `router:external=1` and `admin_state_up=maybe`
 gave empty lists too.
 
-**Cause.** Filters compared raw text, while bodies were parsed.
+**Cause.** There were two. Ansible compares its task with the rules that a group shows, letter by letter. And filters compared raw text, while bodies were parsed.
 
-**Fix.** `api/network/spellings.py` parses both the filter and the row's value, for switches, numbers, times, prefixes and
+**Failed try.** The first guess was that Ansible searches with a filter. With filters mended, the rule still stayed.
+
+**Fix.** A rule keeps the spelling of its protocol, once every node runs 0.8.0. Refusing capitals would have stopped clients that work today.
+A task that spells a protocol otherwise than the rule's maker did still misses it. No server can help that, as Ansible sends it nothing of the task's rule.
+
+`api/network/spellings.py` parses both the filter and the row's value, for switches, numbers, times, prefixes and
 protocols. A value that the field cannot have gets 400, even if the list is empty.
 
 Two faults that were found by reading went with it. A change of a group's rules now sets its `updated_at`, by which
 `project cleanup` chooses what to delete. A sort checks its key in every row, as a null in the first hid a list in the others.
 
-**Cost.** None.
+**Cost.** A client that sends `TCP` reads `TCP` back, and no longer `tcp`.
 
 **Test.** `tests/api/network/test_spellings.py`. The sort has none.

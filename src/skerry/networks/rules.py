@@ -21,7 +21,7 @@ PROTOCOLS = _OF_IPV6 | {
 
 def check(rule: GroupRule) -> None:
     protocol, first, last = number_of(rule.protocol), rule.first_port, rule.last_port
-    if rule.ethertype == "IPv4" and rule.protocol in _OF_IPV6:
+    if rule.ethertype == "IPv4" and protocol_named(rule.protocol) in _OF_IPV6:
         raise Invalid(f"The protocol {rule.protocol} needs the ethertype IPv6.")
     if any(port is not None and not 0 <= port <= 65_535 for port in (first, last)):
         raise Invalid("Invalid value for port: it must be from 0 to 65535.")
@@ -77,14 +77,14 @@ def _network_of(rule: GroupRule) -> str | None:
 
 
 def protocol_named(sent: str | int | None) -> str | None:
-    """As a rule stores it."""
+    """In its usual spelling. None is every protocol."""
     name = "" if sent is None else str(sent).lower()
     return None if name in ("", "any") else name
 
 
-def number_of(protocol: str | None) -> int | None:
+def number_of(sent: str | None) -> int | None:
     """As in Neutron's firewalls, 0 stands for every protocol."""
-    if protocol is None or protocol in PROTOCOLS:
+    if (protocol := protocol_named(sent)) is None or protocol in PROTOCOLS:
         return PROTOCOLS.get(protocol or "")
     if not (protocol.isascii() and protocol.isdigit() and int(protocol) <= 255):
         raise Invalid(

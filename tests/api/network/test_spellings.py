@@ -3,6 +3,9 @@
 from urllib.parse import quote
 
 from simulation.fleet.client import COMPUTE
+from skerry.api.network import security_groups
+from skerry.models.plans import GroupRule
+from skerry.networks.rules import enforced
 from tests.networks.neutron import SSH, Neutron, path_of
 
 RULE = "security_group_rule"
@@ -34,6 +37,23 @@ def test_a_filter_finds_what_a_body_with_that_value_has_made(make_fleet):
         ("port", "admin_state_up=maybe"),
     ):
         neutron.client.get(f"{path_of(kind)}?{query}").expect(400)
+
+
+def test_a_rule_shows_its_protocol_as_it_was_sent_once_every_node_can_read_that(
+    make_fleet, monkeypatch
+):
+    neutron = Neutron(make_fleet(sites=1).tenant)
+    group, loud = neutron.make("security_group", name="web"), SSH | {"protocol": "TCP"}
+    rule = neutron.allow(group, **loud).expect(201).json[RULE]
+    assert neutron.show("security_group", group)["security_group_rules"][-1]["protocol"] == "TCP"
+    assert (
+        enforced(GroupRule(id="", group_id="", direction="ingress", protocol="TCP")).protocol == 6
+    )
+    neutron.allow(group, **SSH).expect(409)
+    neutron.allow(group, protocol="ICMPv6").expect(400)
+    neutron.delete(RULE, rule).expect(204)
+    monkeypatch.setattr(security_groups, "fleet_uses", lambda *_: False)
+    assert neutron.allow(group, **loud).json[RULE]["protocol"] == "tcp"
 
 
 def test_only_an_empty_gateway_takes_a_routers_away(make_fleet):

@@ -127,7 +127,7 @@ def _require_whole(sent: _Rule) -> None:
     ports = [each for each in (sent.from_port, sent.to_port) if each is not None]
     if not (sent.group_id or (sent.ip_protocol and len(ports) == 2)):
         raise Invalid("A rule needs an ip_protocol, a from_port and a to_port. Nothing was done.")
-    has_ports = rules.number_of(rules.protocol_named(sent.ip_protocol)) in WITH_PORTS
+    has_ports = rules.number_of(sent.ip_protocol) in WITH_PORTS
     if has_ports and None in map(_port, ports):
         raise Invalid(f"A port of {sent.ip_protocol} is from 1 to 65535. Nothing was done.")
 

@@ -15,6 +15,7 @@ from skerry.mapper import Reader
 from skerry.models.directory import Project
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS, ICMP, TCP, UDP, Rule
 from skerry.models.plans import Group, GroupRule, Item, Plan
+from skerry.networks.rules import protocol_named
 from skerry.runtime.errors import Conflict
 
 SHARED_IDS = {
@@ -156,12 +157,12 @@ def nova_row(directory: Reader, project_id: str, plan: Plan, group: Group) -> Ro
 def nova_rule_row(directory: Reader, project_id: str, plan: Plan, rule: GroupRule) -> Row:
     remote, every = (
         plan.find(Group, rule.remote_group_id or ""),
-        {"icmp": -1}.get(rule.protocol or ""),
+        {"icmp": -1}.get(protocol_named(rule.protocol) or ""),
     )
     return {
         "id": rule.id,
         "parent_group_id": id_of(directory, project_id, rule.group_id),
-        "ip_protocol": rule.protocol,
+        "ip_protocol": protocol_named(rule.protocol),
         "from_port": every if rule.first_port is None else rule.first_port,
         "to_port": every if rule.last_port is None else rule.last_port,
         "group": {"name": remote.name, "tenant_id": project_id} if remote else {},

@@ -13,6 +13,7 @@ from skerry.api.services import Services
 from skerry.mapper import replace
 from skerry.models.directory import Project
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS, Direction
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import Group, GroupRule, ItemT, Plan
 from skerry.networks import edits
 from skerry.networks.ids import new_item_id
@@ -150,7 +151,7 @@ async def make_rules(
             group_id=key_of(body.security_group_id),
             direction=body.direction,
             ethertype=body.ethertype,
-            protocol=protocol_named(body.protocol),
+            protocol=_protocol(services, body.protocol),
             first_port=_port_number(body.port_range_min),
             last_port=_port_number(body.port_range_max),
             prefix=body.remote_ip_prefix or None,
@@ -198,6 +199,13 @@ def _labels(body: _NewGroup | _GroupChanges) -> dict[str, Any]:
     if not body.stateful:
         raise Invalid("Skerry has no stateless security groups. Nothing was done.")
     return labels_of(body)
+
+
+def _protocol(services: Services, sent: str | int | None) -> str | None:
+    """Ansible finds a rule again only by its own spelling. Older nodes read only lower case."""
+    if sent not in (None, "", "any") and fleet_uses(services.homes.local, V0_8):
+        return str(sent)
+    return protocol_named(sent)
 
 
 def _port_number(sent: int | None) -> int | None:

@@ -30,7 +30,7 @@ _PARSERS: dict[str, Callable[[str], object]] = {
     **dict.fromkeys(("created_at", "updated_at"), _time),
     "direction": partial(msgspec.convert, type=Direction),
     "ethertype": lambda text: ("ipv4", "ipv6").index(text.lower()),
-    "protocol": lambda text: rules.number_of(rules.protocol_named(text)),
+    "protocol": rules.number_of,
     "status": str.upper,
 }
 
