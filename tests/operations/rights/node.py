@@ -6,5 +6,6 @@ RIGHTS = {
     "care.for_agent": OPERATOR,
     # A site and its hosts.
     "care.poll": OWN_AGENT,
+    "care.watch": OWN_AGENT,
     "care.answer": OWN_AGENT,
 }

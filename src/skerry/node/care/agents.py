@@ -1,11 +1,14 @@
 """How orders and changes to its site's members reach an agent, which no node calls.
 
 The agent keeps one long poll open at its site's leader. An order that is lost with a poll is
-simply sent again, since all of them are safe to repeat.
+simply sent again, since all of them are safe to repeat. It keeps another open at every member, as a
+leader that has been revoked is not told so, and may be in a thief's hands.
 """
 
 import asyncio
 import logging
+from contextlib import suppress
+from functools import partial
 
 from msgspec import Struct
 
@@ -19,6 +22,7 @@ from skerry.runtime.errors import Elsewhere, PackedError, SkerryError
 HOLD_S = 60.0
 CALL_TIMEOUT_S = 3.0
 RETRY_S = 1.0
+WATCH_AGAIN_S = 5.0
 
 log = logging.getLogger(__name__)
 
@@ -38,6 +42,7 @@ class Answer(Struct, frozen=True):
 
 # The request is the version of its site that the agent knows.
 POLL = Method[int, Mail]("care.poll", int, Mail)
+WATCH = Method[int, Group | None]("care.watch", int, Group | None)
 ANSWER = Method[Answer, None]("care.answer", Answer, None)
 FOR_AGENT = Method[tuple[str, Order], Report]("care.for_agent", tuple[str, Order], Report)
 
@@ -50,6 +55,8 @@ class AgentMailbox:
         self._polls: dict[str, asyncio.Future[Mail]] = {}
         self._answers: dict[tuple[str, int], asyncio.Future[Answer]] = {}
         homes.rpc.serve(POLL, self._poll, self._is_own_agent)
+        self._site_changed = asyncio.Event()
+        homes.rpc.serve(WATCH, self._watch, self._is_own_agent)
         homes.rpc.serve(ANSWER, self._answer, self._is_own_agent)
         homes.rpc.serve(FOR_AGENT, self._pass_on, operators)
         homes.topology.watch(self._announce)
@@ -72,8 +79,18 @@ class AgentMailbox:
                 del self._polls[agent.name]
         return mail.result() if mail.done() else Mail(rpc.name)
 
+    async def _watch(self, _: Identity, version: int) -> Group | None:
+        own_site = partial(self._homes.topology.group, self._rpc.group)
+        if own_site().version <= version:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._site_changed.wait(), HOLD_S)
+        return own_site() if own_site().version > version else None
+
     def _announce(self, changed: list[Group]) -> None:
         group = next((each for each in changed if each.name == self._rpc.group), None)
+        if group:
+            self._site_changed.set()
+            self._site_changed = asyncio.Event()
         while group and self._polls:
             self._polls.popitem()[1].set_result(Mail(self._rpc.name, group))
 
@@ -100,8 +117,32 @@ class AgentMailbox:
             waiting.set_result(answer)
 
 
+def _watch_every_member(rpc: Rpc, caretaker: Caretaker) -> None:
+    watched = set[str]()
+
+    async def watch(member: str) -> None:
+        while member in rpc.topology.names_in(rpc.site):
+            version = rpc.topology.group(rpc.site).version
+            try:
+                if site := await rpc.call(member, WATCH, version, HOLD_S + CALL_TIMEOUT_S):
+                    await caretaker.obey(Learn([site]))
+            except SkerryError:
+                await asyncio.sleep(WATCH_AGAIN_S)
+        watched.remove(member)
+
+    def watch_new_members(_: object = None) -> None:
+        for member in rpc.topology.names_in(rpc.site):
+            if member not in watched:
+                watched.add(member)
+                rpc.runtime.spawn(watch(member), "watch the site's members")
+
+    watch_new_members()
+    rpc.topology.watch(watch_new_members)
+
+
 async def take_orders(rpc: Rpc, caretaker: Caretaker) -> None:
     """An agent's end."""
+    _watch_every_member(rpc, caretaker)
     while True:
         try:
             version = rpc.topology.group(rpc.site).version
