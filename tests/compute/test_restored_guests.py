@@ -675,14 +675,27 @@ def test_disks_that_all_went_back_unannounced_are_noticed_with_no_region_either(
     site.admin.launch(networks="auto").expect(409, 503)
 
 
-def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut_once_that_is_fenced(
+@pytest.mark.parametrize(
+    "dead_for_s",
+    [30, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="It may know of a loss."))],
+)
+def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatch, dead_for_s):
+    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
+    site.switch_off(HOST_2)
+    site.world.run_for(dead_for_s)
+    power_cycle(site, lambda _: None)
+    site.world.run_for(45 - dead_for_s)
+    site.admin.boot()
+    assert not site.store.restored_at
+
+
+def test_a_cut_site_launches_once_a_host_that_died_in_its_power_cut_is_fenced(
     site, server_id, monkeypatch
 ):
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
     site.switch_off(HOST_2)
-    site.world.run_for(30)
     power_cycle(site, lambda _: None)
-    site.world.run_for(15)
+    site.world.run_for(30)
     assert HOST_2.encode() in site.admin.launch().expect(503).body
     do(site, server_id, "os-stop", status="SHUTOFF")
     site.change(HOST_2, fenced=True)
