@@ -20,7 +20,6 @@ from typing import ClassVar
 from msgspec.structs import replace
 
 from simulation.checks.answers import Effects, Reads
-from simulation.checks.hold_ups import HoldUps
 from simulation.checks.limits import Limits, amounts, reserve_key
 from simulation.checks.records import Records
 from simulation.checks.replication import KeyChange, TrueLog
@@ -89,7 +88,6 @@ class FleetScenario:
         layout = self._layout()
         log.info("a %s storm over %s", self.style, layout)
         self.fleet = fleet = Fleet(world, layout)
-        self._hold_ups = HoldUps(world)
         self.records = Records(world, fleet.hypervisors, Limits(world))
         # Every machine that has ever been in each group.
         self.machines: dict[str, list[Process]] = {group: [] for group in fleet.groups}
@@ -143,7 +141,6 @@ class FleetScenario:
             # Small instructions reach an agent all at once, so its reports then pile up too.
             add_largest_flavor(fleet.admin, has_specs=self.chance.random() < 0.4)
         load = Load(fleet, sites_stay_up=self.style == "wan")
-        load.is_excused = self._hold_ups.explain
         effects, reads = Effects(world, records), Reads(world, records)
         tenants = Tenants(load, records, effects, reads, clients, is_bulky)
         self.admins = admins = Admins(load, records, [c.project_id for c in clients], self.scale)
@@ -292,9 +289,8 @@ class FleetScenario:
             storm.stop(node, power=False)
 
     def _lose_one_node(self, storm: Storm) -> None:
-        nodes = self.fleet.nodes(site := storm.chance.choice(self.fleet.sites))
+        nodes = self.fleet.nodes(storm.chance.choice(self.fleet.sites))
         if all(_is_recovered(node) and node.program.homes.leader for node in nodes):
-            self._hold_ups.lose_replica(site)
             storm.stop(storm.chance.choice(nodes), power=storm.chance.random() < 0.5)
 
     def _upset_agent(self, storm: Storm) -> None:
@@ -306,7 +302,6 @@ class FleetScenario:
             lambda: storm.sever([(agent, node) for node in nodes]),
             lambda: storm.sever([(node, agent) for node in nodes]),
         )
-        self._hold_ups.lose_witnesses(site)
         storm.chance.choice(upsets)()
 
     def _upset_hypervisor(self, storm: Storm) -> None:

@@ -29,7 +29,6 @@ class Load:
         self.waiting = 0
         self.is_running = False
         self._sites_stay_up = sites_stay_up
-        self.is_excused: Callable[[Reply], bool] = lambda _: False
         self._serial = 0
 
     def start(self, habits: dict[Habit, tuple[float, ...]], mean_gap_s: float) -> None:
@@ -59,7 +58,7 @@ class Load:
         return self.fleet[client.endpoint].identity.site
 
     def require_served(self, what: str, reply: Reply) -> None:
-        if self._sites_stay_up and reply.status in NOT_SERVED and not self.is_excused(reply):
+        if self._sites_stay_up and reply.status in NOT_SERVED:
             raise Violation("a cut site keeps serving", f"{what} got {reply}")
 
     def follow(

@@ -30,7 +30,7 @@ class ResumptionScenario(StoreScenario):
 
     def __init__(self, world: World) -> None:
         super().__init__(world)
-        names = [f"host-{n}" for n in range(self.chance.choice((1, 3, 3, 4)))]
+        names = [f"host-{n}" for n in range(self.chance.choice((4, 4, 5, 7)))]
         self._hosts = [world.add(Identity("agent", GROUP, n), self._run_host) for n in names]
         self._stopped_disks: dict[Process, DiskImage] = {}
 
@@ -58,6 +58,7 @@ class ResumptionScenario(StoreScenario):
         tally = super().run()
         if not self._vouches:
             self._betray_with_a_spent_mark()
+            self._lose_one_rack_of_two()
             self._lose_power_and_a_minority()
         return tally
 
@@ -111,6 +112,26 @@ class ResumptionScenario(StoreScenario):
         honest.start()
         group.wait_for_agreement()
 
+    def _lose_one_rack_of_two(self) -> None:
+        group, chance, voters = self.group, self.chance, self._sound_voters()
+        edge = chance.randint(2, len(self._hosts) - 2)
+        hosts = chance.choice((self._hosts[:edge], self._hosts[edge:], self._hosts[::2]))
+        rack = [*chance.sample(voters, (len(voters) - 1) // 2), *hosts]
+        group.note("FAULT lose the rack of %s", [machine.name for machine in rack])
+        for machine in rack:
+            machine.power_off()
+        self._require_a_write("a live majority commits")
+        for machine in rack:
+            machine.start()
+
+    def _require_a_write(self, promise: str) -> None:
+        group, deadline = self.group, self.world.now + RECOVERY_S
+        while error := group.client.run(group.bump(group.client, 2.0)):
+            if self.world.now > deadline:
+                statuses = (str(n.program.replica.status()) for n in group.nodes if n.program)
+                raise Violation(promise, "\n".join((repr(error), *statuses)))
+            self.world.run_for(0.2)
+
     def _lose_power_and_a_minority(self) -> None:
         group, chance, voters = self.group, self.chance, self._sound_voters()
         survivors = chance.sample(voters, len(voters) // 2 + 1)
@@ -119,12 +140,7 @@ class ResumptionScenario(StoreScenario):
         group.note("FAULT lose power, and start only %s", [node.name for node in survivors])
         for machine in (*survivors, *self._hosts):
             machine.start()
-        deadline = self.world.now + RECOVERY_S
-        while error := group.client.run(group.bump(group.client, 2.0)):
-            if self.world.now > deadline:
-                statuses = "\n".join(str(node.program.replica.status()) for node in survivors)
-                raise Violation("a site resumes by itself", f"{error!r}\n{statuses}")
-            self.world.run_for(0.2)
+        self._require_a_write("a site resumes by itself")
 
     def _betray(self, storm: Storm) -> None:
         """A bare majority writes. Then its leader dies, and one of the rest forgets the writes."""

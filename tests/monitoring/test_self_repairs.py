@@ -10,7 +10,7 @@ SITE = "site-002"
 
 @pytest.fixture
 def fleet(make_fleet):
-    fleet = make_fleet(sites=4)
+    fleet = make_fleet(sites=4, hosts=4)
     fleet.world.run_for(3)
     return fleet
 
@@ -30,7 +30,7 @@ def leaders_figures(fleet, *names):
 
 
 def test_a_site_that_resumed_launches_again_and_says_so_until_the_dead_replica_returns(fleet):
-    assert leaders_figures(fleet, "witnesses", "in_sync", "resumptions_total") == (1, 3, 0)
+    assert leaders_figures(fleet, "witnesses", "in_sync", "resumptions_total") == (4, 3, 0)
     dead, survivors = fleet.leader(SITE), fleet.followers(SITE)
     for machine in (dead, *survivors, fleet.agent(SITE)):
         machine.power_off()
@@ -39,7 +39,7 @@ def test_a_site_that_resumed_launches_again_and_says_so_until_the_dead_replica_r
     fleet.world.run_for(10)
     fleet.tenant.boot(site=SITE)
     assert "resumed" in {kind for kind, _ in troubles(fleet)} & in_the_console(fleet)
-    assert leaders_figures(fleet, "witnesses", "in_sync", "resumptions_total") == (1, 2, 1)
+    assert leaders_figures(fleet, "witnesses", "in_sync", "resumptions_total") == (4, 2, 1)
     dead.start()
     fleet.world.run_for(10)
     assert troubles(fleet) == set()

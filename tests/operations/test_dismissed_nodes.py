@@ -5,6 +5,7 @@ import pytest
 from simulation.fleet import COMPUTE, Fleet, Layout
 from simulation.fleet.desk import Desk
 from simulation.fleet.fleet import PASSWORD
+from skerry.node.install.inventory import Machine
 from skerry.node.repair import removal, replicas
 from tests.operations.simulated import Office
 
@@ -27,3 +28,24 @@ def test_it_refuses_a_user_who_is_deleted_afterwards(world, how):
         asked = [user.begin("GET", f"{COMPUTE}/{path}") for path in ("flavors", "servers")]
         asked.append(user.begin_login("demo", PASSWORD, "demo"))
         assert {pending.result().status for pending in asked} <= {401, 503}
+
+
+def test_hosts_leave_a_leader_that_is_revoked(make_office):
+    office = make_office(sites=2)
+    leader, agent = office.fleet.leader(SITE), office.fleet.agent(SITE).program._rpc
+    office.run(removal.revoke, [office.desk.register.machine(leader.name)])
+    office.world.run_for(1)
+    assert not (agent.topology.admits(leader.identity) or agent.is_connected(leader.name))
+
+
+def test_a_site_goes_on_when_a_node_and_its_witnesses_are_revoked_together(make_office):
+    office = make_office(sites=2, hosts=4)
+    fleet, server_id = office.fleet, office.fleet.tenant.boot(site=SITE)
+    office.world.run_for(3)
+    leader, revoked = fleet.leader(SITE), (fleet.followers(SITE)[0], fleet.agent(SITE))
+    with office.desk.register.transaction():
+        office.desk.enrolled(Machine(revoked[1].name, "agent", SITE))
+    assert leader.program.homes.replica.status().witnesses
+    office.run(removal.revoke, [office.desk.register.machine(each.name) for each in revoked])
+    renamed = {"server": {"name": "renamed"}}
+    fleet.tenant.at(leader).put(f"{COMPUTE}/servers/{server_id}", renamed).expect(200)

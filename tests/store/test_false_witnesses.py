@@ -57,7 +57,7 @@ def highest_number(site):
 @pytest.mark.parametrize("lie", LIES)
 @pytest.mark.parametrize("role", [0, 2])
 def test_a_false_witness_changes_nothing_when_a_replica_dies(world, falsify, lie, role):
-    site = WitnessedSite(world)
+    site = WitnessedSite(world, hosts=5)
     falsify(site.hosts[0], **lie_of(site, lie))
     for honest in site.hosts[1:]:
         honest.drive.sync_s = (0.02, 0.02)
@@ -70,18 +70,9 @@ def test_a_false_witness_changes_nothing_when_a_replica_dies(world, falsify, lie
     assert highest_number(site) < 100
 
 
-@pytest.mark.parametrize("lie", [lie for lie in LIES if lie != "later set"])
-def test_two_true_witnesses_let_a_site_resume_despite_a_false_one(world, falsify, lie):
-    site = WitnessedSite(world)
-    falsify(site.hosts[0], **lie_of(site, lie))
-    site.lose_power(site.leader())
-    assert site.add_within(5) == 2
-    assert highest_number(site) < 100
-
-
 @pytest.mark.parametrize("lie", LIES)
-def test_a_false_sole_witness_only_delays_a_resumption(world, falsify, lie):
-    site = WitnessedSite(world, hosts=1)
+def test_a_false_witness_only_delays_a_resumption(world, falsify, lie):
+    site = WitnessedSite(world)
     falsify(site.hosts[0], **lie_of(site, lie))
     leader, survivor, _ = site.roles()
     site.lose_power(leader)
@@ -94,11 +85,11 @@ def test_a_false_sole_witness_only_delays_a_resumption(world, falsify, lie):
 
 @pytest.mark.parametrize("lie", LIES)
 def test_a_false_witness_loses_its_seat(world, falsify, lie):
-    site = WitnessedSite(world)
+    site = WitnessedSite(world, hosts=5)
     falsify(site.hosts[0], **lie_of(site, lie))
     world.run_for(15)
     for _ in range(10):
-        assert site.account().witnesses == ("host-1",)
+        assert site.account().witnesses == tuple(each.name for each in site.hosts[1:])
         world.run_for(7)
 
 
@@ -138,10 +129,24 @@ def test_of_six_witnesses_one_cannot_hide_that_though_two_more_missed_it(world, 
     assert site.add_within(5) == 3
 
 
-def test_four_of_six_witnesses_let_a_site_resume(world):
-    site = WitnessedSite(world, hosts=6)
-    site.lose_power(site.leader(), *site.hosts[:2])
-    assert site.add_within(5) == 2
+@pytest.mark.parametrize("hosts", range(1, 8))
+def test_no_site_loses_a_write_to_one_witness_whose_disk_goes_back(world, hosts):
+    site = WitnessedSite(world, hosts=hosts)
+    leader, forgetful, behind = site.roles()
+    seated = [each for each in site.hosts if each.name in site.account().witnesses]
+    fewest = site.replica(leader).raft.witnessing.must_store
+    images = {each: each.drive.image() for each in (forgetful, *seated[:1])}
+    for machine in (behind, *seated[fewest:]):
+        machine.power_off()
+    assert site.do("add") == b"2"
+    site.lose_power(leader, *images)
+    for machine, image in images.items():
+        machine.drive.restore(image)
+    for machine in (*images, behind, *seated[fewest:]):
+        machine.start()
+    assert site.add_within(20) is None
+    leader.start()
+    assert site.add_within(5) == 3
 
 
 def test_witnesses_that_a_vouch_dismissed_are_not_taken_for_false_ones(world):
@@ -153,7 +158,7 @@ def test_witnesses_that_a_vouch_dismissed_are_not_taken_for_false_ones(world):
     assert site.add_within(10) == 2
     for each in site.hosts:
         each.start()
-    world.run_until(lambda: len(site.account().witnesses) == 3, 5)
+    world.run_until(lambda: len(site.account().witnesses) == 4, 5)
 
 
 def test_witnesses_that_were_named_with_no_key_serve_and_are_then_named_anew(world, monkeypatch):
@@ -166,7 +171,7 @@ def test_witnesses_that_were_named_with_no_key_serve_and_are_then_named_anew(wor
     assert site.add_within(5) == 2
     world.run_for(3)
     assert site.replica(site.leader()).raft.witnessing.key
-    assert len(site.account().witnesses) == 3
+    assert len(site.account().witnesses) == 4
 
 
 def test_a_seal_fits_only_its_own_number_name_and_key():

@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from skerry.runtime.errors import OutcomeUnknown
-from skerry.store.messages import VoteRequest
+from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.store.messages import BLACKOUTS, VoteRequest
 from skerry.store.operations import VOUCH, Vouch
 from skerry.store.replica import Replica
 from skerry.store.timing import SITE
+from tests.store.releases import Releases
 from tests.store.witnessed import WitnessedSite
 
 
@@ -17,7 +18,7 @@ def site(world):
 
 
 @pytest.mark.parametrize("dead", [0, 1, 2])
-@pytest.mark.parametrize("hosts", [1, 4])
+@pytest.mark.parametrize("hosts", [4, 7])
 def test_after_a_power_cut_the_survivors_serve_even_if_one_disk_went_back(world, dead, hosts):
     site = WitnessedSite(world, hosts=hosts)
     gone, forgetful = site.roles()[dead], site.roles()[dead - 1]
@@ -30,9 +31,9 @@ def test_after_a_power_cut_the_survivors_serve_even_if_one_disk_went_back(world,
     assert site.status(forgetful).resumed_by == "in_sync"
 
 
-def test_three_of_five_resume_with_two_of_three_witnesses(world):
+def test_three_of_five_resume(world):
     site = WitnessedSite(world, voters=5)
-    site.lose_power(*site.roles()[:2], site.hosts[0])
+    site.lose_power(*site.roles()[:2])
     assert site.add_within(5) == 2
 
 
@@ -52,15 +53,15 @@ def test_a_site_that_does_not_await_every_replica_cannot_prove_itself_after_a_po
     assert site.add_within(20) is None
 
 
-def test_a_survivor_that_was_left_out_is_no_evidence_though_one_witness_missed_that(site):
+def test_a_survivor_that_was_left_out_is_no_evidence_though_two_witnesses_missed_that(site):
     leader, forgetful, behind = site.roles()
     image = forgetful.drive.image()
-    behind.power_off()
-    site.hosts[0].power_off()
+    for machine in (behind, *site.hosts[:2]):
+        machine.power_off()
     assert site.do("add") == b"2"
-    site.lose_power(leader, forgetful, site.hosts[1])
+    site.lose_power(leader, forgetful)
     forgetful.drive.restore(image)
-    for machine in (forgetful, behind, site.hosts[0]):
+    for machine in (forgetful, behind, *site.hosts[:2]):
         machine.start()
     assert site.add_within(20) is None
     assert "its witnesses cannot show" in site.status(behind).recovering
@@ -69,12 +70,11 @@ def test_a_survivor_that_was_left_out_is_no_evidence_though_one_witness_missed_t
 
 
 def test_a_witness_with_a_new_disk_is_not_counted(site):
-    emptied, dead, _ = site.hosts
-    site.lose_power(site.nodes[0], emptied, dead)
+    site.lose_power(dead := site.nodes[0], emptied := site.hosts[0])
     emptied.drive.wipe()
     emptied.start()
     assert site.add_within(20) is None
-    assert "most of its witnesses (host-0, host-1, host-2)" in site.status(site.nodes[1]).recovering
+    assert "its silent witnesses (host-0)" in site.status(site.nodes[1]).recovering
     dead.start()
     assert site.add_within(5) == 2
 
@@ -129,12 +129,12 @@ def test_a_dead_replica_delays_one_write_briefly_and_is_awaited_again_when_it_is
 
 
 def test_a_dead_witness_is_replaced(world):
-    site = WitnessedSite(world, hosts=4)
+    site = WitnessedSite(world, hosts=7)
     dead = next(host for host in site.hosts if host.name in site.account().witnesses)
     dead.power_off()
     world.run_for(15)
     assert site.account().witnesses == tuple(h.name for h in site.hosts if h is not dead)
-    site.lose_power(site.leader(), next(host for host in site.hosts if host.running))
+    site.lose_power(site.leader())
     assert site.add_within(5) == 2
 
 
@@ -167,7 +167,7 @@ def test_witnesses_that_were_given_up_in_their_absence_are_no_evidence(site):
 @pytest.mark.parametrize("role", [0, 2])
 @pytest.mark.parametrize("remedy", ["host", "vouch"])
 def test_losing_a_replica_and_the_witnesses_at_once_holds_writes_up(site, role, remedy):
-    for machine in (site.roles()[role], *site.hosts[:2]):
+    for machine in (site.roles()[role], *site.hosts[:3]):
         machine.power_off()
     if role:
         with pytest.raises(OutcomeUnknown):
@@ -177,13 +177,31 @@ def test_losing_a_replica_and_the_witnesses_at_once_holds_writes_up(site, role, 
     assert held
     if remedy == "host":
         site.hosts[0].start()
+        site.world.run_until(lambda: not site.status(held[0]).held_up, 2)
     else:
         site.ask(VOUCH, Vouch(), held[0])
     assert site.add_within(10) == 2
 
 
+def test_a_leader_that_is_held_up_refuses_writes_before_it_proposes_them(site):
+    leader, follower, dead = site.roles()
+    for machine in (dead, *site.hosts):
+        machine.power_off()
+    site.world.run_for(4)
+    began = site.world.now
+    for entry in (leader, follower):
+        with pytest.raises(Unavailable, match="is held up"):
+            site.do("add", via=entry)
+    assert site.world.now - began < 0.1
+    dead.start()
+    for host in site.hosts:
+        host.start()
+    site.world.run_for(5)
+    assert site.add_within(5) == 2
+
+
 def test_the_replica_that_only_votes_also_says_that_it_is_held_up(site):
-    for machine in (site.roles()[0], *site.hosts[:2]):
+    for machine in (site.roles()[0], *site.hosts[:3]):
         machine.power_off()
     site.world.run_for(5)
     voter, candidate = sorted(site.awake(), key=lambda node: bool(site.status(node).held_up))
@@ -195,7 +213,7 @@ def test_the_replica_that_only_votes_also_says_that_it_is_held_up(site):
 
 @pytest.mark.parametrize("stop", ["shut_down", "power_off"])
 def test_later_witnesses_outweigh_those_that_a_vouch_dismissed_in_their_absence(world, stop):
-    site = WitnessedSite(world, hosts=4)
+    site = WitnessedSite(world, hosts=10)
     leader, forgetful, behind = site.roles()
     dismissed = [host for host in site.hosts if host.name in site.account().witnesses]
     if stop == "shut_down":
@@ -217,6 +235,98 @@ def test_later_witnesses_outweigh_those_that_a_vouch_dismissed_in_their_absence(
     assert site.add_within(20) is None
     leader.start()
     assert site.add_within(10) == 3
+
+
+def go_back_to_before_a_vouch(site, told):
+    """The witnesses are down for the vouch. Those that are `told` return before the disk does."""
+    leader, forgetful, behind = site.roles()
+    site.operator.kill()
+    site.lose_power(forgetful, behind, *site.hosts)
+    image = forgetful.drive.image()
+    forgetful.start()
+    site.operator.start()
+    site.world.run_for(5)
+    for node in (leader, forgetful):
+        site.ask(VOUCH, Vouch(), node)
+    assert site.add_within(10) == 2
+    for host in told:
+        host.start()
+    site.world.run_for(3)
+    site.lose_power(leader, forgetful, *told)
+    forgetful.drive.restore(image)
+    for machine in (forgetful, behind, *site.hosts):
+        machine.start()
+
+
+def test_dismissed_witnesses_are_told_so_though_too_few_hosts_are_left_for_others(site):
+    go_back_to_before_a_vouch(site, told=site.hosts[:2])
+    assert site.add_within(20) is None
+
+
+@pytest.mark.xfail(strict=True, reason="No machine that runs has ever heard of the vouch.")
+def test_witnesses_that_all_missed_a_vouch_are_no_evidence(site):
+    go_back_to_before_a_vouch(site, told=[])
+    assert site.add_within(20) is None
+
+
+@pytest.mark.parametrize("gap_s", [1.5, 3, 10])
+def test_a_follower_that_loses_power_before_its_leader_stays_evidence(site, gap_s):
+    leader, follower, dead = site.roles()
+    dead.power_off()
+    site.world.run_for(5)
+    follower.power_off()
+    site.world.run_for(gap_s)
+    leader.power_off()
+    leader.start()
+    follower.start()
+    assert site.add_within(15) == 2
+
+
+@pytest.mark.parametrize("dead", [0, 1])
+def test_so_do_two_followers_that_lose_it_together(site, dead):
+    _, *followers = site.roles()
+    for follower in followers:
+        follower.power_off()
+    site.world.run_for(3)
+    site.lose_power()
+    followers[1 - dead].start()
+    assert site.add_within(15) == 2
+
+
+@pytest.mark.parametrize(("how", "blackouts"), [("kill", False), ("power_off", True)])
+def test_clean_stops_are_a_blackout_only_if_the_machines_reboot(site, how, blackouts):
+    def count():
+        return max(site.replica(n).raft.state.incarnations.get(BLACKOUTS, 0) for n in site.nodes)
+
+    before = count()
+    for node in site.nodes:
+        node.run(site.replica(node).stop_cleanly())
+    # A second start in the same boot must not pass for one with no reboot before it.
+    for stop in (how, "kill"):
+        for node in site.nodes:
+            getattr(node, stop)()
+        for node in site.nodes:
+            node.start()
+            site.world.run_for(0.2)
+            node.kill()
+    for node in site.nodes:
+        node.start()
+    assert site.add_within(15) == 2
+    assert (count() > before) == blackouts
+
+
+def test_witnesses_count_by_majority_until_older_replicas_are_shut_out(world, monkeypatch):
+    releases = Releases(monkeypatch)
+    site = WitnessedSite(world, hosts=6)
+
+    def quorums():
+        witnessing = site.replica(site.leader()).raft.witnessing
+        return witnessing.must_store, witnessing.must_show
+
+    releases.upgrade(world, *site.nodes[:2])
+    assert quorums() == (4, 4)
+    releases.upgrade(world, site.nodes[2])
+    assert quorums() == (2, 6)
 
 
 def speak_as_the_last_release(old, monkeypatch):
@@ -251,7 +361,7 @@ def test_a_replica_behind_one_of_the_last_release_makes_a_majority(site, monkeyp
 
 
 def test_with_its_witnesses_gone_too_it_asks_for_a_vouch(site, monkeypatch):
-    behind = start_behind_an_old_replica(site, monkeypatch, *site.hosts[:2])
+    behind = start_behind_an_old_replica(site, monkeypatch, *site.hosts[:3])
     assert "0.6.0" in site.status(behind).held_up
     site.ask(VOUCH, Vouch(), behind)
     assert site.add_within(10) == 3

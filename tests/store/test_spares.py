@@ -11,7 +11,7 @@ ENOUGH_S = DEAD_AFTER_S + 20
 
 @pytest.fixture
 def site(world):
-    site = WitnessedSite(world, hosts=1, spares=1)
+    site = WitnessedSite(world, spares=1)
     site.spares[0].start()
     return site
 

@@ -13,10 +13,10 @@ def witnesses(site):
 
 
 @pytest.mark.parametrize("ailment", AILMENTS)
-@pytest.mark.parametrize("hosts", [1, 5])
+@pytest.mark.parametrize("hosts", [4, 9])
 def test_witnesses_with_bad_disks_do_not_delay_the_next_election(world, hosts, ailment):
     site = WitnessedSite(world, hosts=hosts)
-    for host in witnesses(site)[:2]:
+    for host in witnesses(site)[1:]:
         setattr(host.drive, ailment, AILMENTS[ailment])
     world.run_for(15)
     site.leader().power_off()
@@ -26,7 +26,7 @@ def test_witnesses_with_bad_disks_do_not_delay_the_next_election(world, hosts, a
 
 
 def test_a_host_is_a_witness_again_once_its_disk_has_room(world):
-    site = WitnessedSite(world, hosts=1)
+    site = WitnessedSite(world)
     site.hosts[0].drive.full = True
     world.run_until(lambda: not witnesses(site), 8)
     site.hosts[0].drive.full = False
@@ -51,45 +51,42 @@ def test_a_site_outlives_any_of_three_racks_whose_hosts_are_numbered_in_order(wo
     assert site.add_within(3) == 2
 
 
-@pytest.mark.parametrize("rack", [0, 1, 2])
-@pytest.mark.parametrize(("hosts", "size"), [(8, 3), (14, 5), (40, 16)])
-def test_no_rack_has_half_of_the_witnesses_though_the_last_is_not_full(hosts, size, rack):
+@pytest.mark.parametrize("role", [0, 1])
+@pytest.mark.parametrize(
+    ("hosts", "rack"),
+    [(1, slice(1)), (2, slice(1)), (3, slice(2)), (4, slice(2)), (5, slice(3))]
+    + [(8, rack) for rack in (slice(4), slice(4, 8), slice(6), slice(0, 8, 2))],
+)
+def test_writes_go_on_within_a_second_of_losing_one_rack_of_two(world, hosts, rack, role):
+    site = WitnessedSite(world, hosts=hosts)
+    for machine in (site.roles()[role], *site.hosts[rack]):
+        machine.power_off()
+    lost_at = world.now
+    assert site.do("add", via=site.leader()) == b"2"
+    assert world.now - lost_at < 1
+
+
+@pytest.mark.parametrize("hosts", [4, 5, 6, 7, 8, 13, 40])
+def test_each_rack_of_two_has_two_witnesses_however_they_were_filled(hosts):
     present = [f"host-{number}#a" for number in range(hosts)]
-    seats = spread(present, ())
-    assert len(seats) == 6
-    assert len(set(seats) & set(present[size * rack : size * rack + size])) <= 2
-    assert spread(present, seats) == seats
+    seats = set(spread(present))
+    for rack in (present[::2], *(present[:size] for size in range(2, hosts - 1))):
+        assert len(seats.intersection(rack)) >= 2 and len(seats.difference(rack)) >= 2
 
 
-@pytest.mark.parametrize("rack", [0, 1, 2])
-def test_a_site_of_eight_hosts_resumes_without_any_of_its_three_racks(world, rack):
-    site = WitnessedSite(world, hosts=8)
-    world.run_for(65)
-    site.lose_power(site.nodes[rack], *site.hosts[3 * rack : 3 * rack + 3])
-    assert site.add_within(5) == 2
-
-
-@pytest.mark.parametrize("second", [1, 2])
-def test_a_rack_that_returns_soon_has_witnesses_again(world, second):
-    """Until then each of the other two has half of them."""
-    site = WitnessedSite(world, hosts=9)
-    site.lose_power(site.nodes[0], *site.hosts[:3])
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_rack_that_returns_soon_has_witnesses_again(world, first):
+    """Until then the other has them all."""
+    site = WitnessedSite(world, hosts=12)
+    racks = [(site.nodes[n], *site.hosts[6 * n : 6 * n + 6]) for n in (first, 1 - first)]
+    for machine in racks[0]:
+        machine.power_off()
     world.run_for(20)
-    for machine in (site.nodes[0], *site.hosts[:3]):
+    site.lose_power()
+    assert site.add_within(5) == 2
+    for machine in racks[0]:
         machine.start()
-    world.run_for(15)
-    site.lose_power(site.nodes[second], *site.hosts[3 * second : 3 * second + 3])
-    assert site.add_within(5) == 2
-
-
-def test_the_order_in_which_hosts_came_does_not_leave_half_of_the_witnesses_in_a_rack(world):
-    site = WitnessedSite(world, hosts=8)
-    late = site.hosts[4:6]
-    for host in late:
-        host.power_off()
-    world.run_for(15)
-    for host in late:
-        host.start()
-    world.run_for(25)
-    site.lose_power(site.nodes[0], *site.hosts[:3])
-    assert site.add_within(5) == 2
+    world.run_for(5)
+    for machine in racks[1]:
+        machine.power_off()
+    assert site.add_within(3) == 3

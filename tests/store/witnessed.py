@@ -9,7 +9,7 @@ from tests.store.group import SimulatedGroup
 
 
 class WitnessedSite(SimulatedGroup):
-    def __init__(self, world: World, voters=3, hosts=3, spares=0, awaits_all=True) -> None:
+    def __init__(self, world: World, voters=3, hosts=4, spares=0, awaits_all=True) -> None:
         self.awaits_all = awaits_all
         super().__init__(world, voters, spares=spares)
         identities = (Identity("agent", self.name, f"host-{n}") for n in range(hosts))

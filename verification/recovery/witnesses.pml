@@ -1,12 +1,14 @@
 /* What recovery.pml adds for a site with WITNESSES: src/skerry/store/witnesses/.
  *
- * Every commit, election and recovery involves all the awaited replicas, or else a majority of the
- * witnesses. A replica's ticket is the index of the entry from which it has been awaited.
+ * Every commit, election and recovery involves all the awaited replicas, or else witnesses:
+ * STORING of them for a commit or an election, and SHOWING for a recovery. Those are two and all,
+ * or by default the majorities of a set that 0.7.0 named.
+ * A replica's ticket is the index of the entry from which it has been awaited.
  * The founders begin awaited and in sync, but for those in LEFT_OUT (a set).
  * CLEAN_STOPS, REJOINS and ENDINGS, as 0 or 1, allow more. No second set of witnesses is modelled.
  * With LIES, witness 0 may at any time hide all that it was told, or make a term up. It cannot seal
  * that term, so the answer is dropped. SOUND_DISKS keeps the replicas' disks from forgetting.
- * If they may forget, safety needs majorities that share two witnesses, as those of four or six do.
+ * If they may forget, those that store and those that show must share two witnesses.
  * With OLD_NODE, the first founder runs 0.6.0 and must be in LEFT_OUT. It awaits nobody, asks no
  * witness and is no evidence. Others vote for it only once the witnesses are given up or retired.
  * Each NEVER_* asserts that no replica resumes that way, so its violation shows that one does.
@@ -17,10 +19,16 @@
 #define IS_ENDING(p) logs[TERM_OF(p)].is_ending[INDEX_OF(p)]
 
 #ifdef WITHOUT_A_MAJORITY_OF_WITNESSES
-#define IS_WITNESSED(i) (replica[i].witnessed != 0)
-#else
-#define IS_WITNESSED(i) (COUNT(replica[i].witnessed) > WITNESSES / 2)
+#define STORING 1
+#define SHOWING 1
 #endif
+#ifndef STORING
+#define STORING (WITNESSES / 2 + 1)
+#endif
+#ifndef SHOWING
+#define SHOWING (WITNESSES / 2 + 1)
+#endif
+#define IS_WITNESSED(i) (COUNT(replica[i].witnessed) >= (RECOVERING(i) -> SHOWING : STORING))
 
 /* Past every ticket. */
 #define RETIRED 7
@@ -29,7 +37,7 @@
 #define MAY_BACK_AN_OLD_NODE(j) true
 #else
 #define MAY_BACK_AN_OLD_NODE(j) (IS_ENDING(replica[j].position) && !AWAITED(replica[j].position) \
-    || IS_RETIRED(0) + IS_RETIRED(1) + IS_RETIRED(2) + IS_RETIRED(3) > WITNESSES / 2)
+    || IS_RETIRED(0) + IS_RETIRED(1) + IS_RETIRED(2) + IS_RETIRED(3) >= STORING)
 #endif
 
 hidden int ticket, sound, is_proven;

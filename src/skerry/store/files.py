@@ -100,6 +100,8 @@ class ReplicaFiles:
         self._boot_memory.write(_MARK.pack(epoch, count, self._count + 1))
         if state.damaged or state.epoch != epoch:
             state.epoch = 0
+        if state.damaged or state.stop_note != epoch:
+            state.stop_note = 0
         return loaded
 
     async def prepare(self, snapshot: Iterable[bytes] | None) -> None:
@@ -147,7 +149,8 @@ class ReplicaFiles:
         file.has_clean_tail = True
         self._current, self._unfinished = file, None
         self._count += 1
-        self._boot_memory.write(_MARK.pack(write.state.epoch, self._count, self._count + 1))
+        epoch = write.state.epoch or write.state.stop_note
+        self._boot_memory.write(_MARK.pack(epoch, self._count, self._count + 1))
 
     @property
     def has_switched(self) -> bool:

@@ -111,8 +111,18 @@ class Leadership:
     def laggards(self, now: float) -> list[str]:
         """The awaited replicas that a commit should no longer wait for."""
         due = self._held_index if now >= self._held_until else 0
-        names = [f.name for f in self._awaited if f.match < due or not (f.is_heard and f.is_voter)]
+        names = [f.name for f in self._awaited if f.match < due or self._is_outlived(f)]
         return names + [self._stable.name] * (self._awaits_itself and self._log.durable < due)
+
+    def _is_outlived(self, follower: Follower) -> bool:
+        """Whether a quorum has been heard since it was due to answer, or it has lost its vote.
+
+        With no such quorum nothing could commit without it, so it stays evidence for a recovery.
+        """
+        if follower.is_heard or not follower.is_voter:
+            return not follower.is_voter
+        overdue_beats = follower.silent_beats - BEATS_BETWEEN_ACKS
+        return sum(f.silent_beats < overdue_beats for f in self._voters) >= self._others_needed
 
     def propose(self, data: bytes) -> int:
         self._log.append(Entry(self.term, data))

@@ -44,6 +44,17 @@ class Witnessing(msgspec.Struct, array_like=True, frozen=True):
     in_sync: tuple[str, ...] = ()
     # Seals what they are told. No host may learn it.
     key: bytes = b""
+    # How many must store a note. A recovery then hears them all. With 0, either takes a majority,
+    # which is all that a replica of 0.7.0 knows.
+    stored_by: Count = 0
+
+    @property
+    def must_store(self) -> int:
+        return self.stored_by or len(self.seats) // 2 + 1
+
+    @property
+    def must_show(self) -> int:
+        return len(self.seats) if self.stored_by else self.must_store
 
 
 class Statement(msgspec.Struct, array_like=True, frozen=True):
@@ -102,6 +113,9 @@ class HardState(msgspec.Struct, array_like=True):
     follows_blackout: bool = False
     # The mark of a clean stop: it did nothing more in this incarnation. The next one withdraws it.
     stopped_in: int | None = None
+    # Random, and in the boot mark from a clean stop to the next recovery's end. While they agree,
+    # the machine has not rebooted and this disk has forgotten nothing. Otherwise it is 0.
+    stop_note: int = 0
 
 
 class Write(msgspec.Struct, array_like=True, frozen=True):
@@ -173,6 +187,8 @@ class TakeOver(_Message, frozen=True, tag=6):
 
 class Survey(_Message, frozen=True, tag=7):
     nonce: int
+    # It recovers only from a clean stop, with no reboot since. Likewise in the reply.
+    is_whole: bool = False
 
 
 class SurveyReply(_Message, frozen=True, tag=8):
@@ -182,6 +198,11 @@ class SurveyReply(_Message, frozen=True, tag=8):
     recovering: bool
     damaged: bool
     heeds_witnesses: bool = False
+    is_whole: bool = False
+
+    @property
+    def may_have_forgotten(self) -> bool:
+        return self.recovering and not self.is_whole
 
 
 class Fetch(_Message, frozen=True, tag=9):

@@ -307,7 +307,8 @@ class Raft:
         The next process will have to withdraw the mark, so none is left with no witnesses about.
         """
         witnessing, voters = self.witnessing, self.log.config.voters
-        is_witnessed = witnessing.stage is Stage.ACTIVE and self.panel.is_quorate(witnessing, now)
+        could_show = self.panel.count_present(witnessing, now) >= witnessing.must_show
+        is_witnessed = witnessing.stage is Stage.ACTIVE and could_show
         if self.recovery or not is_witnessed or not 1 < len(voters) <= MAX_VOTERS_FOR_MARKS:
             return False
         self._recover(now)
@@ -316,6 +317,7 @@ class Raft:
     def mark_clean_stop(self) -> None:
         """Only once the boot mark has gone, or the disk before this write could still act."""
         self.state.stopped_in = self.state.incarnations.get(self.name, 0)
+        self.state.stop_note = self._random.getrandbits(62) + 1
         self.stable.is_dirty = True
 
     def _is_fresh(self, sender: str, message: Message, now: float) -> bool:
@@ -354,11 +356,11 @@ class Raft:
             case Offer():
                 self.detours.take_offer(sender, now)
             case Survey():
-                if self.recovery:
+                if self.recovery and not (state.stop_note or message.is_whole):
                     self.stable.set_blackout(True)
                 answer_survey(self.stable, sender, message, self.recovery is not None)
             case SurveyReply() if self.recovery:
-                if message.recovering:
+                if message.may_have_forgotten and not state.stop_note:
                     self.stable.set_blackout(True)
                 self.recovery.hear(sender, message, now)
             case Fetch():
@@ -673,9 +675,7 @@ class Raft:
             return
         if campaign.is_pre_vote:
             self._campaign(now, is_pre_vote=False)
-        elif (
-            witnessing.awaited.keys() - campaign.votes and self.panel.testimony(witnessing) is None
-        ):
+        elif witnessing.awaited.keys() - campaign.votes and not self.panel.is_stored(witnessing):
             self._unconfirmed_since = min(self._unconfirmed_since, now)
             if campaign.waits_until is None:
                 # Slow witnesses would have to start again with each new term, so the wait doubles.

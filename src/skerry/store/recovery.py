@@ -144,7 +144,7 @@ class Recovery:
             self.phase = Phase.SEAL
             stable.state.voted_for = stable.name
             stable.state.epoch = self._random.getrandbits(62) + 1
-            stable.state.damaged = False
+            stable.state.damaged, stable.state.stop_note = False, 0
             stable.is_dirty = True
 
     def explain(self) -> str:
@@ -166,9 +166,8 @@ class Recovery:
         elif silent and self._panel.testimony(witnessing) is not None:
             cause += ", as its witnesses cannot show that the others have every write"
         elif silent and self._panel.is_asking(witnessing):
-            cause += (
-                f", or from most of its witnesses ({', '.join(map(host_of, witnessing.seats))})"
-            )
+            unheard = map(host_of, filter(self._panel.awaits, witnessing.seats))
+            cause += f", or from its silent witnesses ({', '.join(unheard)})"
         return f"{cause}; if that cannot be mended, vouch for the disks with `skerry group vouch`"
 
     def _survey(self, phase: Phase, now: float) -> None:
@@ -181,8 +180,8 @@ class Recovery:
         self._ask()
 
     def _ask(self) -> None:
-        stable = self._stable
-        survey = Survey(stable.state.term, stable.state.incarnations, self._nonce)
+        stable, state = self._stable, self._stable.state
+        survey = Survey(state.term, state.incarnations, self._nonce, bool(state.stop_note))
         for name in dict.fromkeys((*self._best()[2].voters, *self._acquaintances())):
             if name != stable.name:
                 stable.send(name, survey)
@@ -248,8 +247,8 @@ class Recovery:
     def _is_majority_recovering(self, best: Position, config: Config) -> bool:
         """Not counting a vouch, or a group that has yet to write since its founding or restore."""
         others = (self._replies.get(name) for name in config.voters)
-        count = sum(bool(reply and reply.recovering) for reply in others)
-        count += self._stable.name in config.voters
+        count = sum(bool(reply and reply.may_have_forgotten) for reply in others)
+        count += self._stable.name in config.voters and not self._stable.state.stop_note
         return count >= config.quorum and best[0] != best[1] and not self._word
 
     def _has_vouched_quorum(self, config: Config, now: float) -> bool:
@@ -295,6 +294,7 @@ def answer_survey(stable: Stable, asker: str, survey: Survey, is_recovering: boo
         is_recovering,
         state.damaged,
         heeds_witnesses=True,
+        is_whole=bool(state.stop_note),
     )
     stable.promise(asker, reply)
 

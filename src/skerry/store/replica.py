@@ -92,6 +92,8 @@ class Replica:
         self._on_resuming: list[Callable[[], None]] = []
         # It cannot keep up with its group just now, so requests should go to the others.
         self.is_unfit = self.is_recovering
+        # It leads, but a write that it proposed now would get no definite answer.
+        self._is_held_up = False
         self._writer = LogWriter(runtime, files, self._synced)
         self.raft.disk_is_failing = self._disk_fault
         self._alarm, self._hedge_alarm = Alarm(self._tick), Alarm(self._tick)
@@ -202,6 +204,10 @@ class Replica:
             " says why."
         )
 
+    def refuse_if_held_up(self) -> None:
+        if self._is_held_up and self._hold_up():
+            raise Unavailable(self.unavailable().message, is_held_up=True)
+
     def status(self) -> Status:
         raft, config = self.raft, self.raft.log.config
         roles = {
@@ -278,6 +284,7 @@ class Replica:
     ) -> asyncio.Future[T]:
         try:
             if transactions := self.transactions:
+                self.refuse_if_held_up()
                 request = Request(transactions, transaction, LOCAL_PATIENCE_S)
                 return transactions.start(request, within_s)
             raise Unavailable(f"{self._rpc.name} does not lead its group. Nothing was done.")
@@ -360,7 +367,7 @@ class Replica:
                 " `skerry group vouch`"
             )
         return (
-            f"it has lost a replica and half of its witnesses ({', '.join(map(host_of, seats))}) at"
+            f"it has lost a replica and most of its witnesses ({', '.join(map(host_of, seats))}) at"
             " once, and needs either back; if that cannot be mended, run `skerry group vouch`"
         )
 
@@ -501,6 +508,7 @@ class Replica:
             self._witness_polls.announce()
         self._note_work(now)
         self.compaction.check(now)
+        self._is_held_up = raft.leadership is not None and raft.is_held_up(now)
         self.is_unfit = not raft.leadership and (
             raft.recovery is not None
             or raft.has_diverged

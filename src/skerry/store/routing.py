@@ -300,6 +300,7 @@ class RoutingStore:
 
     def _as_leader(self) -> Transactions:
         if self.replica and (transactions := self.replica.transactions):
+            self.replica.refuse_if_held_up()
             return transactions
         raise Elsewhere(f"{self._rpc.name} does not lead its group.")
 
@@ -316,6 +317,7 @@ class RoutingStore:
             try:
                 leader = replica.leader
                 if transactions := replica.transactions:
+                    replica.refuse_if_held_up()
                     return await self._run(replica, transactions, caller, request, deadline, script)
                 if leader and leader != self._rpc.name:
                     request.timeout_s = left_s
@@ -327,7 +329,8 @@ class RoutingStore:
             except OutcomeUnknown:
                 may_land = True
             except Unavailable as error:
-                if OTHER_VERSION in error.message and not may_land:
+                will_last = OTHER_VERSION in error.message or "is_held_up" in error.details
+                if will_last and not may_land:
                     raise
             except Refused as error:
                 if may_land:

@@ -14,6 +14,7 @@ from typing import Literal
 from skerry.lab.chaos.history import Episode, Run
 from skerry.lab.chaos.levers import Levers
 from skerry.lab.chaos.witness import Witness
+from skerry.store.witnesses.steward import FEWEST_SEATS
 
 SITES_A_LOCAL_DECK = 30
 CUT_SHARE = 0.05
@@ -100,6 +101,8 @@ class Faults:
 
     async def reboot_with_one_dead(self, site: int) -> list[str]:
         """A clean reboot, or a power cut and an old disk. The rest must resume by themselves."""
+        if len(self._run.sites[site].hosts) < FEWEST_SEATS:
+            return await self.kill_minority(site)  # It has no witnesses, and would need a vouch.
         levers, dead = self._levers, self._minority(self._nodes(site))
         survivors = [node for node in self._nodes(site) if node not in dead]
         rebooted = [victim := self.random.choice(survivors)]

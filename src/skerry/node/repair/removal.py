@@ -1,11 +1,13 @@
 """Putting machines out of the fleet: until they enrol again, or with their site for good."""
 
+import asyncio
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from skerry.compute.site.host_admin import HostAdmin, several_hosts
 from skerry.models.hosts import Host
+from skerry.net.topology import group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with
 from skerry.node.repair.crew import Crew, listed
@@ -13,9 +15,35 @@ from skerry.node.repair.last_copies import hand_over
 from skerry.runtime.errors import Conflict, Invalid, NotFound, SkerryError
 from skerry.store.interface import Status
 
+# A leader leaves a silent replica out within 2 s, and may first have to be elected.
+LEFT_OUT_WITHIN_S = 4.0
+
 
 async def revoke(crew: Crew, machines: list[Machine]) -> None:
     """Their certificates, and the tokens that they signed, stop working."""
+    nodes = [machine for machine in machines if machine.group]
+    agents = [machine for machine in machines if not machine.group]
+    sites = await _sites_that_need(crew, agents, {node.name for node in nodes})
+    needed = [agent for agent in agents if agent.site in sites]
+    await _revoke_at_once(crew, [machine for machine in machines if machine not in needed])
+    if needed:
+        await asyncio.sleep(LEFT_OUT_WITHIN_S)
+        await _revoke_at_once(crew, needed)
+    await crew.publish()
+
+
+async def _sites_that_need(crew: Crew, agents: list[Machine], nodes: set[str]) -> set[str]:
+    """Those that go on without these nodes, once their witnesses have noted who is left out."""
+    sites = set[str]()
+    for site in sorted({agent.site for agent in agents} & set(map(group_of, nodes))):
+        for status in (await crew.statuses(site)).values():
+            if isinstance(status, Status) and status.witnesses:
+                keeps_majority = 2 * len(set(status.voters) - nodes) > len(status.voters)
+                sites |= {site} if keeps_majority else set()
+    return sites
+
+
+async def _revoke_at_once(crew: Crew, machines: list[Machine]) -> None:
     regions = {machine.group for machine in machines if machine.role == "region"}
     statuses = {region: await crew.statuses(region) for region in sorted(regions)}
     with crew.register.transaction():
@@ -29,7 +57,6 @@ async def revoke(crew: Crew, machines: list[Machine]) -> None:
     for home in dict.fromkeys(machine.home for machine in machines):
         for name, cause in (await crew.brief(home)).items():
             crew.tell(f"{name} will learn of it from the directory: {cause}")
-    await crew.publish()
 
 
 def _keep_majority(

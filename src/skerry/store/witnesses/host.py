@@ -68,6 +68,15 @@ def merged(stored: Statement, told: Statement) -> Statement:
     )
 
 
+def files_of(hosts: list[str]) -> dict[str, str]:
+    """Those of an agent's hosts that offer to be witnesses, and each one's file.
+
+    Only a lab's agent has several. A leader prefers the first and last, so the rest do not offer.
+    """
+    offered = dict.fromkeys([*hosts[:2], *hosts[-2:]])
+    return {host: f"{FILE_NAME}-{n}" if n else FILE_NAME for n, host in enumerate(offered)}
+
+
 class ReplicaWitness:
     _file: _File
 
@@ -77,8 +86,11 @@ class ReplicaWitness:
         disk: Disk,
         directory: Callable[[], str],
         runs_a_node: RunsANode | None = None,
+        host: str = "",
+        file_name: str = FILE_NAME,
     ) -> None:
         """`directory` gives the data directory's identity, which changes if it proves a copy."""
+        self._host, self._file_name = host or rpc.name, file_name
         self._rpc, self._runtime, self._disk, self._directory = rpc, rpc.runtime, disk, directory
         self._runs_a_node = runs_a_node
         self._storing = asyncio.Lock()
@@ -137,7 +149,8 @@ class ReplicaWitness:
     async def _exchange(self, node: str | None, nonce: int, backoff: Backoff) -> int:
         """With that node, or else the leader. Returns the nonce of its last stored question."""
         rpc = self._rpc
-        poll = Poll(self._file.token, self._file.stored, nonce, self._has_disk_trouble())
+        host = "" if self._name() == rpc.name else self._host
+        poll = Poll(self._file.token, self._file.stored, nonce, self._has_disk_trouble(), host)
         try:
             if node:
                 asked = await rpc.call(node, POLL, poll, HOLD_S + ANSWER_MARGIN_S)
@@ -165,7 +178,7 @@ class ReplicaWitness:
         writer = FrameWriter(self._runtime.secret_bytes(SALT_BYTES))
         began = self._writing_since = self._runtime.clock.monotonic()
         try:
-            await self._disk.replace(FILE_NAME, [writer.header(MAGIC), writer.frame(file)])
+            await self._disk.replace(self._file_name, [writer.header(MAGIC), writer.frame(file)])
         except OSError:
             self._slow_writes = MAX_SLOW_WRITES
             raise
@@ -176,11 +189,11 @@ class ReplicaWitness:
 
     async def _load(self) -> _File | None:
         try:
-            if FILE_NAME in await self._disk.names():
-                data = await self._disk.read(FILE_NAME)
+            if self._file_name in await self._disk.names():
+                data = await self._disk.read(self._file_name)
                 file = FrameReader(MAGIC, data).next(_FILE)
                 # The last process may have died before the file's new name was synced.
-                await self._disk.replace(FILE_NAME, [data])
+                await self._disk.replace(self._file_name, [data])
                 return file
         except (OSError, Damaged, Invalid) as error:
             log.warning("cannot use what it witnessed of %s: %s", self._rpc.site, error)
@@ -189,7 +202,12 @@ class ReplicaWitness:
     def _is_seated(self) -> bool:
         if self._file.owner != self._owner():
             self._file = self._blank()
-        return seat_of(self._rpc.name, self._file.token) in self._file.stored.seats
+        return seat_of(self._name(), self._file.token) in self._file.stored.seats
+
+    def _name(self) -> str:
+        """A leader of 0.7.0 seats a lab's agent under the agent's own name."""
+        agent = self._rpc.name
+        return agent if seat_of(agent, self._file.token) in self._file.stored.seats else self._host
 
     def _owner(self) -> str:
         return f"{self._rpc.site} {self._directory()}"

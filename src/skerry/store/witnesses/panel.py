@@ -52,9 +52,8 @@ class Panel:
     def present(self, now: float) -> list[str]:
         return sorted(seat for seat, until in self.present_until.items() if now < until)
 
-    def is_quorate(self, witnessing: Witnessing, now: float) -> bool:
-        seats = witnessing.seats
-        return 2 * sum(now < self.present_until.get(s, -math.inf) for s in seats) > len(seats)
+    def count_present(self, witnessing: Witnessing, now: float) -> int:
+        return sum(now < self.present_until.get(seat, -math.inf) for seat in witnessing.seats)
 
     def new_key(self) -> bytes:
         return self._secret_bytes(KEY_BYTES)
@@ -101,17 +100,20 @@ class Panel:
         question = self.question
         if question and (nonce, stored.since) == (self.nonce, question.since) and self.awaits(seat):
             self._answers[seat] = stored
-            if EVERYBODY in question.left_out and self.testimony(self._asked) is not None:
+            if EVERYBODY in question.left_out and self.is_stored(self._asked):
                 self._retired_since = question.since
             return True
         return False
 
-    def testimony(self, witnessing: Witnessing) -> dict[str, int] | None:
-        """Once a majority has stored the question: each replica's latest ticket that is void.
+    def is_stored(self, witnessing: Witnessing) -> bool:
+        """Whether so many have the question that any recovery will hear of it."""
+        return self.is_asking(witnessing) and len(self._answers) >= witnessing.must_store
 
-        No leader has acted on a voiding of which a majority knows nothing.
+    def testimony(self, witnessing: Witnessing) -> dict[str, int] | None:
+        """Once enough have answered for a recovery: each replica's latest ticket that is void.
+
+        One witness's word counts, as only one other need have stored it, and may have forgotten.
         """
-        half, tables = len(witnessing.seats) // 2, [a.left_out for a in self._answers.values()]
-        if not self.is_asking(witnessing) or len(tables) <= half:
+        if not self.is_asking(witnessing) or len(self._answers) < witnessing.must_show:
             return None
-        return {name: sorted(t.get(name, 0) for t in tables)[half] for name in highest(*tables)}
+        return highest(*(answer.left_out for answer in self._answers.values()))

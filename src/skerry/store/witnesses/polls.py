@@ -41,6 +41,8 @@ class Poll(Struct, frozen=True, array_like=True):
     nonce: int = 0
     # It then counts as absent, but is still asked for as long as it has its seat.
     has_disk_trouble: bool = False
+    # Only from a lab's agent, which stands for several machines: the one that this is from.
+    host: Annotated[str, Meta(max_length=255)] = ""
 
 
 # The reply is a nonce and what to store, or None if there is no question.
@@ -58,6 +60,7 @@ class WitnessPolls:
         self._rpc, self._raft, self._panel, self._hear = rpc, raft, raft.panel, hear
         self._now = rpc.runtime.clock.monotonic
         self._held: dict[str, asyncio.Future[None]] = {}
+        self._agent_of: dict[str, str] = {}
         self._announced = 0, False
         self._distrusted_until: dict[str, float] = {}
         rpc.serve(POLL, self._poll, lambda peer: peer.role == "agent" and peer.site == rpc.group)
@@ -72,8 +75,11 @@ class WitnessPolls:
                     settle(held, None)
             self._announced = state
 
-    async def _poll(self, host: Identity, poll: Poll) -> tuple[int, Statement] | None:
-        raft, panel, seat = self._raft, self._panel, seat_of(host.name, poll.token)
+    async def _poll(self, agent: Identity, poll: Poll) -> tuple[int, Statement] | None:
+        # A host's own certificate has no such name, so one machine cannot take two seats.
+        host = poll.host if poll.host and agent.name.startswith(f"{agent.site}/") else agent.name
+        raft, panel, seat = self._raft, self._panel, seat_of(host, poll.token)
+        self._agent_of[host] = agent.name
         if seat in poll.stored.seats:
             hold_s = LEADERS_HOLD_S if raft.leadership else HOLD_S
         elif raft.leadership:
@@ -82,12 +88,12 @@ class WitnessPolls:
             raise Elsewhere(f"{self._rpc.name} does not lead its site.", raft.leader)
         is_forged = panel.is_forged(poll.stored, raft.witnessing)
         if is_forged:
-            self._distrust(host.name)
-        is_unfit = poll.has_disk_trouble or self._is_distrusted(host.name)
+            self._distrust(host)
+        is_unfit = poll.has_disk_trouble or self._is_distrusted(host)
         # It would take no question from this leader.
         is_unfit |= raft.leadership is not None and poll.stored.since > raft.log.position
         if seat not in panel.present_until or is_unfit:
-            for former in self._seats_of(host.name):
+            for former in self._seats_of(host):
                 del panel.present_until[former]
         if not is_unfit:
             panel.present_until[seat] = self._now() + hold_s + RETURN_S
@@ -110,7 +116,16 @@ class WitnessPolls:
         is_unaware = seat in witnessing.seats and poll.stored.since < witnessing.since
         if (is_replaced or is_unaware) and witnessing.stage is Stage.ACTIVE:
             return 0, Statement(witnessing.since, witnessing.seats)
+        if seat in poll.stored.seats and self._has_no_witnesses():
+            # It may have been dismissed by a vouch or a restore, and must be no evidence again.
+            ended_by = witnessing.since if any(witnessing.since) else (self._raft.state.term, 0)
+            return (0, Statement(ended_by)) if poll.stored.since < ended_by else None
         return None
+
+    def _has_no_witnesses(self) -> bool:
+        raft = self._raft
+        is_settled = raft.leadership is not None and raft.log.config_is_committed
+        return is_settled and not raft.witnessing.seats
 
     def _distrust(self, host: str) -> None:
         if not self._is_distrusted(host):
@@ -120,12 +135,11 @@ class WitnessPolls:
     def _is_distrusted(self, host: str) -> bool:
         return self._now() < self._distrusted_until.get(host, -math.inf)
 
-    def _lose(self, host: str) -> None:
-        if not self._rpc.links_from(host):
-            for seat in self._seats_of(host):
-                if held := self._held.pop(seat, None):
-                    settle(held, None)
-                    self._expect_back(seat, RECONNECT_S)
+    def _lose(self, agent: str) -> None:
+        if not self._rpc.links_from(agent):
+            for seat in [seat for seat in self._held if self._agent_of[host_of(seat)] == agent]:
+                settle(self._held.pop(seat), None)
+                self._expect_back(seat, RECONNECT_S)
 
     def _expect_back(self, seat: str, within_s: float) -> None:
         if seat in self._panel.present_until:

@@ -20,16 +20,13 @@ from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.witnesses.panel import Panel, highest, host_of, in_force
 
-# Any two majorities of six share two hosts, so one that hides what it was told is found out. Four
-# would do that too, but could not spare the third of them that share a rack. A majority of two is
-# both, which is less likely to be there than one.
-SEATS = (6, 3, 1, 0)
+# Two store each note, and a recovery hears them all, so one that forgets is found out. With fewer
+# than four, one rack of two would always hold all but one of them.
+STORED_BY, FEWEST_SEATS, MOST_SEATS = 2, 4, 6
 MIN_VOTERS = 3
 NEXT_STEP_S = 0.02
-# While most of the witnesses are there, one that is away is given this long to come back.
-ABSENCE_S = 10.0
-# Until the next spread, a rack that has returned has no witness, and two others have half each.
-SPREAD_EVERY_S = 10.0
+# For this long a rack that has returned has no witness, and another may have them all.
+SETTLE_S = 1.0
 MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
 # A replica that is left out has delayed writes, so one that often does so waits longer.
 FIRST_REJOIN_S = 1.0
@@ -38,28 +35,20 @@ LONGEST_REJOIN_S = 60.0
 LONG_OUT_S = 2 * LONGEST_REJOIN_S
 
 
-def seats_among(hosts: int) -> int:
-    return next(count for count in SEATS if count <= hosts)
-
-
 def lacks_a_key(witnessing: Witnessing) -> bool:
     return bool(witnessing.seats) and not witnessing.key
 
 
-def spread(present: list[str], seated: tuple[str, ...]) -> tuple[str, ...]:
-    """As many from each third of the hosts, as those with neighbouring names tend to share a rack.
+def spread(present: list[str]) -> tuple[str, ...]:
+    """The first, middle and last two hosts, as those with neighbouring names tend to share a rack.
 
-    Those of one third are neighbours, as half of an evenly spaced six would fit in far more racks.
+    Two are then outside any rack, whether the racks were filled one after another or in turn.
     """
     ordered = sorted(present, key=lambda s: re.sub(r"\d+", lambda n: n[0].zfill(20), host_of(s)))
-    count, chosen = seats_among(len(ordered)), []
-    parts, width = min(count, 3), max(count // 3, 1)
-    for n in range(parts):
-        part = ordered[n * len(ordered) // parts : (n + 1) * len(ordered) // parts]
-        runs = [part[first : first + width] for first in range(len(part) - width + 1)]
-        middle = runs[min((len(part) - 1) // 2, len(runs) - 1)]
-        chosen += next((run for run in runs if set(run) <= set(seated)), middle)
-    return tuple(sorted(chosen))
+    if len(ordered) > MOST_SEATS:
+        middle = len(ordered) // 2
+        ordered = [*ordered[:2], *ordered[middle - 1 : middle + 1], *ordered[-2:]]
+    return tuple(sorted(ordered)) if len(ordered) >= FEWEST_SEATS else ()
 
 
 class Steward:
@@ -68,8 +57,10 @@ class Steward:
     ) -> None:
         self._stable, self._log, self._timing = stable, stable.log, timing
         self._leadership, self._panel = leadership, panel
-        self._all_present_at = self._all_in_sync_at = self._spread_at = now
-        self._spread_among: list[str] = []
+        self._all_in_sync_at = self._present_since = now
+        self._present: list[str] = []
+        # The latest hosts that seats were spread over, and those seats.
+        self._spread: tuple[list[str], tuple[str, ...]] = [], ()
         # Tickets that some witness holds to be void, perhaps on an earlier leader's word.
         self._void: dict[str, int] = {}
         # By each replica that was left out: the index of that, its wait, and when the wait ends.
@@ -118,7 +109,7 @@ class Steward:
         }
         if leaving and leaving != asked:
             panel.ask(witnessing, leaving)
-        elif leaving and panel.testimony(witnessing) is not None:
+        elif leaving and panel.is_stored(witnessing):
             panel.close()
             awaited = {n: ticket for n, ticket in witnessing.awaited.items() if n not in leaving}
             in_sync = tuple(name for name in witnessing.in_sync if name in awaited)
@@ -132,7 +123,9 @@ class Steward:
     def _after(self, witnessing: Witnessing, now: float) -> Witnessing:
         panel, seats = self._panel, self._choose_seats(witnessing, now)
         is_outdated = seats != witnessing.seats or lacks_a_key(witnessing)
-        is_outdated |= EVERYBODY in self._void
+        # A replica of 0.7.0 would resume on the word of a majority, so it must be shut out first.
+        stored_by = STORED_BY if seats and format_in(self._stable.state) else 0
+        is_outdated |= EVERYBODY in self._void or stored_by != witnessing.stored_by
         if witnessing.stage is Stage.ACTIVE:
             if is_outdated:
                 return replace(witnessing, stage=Stage.ENDING)
@@ -143,7 +136,8 @@ class Steward:
             return replace(witnessing, awaited=awaited, in_sync=tuple(sorted(witnessing.awaited)))
         if witnessing.stage is Stage.ENDING or is_outdated:
             self._void, key = {}, panel.new_key() if seats else b""
-            return Witnessing((self._leadership.term, self._log.last + 1), seats, key=key)
+            since = self._leadership.term, self._log.last + 1
+            return Witnessing(since, seats, key=key, stored_by=stored_by)
         if seats and not panel.is_asking(witnessing):
             panel.ask(witnessing)
         if panel.testimony(witnessing) is None:
@@ -158,20 +152,15 @@ class Steward:
             return ()
         if not witnessing.seats and any(f.is_old is None and f.is_heard for f in followers):
             return ()
-        present = self._panel.present(now)
-        if set(witnessing.seats) <= set(present):
-            self._all_present_at = now
-            is_full = len(witnessing.seats) == seats_among(len(present))
-            if is_full and now - self._spread_at < SPREAD_EVERY_S:
-                return witnessing.seats
-        elif now - self._all_present_at < ABSENCE_S and self._panel.is_quorate(witnessing, now):
-            return witnessing.seats
-        # A pair at the edge of its third may reach into the next rack. It is moved only once the
-        # hosts have stopped coming and going, as each change leaves a moment with no witnesses.
-        may_move = len(witnessing.seats) == SEATS[0] and present == self._spread_among
-        if (seats := spread(present, () if may_move else witnessing.seats)) == witnessing.seats:
-            self._spread_at, self._spread_among = now, present
-        return seats
+        present, seats = self._panel.present(now), witnessing.seats
+        if present != self._present:
+            self._present, self._present_since = present, now
+        # Each change leaves a moment with no witnesses, so a whole set waits for hosts to settle.
+        if seats and now - self._present_since < SETTLE_S and set(seats) <= set(present):
+            return seats
+        if present != self._spread[0]:
+            self._spread = present, spread(present)
+        return self._spread[1]
 
     def _fit_to_await(self, now: float) -> list[str]:
         log, leadership, fit = self._log, self._leadership, []
