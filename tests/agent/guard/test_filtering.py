@@ -14,6 +14,7 @@ from tests.agent.guard.wire import (
     EVERYONE,
     GROUP,
     HOST,
+    IPV4,
     IPV6,
     VLAN,
     Wire,
@@ -264,6 +265,20 @@ def test_with_its_rules_gone_a_host_passes_nothing_until_its_guard_is_back(wire,
     wire.guard.send_signal(signal.SIGCONT)
     eventually(lambda: red_is_joined(wire))
     assert_apart(wire)
+
+
+def test_an_address_pair_cannot_take_the_fragments_of_another_projects_guest(wire):
+    far, other_blue = replace(ROUTER, address="192.0.2.9"), nic(22, "blue")
+    blues = {
+        "blue": Port(BLUE, ("open",), pairs=("192.0.2.9/32",)),
+        "b2": Port(other_blue, ("open",)),
+    }
+    wire.order(Filters(PORTS | blues, GROUPS))
+    assert "b2" in wire.send("blue", packet(replace(BLUE, address=far.address), other_blue))
+    first, last = fragments(far, OPEN, 80)
+    wire.send("wire", last)
+    assert not wire.send("blue", frame(BLUE, other_blue.mac, IPV4, first[14:]), last[-16:])
+    assert wire.send("wire", first, last[-16:]) == {"open"}
 
 
 def test_filters_outlive_their_guard_and_return_with_it(wire):

@@ -27,7 +27,18 @@ from skerry.models.filters import (
     mac_of,
     router_mac,
 )
-from tests.agent.guard.wire import EVERYONE, HOST, VLAN, Wire, arp, frame, in_udp, packet, too_large
+from tests.agent.guard.wire import (
+    EVERYONE,
+    HOST,
+    VLAN,
+    Wire,
+    arp,
+    fragments,
+    frame,
+    in_udp,
+    packet,
+    too_large,
+)
 from tests.agent.machines import need_networks
 from tests.lab.waiting import eventually
 
@@ -138,6 +149,13 @@ def test_two_projects_with_the_same_addresses_reach_only_their_own(site):
     assert site.reached("red1", packet(RED_1, RED_2)) == {"red2"}
     assert site.reached("blue2", packet(RED_2, RED_1)) == {"blue1"}
     assert site.reached("blue1", packet(RED_1, routed(BACK_1.address))) == set()
+
+
+def test_two_projects_fragments_are_never_joined(site):
+    first, last = fragments(RED_1, RED_2, 80)
+    site.send("red1", last)
+    assert not site.send("blue1", first, last[-16:])
+    assert site.send("red1", first, last[-16:]).keys() - {"wire"} == {"red2"}
 
 
 def test_a_port_sends_only_from_its_address_and_its_pairs(site):

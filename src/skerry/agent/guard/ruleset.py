@@ -43,6 +43,7 @@ ZONE = 0x534B
 _WAYS: tuple[Direction, ...] = ("ingress", "egress")
 _ARP = "ether type arp arp htype 1 arp ptype ip arp hlen 6 arp plen 4"
 _END_AND_VNI = "ip saddr . @th,96,24"
+_ADDRESS_AND_BLOCK = "ip daddr . @ll,0,32"
 
 _TUNNELS, _LEGS, _OUTSIDES = (
     f'"{prefix}*"' for prefix in (names.TUNNEL_PREFIX, names.LEG_PREFIX, names.OUTSIDE_PREFIX)
@@ -137,10 +138,18 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
     yield _chain("routed", *routed, f"ether saddr {GATEWAY_MAC} drop")
     opened = ", ".join(f'"{tap_of(key)}"' for key, port in filters.ports.items() if port.is_open)
     uplinks = f'{{ "{INNER_END}", {opened} }}', _TUNNELS, _LEGS
+    shared = {port.nic.address: port.nic.mac for port in filters.ports.values() if not port.network}
+    outer = (a for each in filters.routers.values() if each.outside for a in each.outside.addresses)
+    yield f"set here {{ type ipv4_addr; {_elements(sorted({*shared, *outer}))} }}"
+    blocks = (f"{address} . 0x{mac[:11].replace(':', '')}" for address, mac in shared.items())
+    yield f"set blocks {{ typeof {_ADDRESS_AND_BLOCK}; {_elements(blocks)} }}"
+    to_a_guest = _by_prefix("daddr", "==", MAC_PREFIXES[1])
     # Before the bridge learns from the frame.
     yield _base_chain(
         "sender",
         "prerouting priority -300",
+        # The tracker sees no MAC address, so it would take this for a packet of another project's.
+        f"{to_a_guest} ether type ip ip daddr @here {_ADDRESS_AND_BLOCK} != @blocks drop",
         *(f"iifname {name} meta mark set {UPLINK_SLOT} accept" for name in uplinks),
         _switch(
             "iifname", {f'"{tap}"': f"from_{slot}" for slot, (tap, _) in slots.items()} | outsides
@@ -223,7 +232,8 @@ def _ip_table(
     yield _chain("sent", _switch(f"meta mark & {SLOT_MASK << SLOT_BITS}", by_mark), "drop")
     by_bridge = {f'"{names.bridge_of(vni)}"': zone for vni, zone in ({None: ZONE} | zones).items()}
     cases = ", ".join(f"{bridge} : {zone}" for bridge, zone in by_bridge.items())
-    yield _base_chain("zone", "prerouting priority -300", f"ct zone set iifname map {{ {cases} }}")
+    # Before fragments are joined, at -400, or two networks' could make one packet.
+    yield _base_chain("zone", "prerouting priority -450", f"ct zone set iifname map {{ {cases} }}")
     # Nothing signs a tunnel's packets, so only the site's hosts may send any.
     peers = _elements(sorted({peer for each in filters.networks.values() for peer in each.peers}))
     yield f"set peers {{ type ipv4_addr; {peers} }}"
