@@ -10,6 +10,7 @@ import json
 import math
 import os
 import shutil
+from collections.abc import Collection
 from pathlib import Path
 from tempfile import mkdtemp
 from typing import Any, NamedTuple
@@ -56,9 +57,28 @@ class GuestFiles:
         self._rebuilt = directory / "rebuilt.json"
         self._going_back = directory / "going-back"
         self._rubbish = directory / "rubbish"
+        self._disk_list = directory / "more-disks"
 
     def more_disks(self) -> list[Path]:
-        return [disk for disk in (self.ephemeral, self._swap) if disk.exists()]
+        """Those that it should have. One that is lost must not pass for one that it never had."""
+        listed = self._listed_disks()
+        return [d for d in (self.ephemeral, self._swap) if d.name in listed or d.exists()]
+
+    def list_disks_once(self, attached: Collection[str]) -> None:
+        """Releases before 0.8.0 kept no list. `attached` names the files of its domain."""
+        if not self._listed_disks():
+            self._list_disks(attached)
+
+    def _list_disks(self, attached: Collection[str] = ()) -> None:
+        names = [d.name for d in (self.ephemeral, self._swap) if d.name in attached or d.exists()]
+        if names != self._listed_disks():
+            _draft_of(self._disk_list).write_text("\n".join(names))
+            self._install(_draft_of(self._disk_list))
+
+    def _listed_disks(self) -> list[str]:
+        with contextlib.suppress(FileNotFoundError):
+            return self._disk_list.read_text(errors="replace").split()
+        return []
 
     def read_record(self) -> Guest | None:
         if not self._record.exists():
@@ -163,6 +183,9 @@ class GuestFiles:
             _check_disk(disk)
         self.config_drive.stat()
 
+    def check_root_disk(self) -> None:
+        _check_disk(self.disk)
+
     def image_sha256(self) -> str:
         return str(_info(self.disk)["backing-filename"]).removeprefix(BASE)
 
@@ -176,8 +199,8 @@ class GuestFiles:
         return Footprint(_whole_gb(found) + self._more_gb(of_draft), snapshot_bytes)
 
     def _more_gb(self, of_draft: bool = False) -> int:
-        disks = (_draft_of(disk) if of_draft else disk for disk in (self.ephemeral, self._swap))
-        return sum(_whole_gb(_info(disk)) for disk in disks if disk.exists())
+        drafts = filter(Path.exists, map(_draft_of, (self.ephemeral, self._swap)))
+        return sum(_whole_gb(_info(disk)) for disk in (drafts if of_draft else self.more_disks()))
 
     def install_disks(self) -> None:
         """Replace the old disks with the drafts. The guest must be off."""
@@ -190,6 +213,7 @@ class GuestFiles:
         for draft in map(_draft_of, (self.ephemeral, self._swap)):
             if draft.exists():
                 self._install(draft)
+        self._list_disks()
 
     def tidy(self) -> None:
         """Drop any drafts, and let go of every image that the disk is not made from."""
@@ -252,11 +276,16 @@ class GuestFiles:
         self.directory.mkdir(parents=True, exist_ok=True)
         if not (self.disk.exists() or self._record.exists()):
             self._rubbish.touch()
+        return self.link_image(image)
+
+    def link_image(self, image: Path) -> Path:
         base = self.directory / f"{BASE}{image.name}"
         if not (base.exists() and base.samefile(image)):
             # It replaces any copy that the cache has found to be damaged.
             _draft_of(base).unlink(missing_ok=True)
             os.link(image, _draft_of(base))
+            if base.exists():  # A suspended guest's user is not admitted again.
+                image.chmod(image.stat().st_mode | base.stat().st_mode)
             _draft_of(base).replace(base)
         return base
 

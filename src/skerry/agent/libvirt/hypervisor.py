@@ -30,6 +30,7 @@ from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.downloads import from_site
 from skerry.agent.libvirt.files import DiskSizes, GuestFiles
+from skerry.agent.libvirt.held_images import HeldImages
 from skerry.agent.libvirt.images import ImageCache
 from skerry.agent.libvirt.layout import read_layout
 from skerry.agent.libvirt.neighbours import Neighbours
@@ -74,6 +75,7 @@ class LibvirtHypervisor:
         self._cache = ImageCache(
             runtime, directory / "images", settings.cache_mb << 20, settings.source_host
         )
+        self._held_images = HeldImages(self._daemon, self._cache)
         self._records = Records(self._daemon, self._files, self._note_news)
         self._guests = self._records.guests
         size = shutil.disk_usage(directory).total
@@ -141,6 +143,11 @@ class LibvirtHypervisor:
         guest = self._files(key).read_record()
         if guest is None:
             return await self._remove(key)
+        try:
+            attached = await self._daemon.call(Domains.disk_names, *key)
+            await in_thread(self._files(key).list_disks_once, attached)
+        except GuestFailure as failure:
+            log.warning("cannot list the disks of %s: %s", key[1], failure)
         await self._records.take_over(key, guest)
         if self._settings.dedicated_cpus:
             await self._daemon.call(Domains.confine, key[0], guest)
@@ -159,6 +166,7 @@ class LibvirtHypervisor:
     async def join(self, rpc: Rpc) -> None:
         """Begin to follow the site's filters, and to exchange images and disks with its hosts."""
         self._cache.from_site = lambda file: partial(from_site, rpc, file)
+        self._held_images.rpc = rpc
         self._neighbours = Neighbours(rpc, self._cache, self.guest, self._files)
         try:
             self._address = await self._neighbours.listen(
@@ -212,6 +220,7 @@ class LibvirtHypervisor:
         scratch = self._directory / "incoming" / f"copy-{self._runtime.secret_bytes(8).hex()}"
         parts = read_copy(self._daemon, self._room, key, self._files(key), scratch)
         try:
+            await self._held_images.require_sound(key, self._files(key))
             async with aclosing(parts):
                 async for part in parts:
                     yield part
@@ -252,6 +261,7 @@ class LibvirtHypervisor:
         key = host, wanted.server_id
         try:
             await in_thread(self._files(key).check_disks)
+            await self._held_images.require_sound(key, self._files(key))
         except GuestFailure as failure:
             # A kill or a power cut may have left the guest with another power than its record's.
             await self._daemon.wait()
@@ -512,8 +522,14 @@ class LibvirtHypervisor:
                 self._guests[key] = replace(wanted, power="stopped")
                 await self._records.store_step(key, self._guests[key])
                 await in_thread(files.tidy)
+        else:
+            await self._check_image_to_start(key, wanted)
         await self._power.set(key, wanted, files, partial(self._before_step_runs, key))
         await self._records.store_step(key, wanted)
+
+    async def _check_image_to_start(self, key: Key, guest: Guest) -> None:
+        if guest.power != "stopped" and not await self._daemon.call(Domains.has_qemu, *key):
+            await self._held_images.require_sound(key, self._files(key))
 
     async def _finish_going_back(self, files: GuestFiles, keeps_size: bool) -> None:
         """After a revert has failed, its site shows the size that the disk was left with."""
@@ -532,6 +548,7 @@ class LibvirtHypervisor:
                 await self._restore_size(key, failed)
             if failed.operation is not STOP:
                 before_running = partial(self._before_old_guest_runs, key)
+                await self._check_image_to_start(key, self._guests[key])
                 await self._power.set(key, self._guests[key], files, before_running)
         with suppress(GuestFailure):
             await self._look(key)
@@ -585,6 +602,7 @@ class LibvirtHypervisor:
         if power is None and guest.power == "running":
             try:
                 before_running = partial(self._before_old_guest_runs, key)
+                await self._check_image_to_start(key, guest)
                 return await self._power.set(key, guest, self._files(key), before_running)
             except GuestFailure as failure:
                 log.warning("cannot start %s again: %s", key[1], failure)

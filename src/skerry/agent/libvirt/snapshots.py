@@ -20,6 +20,7 @@ from skerry.agent.libvirt import users
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
+from skerry.agent.libvirt.held_images import DAMAGED, has_sound_image
 from skerry.agent.libvirt.power import Key
 from skerry.agent.libvirt.qemu_img import qemu_img
 from skerry.agent.libvirt.room import Room
@@ -34,6 +35,7 @@ async def read_copy(
 ) -> AsyncGenerator[bytes, None]:
     """`scratch` is a directory of its own, which it makes and removes."""
     copy = scratch / "snapshot.qcow2"
+    await in_thread(files.check_root_disk)
     measure = "measure", "--output=json", "-U", "-f", "qcow2", "-O", "qcow2", files.disk
     with room.holding_copy(json.loads(await in_thread(qemu_img, *measure))["required"]):
         try:
@@ -42,6 +44,8 @@ async def read_copy(
                 await _copy_in_use(daemon, key, files, copy)
             else:
                 await _copy_at_rest(files, copy)
+            if not await has_sound_image(files):  # The copy may have taken long.
+                raise GuestFailure(DAMAGED, is_guests_fault=True)
             with await in_thread(lambda: copy.open("rb")) as file:
                 while data := await in_thread(file.read, PIECE_BYTES):
                     yield data
