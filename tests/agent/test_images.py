@@ -1,14 +1,18 @@
 import asyncio
 import os
 import threading
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt import patience
+from skerry.agent.libvirt.downloads import Chunk
 from skerry.agent.libvirt.images import PARTIAL, ImageCache
+from skerry.models.images import ImageFile
 from skerry.runtime import real_runtime
+from skerry.runtime.errors import NotFound
 
 
 @pytest.fixture
@@ -177,3 +181,21 @@ def test_the_longest_unused_image_goes_first_and_one_in_use_never(fetch, image_s
     with pytest.raises(GuestFailure, match="beside the images that guests use"):
         fetch(d)
     assert held(cache) == [b"a", b"c"]
+
+
+def test_one_uploads_failure_is_not_that_of_another_with_the_same_bytes(image_server, cache):
+    image = replace(image_server.offer(b"a"), location="")
+    uploads = [replace(image, file=ImageFile(n, 1, image.sha256, "")) for n in ("deleted", "kept")]
+
+    async def from_site(file, offset):
+        if file.name == "deleted":
+            raise NotFound("It is deleted.")
+        yield Chunk(offset, b"a", 1)
+
+    async def story():
+        fetcher = ImageCache(real_runtime(), cache, 25)
+        fetcher.from_site = lambda file: partial(from_site, file)
+        return await asyncio.gather(*(fetched(fetcher, u) for u in uploads), return_exceptions=True)
+
+    failure, path = asyncio.run(story())
+    assert "deleted" in str(failure) and path == cache / image.sha256

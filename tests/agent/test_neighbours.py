@@ -90,3 +90,9 @@ def test_only_the_target_reads_a_disk_and_only_while_its_guest_has_stopped_to_mo
     sender.guest, sender.goes_to = stopped, None
     with pytest.raises(Conflict):
         sender.ask(TARGET, OFFER, KEY)
+
+
+def test_a_moving_guests_image_is_sent_though_the_cache_has_lost_it(sender, tmp_path):
+    (tmp_path / "images" / IMAGE).replace(tmp_path / f"image-{IMAGE}")
+    sender.ask(TARGET, OFFER, KEY)
+    assert sender.ask(TARGET, READ, Piece(IMAGE, 0)) == (b"image", 5)

@@ -47,7 +47,7 @@ class Demand:
     checks: int = 0
     # The room that has been made for its download.
     room: int = 0
-    # How often each location has failed, and how it last did. Those who waited share a failure.
+    # How often each origin has failed, and how it last did. Those who waited share a failure.
     failures: Counter[str] = field(default_factory=Counter)
     last_failure: dict[str, GuestFailure] = field(default_factory=dict)
 
@@ -75,9 +75,9 @@ class ImageCache:
     @asynccontextmanager
     async def holding(self, image: ImageSource) -> AsyncIterator[Path]:
         """Fetch it if need be, and keep it meanwhile. A cancelled download can be resumed."""
-        path, location = self.path_of(image.sha256), image.location
+        path, origin = self.path_of(image.sha256), _origin(image)
         demand = self.demands.setdefault(image.sha256, Demand())
-        demand.callers, failures = demand.callers + 1, demand.failures[location]
+        demand.callers, failures = demand.callers + 1, demand.failures[origin]
         checks = demand.checks
         try:
             async with demand.turn:
@@ -86,8 +86,8 @@ class ImageCache:
                     demand.checks += 1
                 if path.exists():
                     os.utime(path)
-                elif demand.failures[location] > failures:
-                    raise demand.last_failure[location]
+                elif demand.failures[origin] > failures:
+                    raise demand.last_failure[origin]
                 else:
                     await self._fetch(image, demand)
                     demand.checks += 1
@@ -142,8 +142,8 @@ class ImageCache:
                     cause = f"Cannot fetch the image: {str(error).rstrip('.')}."
                     is_own_disk = isinstance(error, OSError) and error.errno in _BAD_DISK
                     failure = GuestFailure(cause, is_guests_fault=not is_own_disk)
-            demand.failures[image.location] += 1
-            demand.last_failure[image.location] = failure
+            demand.failures[_origin(image)] += 1
+            demand.last_failure[_origin(image)] = failure
             raise failure
         finally:
             demand.room = 0
@@ -186,3 +186,10 @@ class ImageCache:
                 path.unlink()
                 room += freed
         return True
+
+
+def _origin(image: ImageSource) -> str:
+    """Images with the same bytes can come from different places, which fail apart."""
+    if image.file:
+        return image.file.name
+    return image.location or " ".join(each.host for each in image.neighbours)

@@ -24,7 +24,7 @@ from skerry.agent.libvirt.downloads import (
     checksum,
     download,
 )
-from skerry.agent.libvirt.files import GuestFiles
+from skerry.agent.libvirt.files import BASE, GuestFiles
 from skerry.agent.libvirt.images import ImageCache, NoRoom
 from skerry.compute.agents.protocol import BLUEPRINT, Blueprint, ImageSource, Neighbour
 from skerry.compute.agents.sessions import is_agent_of, speaks_for
@@ -203,6 +203,9 @@ class Neighbours:
         path = self._cache.path_of(piece.sha256)
         if piece.guest is not None:
             path = self._offered(peer, piece.guest, piece.sha256)
+        elif not path.exists():  # A moving guest has its own link to its image.
+            links = (self._files(key).directory / (BASE + piece.sha256) for key in self._offers)
+            path = next(filter(Path.exists, links), path)
         try:
             return await self._runtime.offload(_read_piece, path, piece.offset)
         except (OSError, OverflowError, ValueError) as error:
