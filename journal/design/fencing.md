@@ -36,7 +36,7 @@ is up, when they are set and then every hour, and a host whose check has failed 
   asked for its status first, so a host that has lost its mains, and its BMC with them, uses up nothing.
 - None while more than two hosts, or more than half, are silent, and for ten minutes afterwards. Without that delay, the
   slowest host to boot after a power cut would be switched off. Counting only hosts that fell silent lately was rejected,
-  as a broken switch would then cost a site two hosts every hour.
+  as a broken switch would then cost a site two hosts every hour. The delay is [stored, and also follows any time without a leader](../bugs/slow-host-switched-off.md).
 - None that is disabled or empty, or that a restored site has not heard. A backup's BMC may since be another machine's.
 - None whose fence was lifted, until it has been up. It would otherwise be switched off again while it boots.
 

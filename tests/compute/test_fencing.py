@@ -124,6 +124,32 @@ def test_a_broken_switch_switches_nothing_off(site, rack):
     assert [host.is_on for host in rack] == [False, True, True]
 
 
+@pytest.mark.parametrize("nodes", ["lose power", "stop", "lose their majority", "only elect"])
+def test_the_slowest_host_to_boot_is_spared_by_every_leader(site, rack, nodes):
+    members = site.fleet.nodes(site.name)
+    away = {"lose their majority": members[:2], "only elect": []}.get(nodes, members)
+    for host in rack:
+        host.set_cut(True)
+    for node in away:
+        node.power_off() if nodes == "lose power" else node.kill()
+    site.world.run_for(19)
+    for host in rack[1:]:
+        host.set_cut(False)
+    for node in away:
+        node.start()
+    site.world.run_for(30)
+    (leader := site.fleet.leader(site.name)).kill()
+    leader.start()
+    site.world.run_for(CALM_S - 30)
+    assert rack[0].is_on and "Too many" in found(site, rack[0])["fence_held"]
+    site.world.run_for(90)
+    assert [host.is_on for host in rack] == [False, True, True]
+    site.fleet.leader(site.name).kill()
+    rack[1].set_cut(True)
+    site.world.run_for(100)
+    assert not rack[1].is_on
+
+
 def test_the_hours_two_fences_are_remembered_by_a_new_leader(site, rack, monkeypatch):
     monkeypatch.setattr("skerry.compute.fencing.fencer.HOUR_S", 300)
     for host in rack:

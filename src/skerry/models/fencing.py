@@ -34,3 +34,5 @@ class Bmc(Record, kw_only=True, frozen=True):
     sealed_password: dict[bytes, bytes]
     # Its host was told to switch off within the last hour.
     is_counted: bool = False
+    # Too many of its site's hosts were silent lately, or may have been.
+    awaits_calm: bool = False

@@ -6,7 +6,6 @@ or a new leader can make a fence late, but never early.
 
 import asyncio
 import logging
-import math
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -14,7 +13,7 @@ from functools import partial
 from typing import Any
 
 from skerry.compute.agents.sessions import Sessions
-from skerry.compute.fencing import bmcs, neighbours, outside, rescues
+from skerry.compute.fencing import bmcs, calm, neighbours, outside, rescues
 from skerry.compute.orders import HostChange
 from skerry.compute.site import hosts
 from skerry.compute.site.settings import doubted_hosts, unheard_hosts
@@ -40,11 +39,15 @@ log = logging.getLogger(__name__)
 
 
 class Fencer:
-    def __init__(self, homes: Homes, tokens: Tokens, books: Books, sessions: Sessions) -> None:
+    def __init__(
+        self, homes: Homes, tokens: Tokens, books: Books, sessions: Sessions, breaks: calm.Breaks
+    ) -> None:
         """One for each term as leader."""
         self._homes, self._tokens, self._books, self._sessions = homes, tokens, books, sessions
         self._is_silent = books.scheduler.standing.is_silent
-        self._now, self._calm_at = 0.0, -math.inf
+        awaits_calm = any(bmc.awaits_calm or breaks.was_blind for bmc in homes.local.query(Bmc))
+        self._breaks, breaks.was_blind = breaks, False
+        self._now, self._calm_at = 0.0, CALM_S if awaits_calm else 0.0
         self._silent_since: dict[str, float] = {}
         self._counted_since: dict[str, float] = {}
         self._worked_at: dict[str, float] = {}
@@ -66,14 +69,16 @@ class Fencer:
         found = local.query(Bmc).all()
         silent, is_crowd = self._silent_hosts(local) if found else ([], False)
         self._silent_since = {host.name: self._silent_since.get(host.name, now) for host in silent}
-        if is_crowd and sum(not host.up for host in silent) > 1:
-            self._calm_at = now + CALM_S
+        if self._breaks.was_blind or (is_crowd and len(silent) > 1):
+            self._calm_at, self._breaks.was_blind = now + CALM_S, False
         counted = (bmc.host for bmc in found if bmc.is_counted)
         self._counted_since = {name: self._counted_since.get(name, now) for name in counted}
         self._work = {name: task for name, task in self._work.items() if not task.done()}
         for bmc in found:
             if bmc.host not in self._work and (work := self._due(hosts.existing(local, bmc.host))):
                 self._work[bmc.host] = self._homes.runtime.spawn(self._do(work, bmc), "fencing")
+        if any(bmc.awaits_calm != (now < self._calm_at) for bmc in found):
+            await self._homes.write_now(partial(calm.set_awaited, now < self._calm_at))
         keys = set(self._tokens.group_keys())
         for bmc in found:
             is_old = now - self._counted_since.get(bmc.host, now) >= HOUR_S
@@ -142,7 +147,7 @@ class Fencer:
         return None
 
     def _obstacle(self, reader: Reader, name: str) -> str | None:
-        if self._silent_hosts(reader)[1] or self._now < self._calm_at:
+        if self._silent_hosts(reader)[1] or self._now < self._calm_at or self._breaks.was_blind:
             return "Too many of the site's hosts are silent at once, or lately were."
         if name in (*unheard_hosts(reader), *doubted_hosts(reader, self._homes.site)):
             return "It has not been heard since its site was restored or lost power."
@@ -233,4 +238,5 @@ def serve_fencing(homes: Homes, tokens: Tokens, books: Books, sessions: Sessions
     """For site nodes."""
     bmcs.serve_bmcs(homes, tokens)
     neighbours.serve_knocks(homes)
-    homes.while_leading(lambda: Fencer(homes, tokens, books, sessions).run())
+    breaks = calm.Breaks(homes)
+    homes.while_leading(lambda: Fencer(homes, tokens, books, sessions, breaks).run())
