@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.sets import template
+from skerry.mapper import replace
 from skerry.models.server_sets import Template
 from tests.compute.sets.owner import OwnedSet
 
@@ -23,16 +24,73 @@ def test_a_template_that_means_the_same_replaces_nothing(site, spelling):
     assert web.whole().ids() == before
 
 
-def test_going_back_keeps_servers_whatever_the_order_of_the_tags(site):
+@pytest.mark.parametrize("spelling", SAME)
+def test_going_back_keeps_servers_whatever_the_spelling(site, spelling):
     web = OwnedSet(site.tenant, server=template(**FIRST_SENT), min_ready_s=600).whole()
     before = web.ids()
     web.change(server=template(2))
     site.world.run_for(5)
     (left,) = web.ids() & before
-    web.change(server=template(**FIRST_SENT | SAME[0]), min_ready_s=0)
+    web.change(server=template(**FIRST_SENT | spelling), min_ready_s=0)
     assert left in web.whole().ids()
 
 
 def test_a_template_keeps_the_digest_that_earlier_releases_gave_its_servers():
     stored = Template(flavor_id="c1", tags=("web", "edge"), description="", user_data="YWJj\n")
     assert stored.digest().hex() == "d6bfb5937f25b87f"
+
+
+def stand_in_for(site, web, server):
+    before = web.ids()
+    site.switch_off(server.host)
+    site.world.run_for(70)
+    (stand_in,) = web.ids() - before
+    return stand_in
+
+
+@pytest.mark.parametrize("edit", [None, {}, {"min_ready_s": 5}])
+@pytest.mark.parametrize("action", [("os-stop",), ("resize", {"flavorRef": "c2"})])
+def test_a_returning_host_costs_only_the_stand_in(site, action, edit):
+    web = OwnedSet(site.tenant).whole()
+    other, silent = web.members()
+    stand_in_for(site, web, silent)
+    site.tenant.act(other.id, *action).expect(202)
+    if edit is not None:
+        web.change(**edit)
+    site.world.run_for(5)
+    site.switch_on(silent.host)
+    site.world.run_for(30)
+    assert web.ids() == {other.id, silent.id}
+
+
+def test_a_server_whose_guest_comes_back_stopped_is_started_and_keeps_its_place(site):
+    web = OwnedSet(site.tenant, per_site=1).whole()
+    (silent,) = web.members()
+    guest = site.guests_of(silent.id)[silent.host]
+    stand_in_for(site, web, silent)
+    site.hypervisor._place(silent.host, replace(guest, power="stopped"))
+    site.switch_on(silent.host)
+    assert web.whole(30).ids() == {silent.id}
+
+
+def test_no_server_makes_way_for_a_locked_stand_in(site):
+    web = OwnedSet(site.tenant).whole()
+    before, silent = web.ids(), web.members()[0]
+    site.tenant.act(stand_in := stand_in_for(site, web, silent), "lock").expect(202)
+    site.switch_on(silent.host)
+    site.world.run_for(30)
+    assert web.ids() == {*before, stand_in} and f"{stand_in} is locked" in web.status()["reason"]
+    site.tenant.act(stand_in, "unlock").expect(202)
+    assert web.whole().ids() == before
+
+
+def test_a_stand_in_whose_server_has_gone_is_a_member_like_any_other(site):
+    web = OwnedSet(site.tenant).whole()
+    stopped, silent = web.members()
+    stand_in = stand_in_for(site, web, silent)
+    site.change(silent.host, fenced=True)
+    web.whole(30)
+    site.tenant.act(stopped.id, "os-stop").expect(202)
+    site.tenant.wait_for(stopped.id, "SHUTOFF")
+    web.change(per_site=1)
+    assert web.whole().ids() == {stand_in}

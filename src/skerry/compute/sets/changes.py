@@ -47,13 +47,13 @@ class SetChanges:
             with suppress(Conflict, Unavailable):  # It must not hold up the other repairs.
                 self._actions.start_unasked(tx, server)
         if plan.launches and found.wish:
-            self._launch(tx, found.wish, min(plan.launches, MAX_LIGHT_COUNT))
+            self._launch(tx, found.wish, min(plan.launches, MAX_LIGHT_COUNT), plan.place)
 
-    def _launch(self, tx: Transaction, wish: ServerSet, most: int) -> None:
+    def _launch(self, tx: Transaction, wish: ServerSet, most: int, place: str) -> None:
         """As many as its quota and the site's room allow."""
         launch, drawn = templates.launch_for(tx, wish), tx.random.getrandbits(128)
         name = f"{wish.name}-{self._site[:100]}-{drawn & 0xFFFFFF:06x}"
         order = replace(launch.order, name=name, max_count=most)
         launch = replace(launch, order=order, request_id=f"req-{uuid.UUID(int=drawn, version=4)}")
-        stamp = SetStamp(wish.id, wish.template.digest(), wish.changed)
+        stamp = SetStamp(wish.id, wish.template.digest(), wish.changed, place)
         self._launches.launch_for(tx, wish, launch, stamp=stamp)

@@ -3,7 +3,7 @@
 The rules, of which the first that applies wins:
 
 1. A copy of the set that may be older than its members decides nothing.
-2. Members beyond the count are deleted, the least useful first.
+2. Members beyond the count are deleted: the dead, spare stand-ins, and then the least useful.
 3. If the template cannot be launched, nothing else is touched.
 4. A dead member is deleted, and one whose guest stopped by itself is started.
 5. Missing members are launched. One that is being deleted counts until it is gone.
@@ -19,7 +19,7 @@ from msgspec import Struct
 from skerry.compute.claims import claim_on, is_declared_off
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
-from skerry.compute.sets import members, templates
+from skerry.compute.sets import members, stand_ins, templates
 from skerry.directory import unconfirmed
 from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader
@@ -58,6 +58,8 @@ class Plan(NamedTuple):
     is_repair: bool = False
     # Whether this is more than the usual wait for a boot, a delete or a roll.
     is_trouble: bool = False
+    # As in `SetStamp.place`, for a launch.
+    place: str = ""
 
     @property
     def has_work(self) -> bool:
@@ -102,22 +104,36 @@ class SetAtSite:
             return Plan(self._why((*dead, *fallen)[0]), 0, dead, fallen, True, True)
         counted = [s for s in self.members if not (s.id in timing.lost and self._is_silent(s))]
         if (missing := min(self.wanted - len(counted), 2 * self.wanted - len(self.members))) > 0:
-            return Plan(f"It has yet to launch {missing}.", missing, is_trouble=True)
+            return self._launching(missing, {s.id for s in self.members} - {s.id for s in counted})
         if self.is_confirmed and (outdated := self._next_to_roll(wish, timing, counted, free)):
             return Plan("It is replacing servers of an older template.", deletes=outdated)
         return self._waiting(counted)
 
+    def _launching(self, missing: int, lost: set[str]) -> Plan:
+        reason = f"It has yet to launch {missing}."
+        if (vacant := self.wanted - len(self.members)) > 0:
+            return Plan(reason, vacant, is_trouble=True)
+        return Plan(reason, 1, is_trouble=True, place=stand_ins.place_to_fill(self.members, lost))
+
+    def _spare(self, heard: list[Server]) -> set[str]:
+        """A locked member that has failed is never mended, so its stand-in is still needed."""
+        gone = {s.id for s in heard if self._is_dead(s) or (s.locked and self._is_broken(s))}
+        return stand_ins.spare([s for s in heard if s.id not in gone])
+
     def _surplus(
         self, wish: ServerSet, heard: list[Server], free: list[Server]
     ) -> tuple[Server, ...]:
-        """A locked member that has failed is never mended, so no other makes way for it."""
-        useful = [s for s in heard if not (s.locked and self._is_broken(s))]
+        """No other makes way for a locked member that has failed, or is a spare stand-in."""
+        spare = self._spare(heard)
+        useful = [s for s in heard if not (s.locked and (s.id in spare or self._is_broken(s)))]
         if (count := len(useful) - self.wanted) <= 0:
             return ()
-        # If it has launched under this very count, then the cause is a stand-in and not the tenant.
+        # 0.7.0 marked no stand-in. But after a launch under this very count, one is the cause.
         if any(s.in_set and s.in_set.changed == wish.changed for s in self.members):
             free = sorted(free, key=lambda s: s.status in _AT_REST and not self._is_broken(s))
-        return tuple(free[:count])
+        first = [s for s in free if self._is_dead(s)]
+        first += [s for s in reversed(heard) if s.id in spare and not s.locked]
+        return (*first, *(s for s in free if s not in first))[:count]
 
     def _next_to_roll(
         self, wish: ServerSet, timing: Timing, counted: list[Server], free: list[Server]
@@ -144,6 +160,8 @@ class SetAtSite:
         unwanted = [s for s in counted if is_surplus or not self._is_current(s)]
         if not self.is_confirmed:
             return Plan(_UNCONFIRMED)
+        if is_surplus and (spare := self._spare(counted)):
+            unwanted = [s for s in counted if s.id in spare]
         if unwanted and all(s.locked for s in unwanted):
             return Plan(f"Server {unwanted[0].id} is locked, so it cannot be deleted.")
         return Plan("It waits for its new servers to stay ACTIVE." if unwanted else None)
