@@ -65,7 +65,9 @@ class SetSteps:
             self.tally["dead members deleted"] += 1
         elif any(len(others) >= wish.wanted_at(server.site) for wish in copies):
             self.tally["surplus members deleted"] += 1
-        elif server.in_set and all(w.template.digest() == server.in_set.template for w in copies):
+        elif server.in_set and all(
+            server.in_set.template in (w.template.digest(), w.template.meaning()) for w in copies
+        ):
             raise Violation(NEEDLESS_DELETE, f"{server} was sound, current and wanted")
         else:
             self.tally["members rolled"] += 1

@@ -42,3 +42,34 @@ def test_a_site_gets_the_set_and_the_room_that_its_old_leader_passed_over(make_o
     desk.run("restart", SITE)
     eventually(lambda: list(tenant.statuses(SITE).values()) == ["ACTIVE"] * 2)
     eventually(lambda: fits() == when_empty - 2)
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(400)
+def test_neither_the_upgrade_nor_the_same_template_after_it_rolls_a_set(make_old_desk):
+    desk = make_old_desk(version="0.7.0", sites=1, hosts=2)
+    tenant = desk.fleet.new_tenant("shop").at("site-001")
+    server = {"flavorRef": "c1", "imageRef": IMAGES["cirros"], "user_data": "YWJj\n"}
+    server |= {"tags": ["web", "edge"], "description": ""}
+    wish = {"name": "web", "sites": ["site-001"], "per_site": 2, "min_ready_s": 0, "server": server}
+
+    def made():
+        reply = tenant.send("POST", SETS, {"server_set": wish})
+        return reply.status == 201 and f"{SETS}/{reply.json['server_set']['id']}"
+
+    def whole():
+        shown = tenant.get(url).json.get("server_set", {})
+        return shown.get("is_whole") and set(shown["status"][0]["servers"])
+
+    url = eventually(made)
+    before = eventually(whole)
+    desk.install_present()
+    desk.run("restart", "site-001", "region-01")
+    assert "0.7.0" not in desk.versions().values()
+    assert eventually(whole) == before
+    for count, tags in ((3, ["web", "edge"]), (4, ["edge", "web"])):
+        change = {"per_site": count, "server": server | {"tags": tags}}
+        tenant.send("PUT", url, {"server_set": change}).expect(200)
+        after = eventually(whole)
+        assert len(after) == count and after > before
+        before = after

@@ -1,11 +1,14 @@
 """A set deletes no server whose disk nobody gave up."""
 
+import random
+
 import pytest
 
 from simulation.fleet.sets import template
 from skerry.mapper import replace
 from skerry.models.server_sets import Template
 from tests.compute.sets.owner import OwnedSet
+from tests.compute.test_restore import back_up, restore
 
 FIRST_SENT = {"tags": ["web", "edge"], "user_data": "YWJjZGVm"}
 SAME = [
@@ -94,3 +97,28 @@ def test_a_stand_in_whose_server_has_gone_is_a_member_like_any_other(site):
     site.tenant.wait_for(stopped.id, "SHUTOFF")
     web.change(per_site=1)
     assert web.whole().ids() == {stand_in}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_history_in_which_nobody_gives_a_disk_up_costs_one(site, seed):
+    web, chance = OwnedSet(site.tenant, server=template(**FIRST_SENT)).whole(), random.Random(seed)
+    stopped, silent = web.members()
+    site.tenant.act(stopped.id, "os-stop").expect(202)
+    site.tenant.wait_for(stopped.id, "SHUTOFF")
+    backup = back_up(site)
+
+    def elect():
+        (leader := site.fleet.leader(site.name)).kill()
+        leader.start()
+
+    def edit():
+        web.change(server=template(**FIRST_SENT | chance.choice(SAME)))
+
+    for _ in range(2):
+        stand_in_for(site, web, silent)
+        for event in chance.sample([elect, edit, edit, lambda: restore(site, backup)], 3):
+            event()
+            site.world.run_for(10)
+        site.switch_on(silent.host)
+        site.world.run_for(45)
+        assert web.ids() == {stopped.id, silent.id}
