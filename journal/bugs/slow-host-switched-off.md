@@ -13,6 +13,8 @@ An election after the hosts alone had lost power did the same.
 | Wait after a blackout of the store. | It misses a clean shutdown, and a cut that one node outlives. |
 | Wait if the leader has not seen its site work for 10 s, and store that before it serves. | **Chosen.** |
 
+The first version also timed breaks in API workers, which have no replica, and so crashed them at their start. The simulator's `sets` scenario found that.
+
 **Cost.** No host is fenced for ten minutes after a site has been without a leader for over 5 to 10 s, and an election begins an unfinished wait again. `Bmc` has one more field.
 A wait that a leader of 0.7.0 had only in its memory is lost at the upgrade.
 

@@ -238,5 +238,6 @@ def serve_fencing(homes: Homes, tokens: Tokens, books: Books, sessions: Sessions
     """For site nodes."""
     bmcs.serve_bmcs(homes, tokens)
     neighbours.serve_knocks(homes)
-    breaks = calm.Breaks(homes)
-    homes.while_leading(lambda: Fencer(homes, tokens, books, sessions, breaks).run())
+    if not homes.is_worker:
+        breaks = calm.Breaks(homes)
+        homes.while_leading(lambda: Fencer(homes, tokens, books, sessions, breaks).run())
