@@ -55,7 +55,8 @@ Any patience has a longer stall that beats it, so the guarantees define a cut by
 The old limits of 7, 8 and 9 round trips now bind every change after the first, and the first has ten more.
 
 The same argument bounds the fix where regions are well. A change that waits for no site is at only a few groups when it is confirmed.
-If the home and the region that copied it both lose every node before the feed has run, the other sites cannot learn it.
+If the home and the region that copied it both lose every node before the feed has run, the other sites can learn it only
+[from a site that has it](revocation-died-with-its-keepers.md).
 
 ### When to ask the sites
 

@@ -4,6 +4,8 @@
 the last 4 MiB. A group that has had no word from the home for 2.5 s asks them for the confirmed batches that it lacks
 (`directory/signed_batches.py`, `directory/passing_on.py`).
 
+Other sites now [do the same when the keepers fail too](../bugs/revocation-died-with-its-keepers.md).
+
 **Result.** In a real lab of six sites on a busy machine, the only region was killed straight after two edits of a flavor. In four runs, the last site showed the second edit after 2.3 to 2.6 s.
 
 ## The problem
@@ -19,7 +21,7 @@ had the change. Those sites then [showed the old record](../bugs/false-404-from-
 | Read a keeper's records as a log, as a restore does | Not built. A keeper's site certificate could then make anybody an admin. A site keeps no deletions, so one missed edit would also cost each reader a list of every record. |
 | Believe what two keepers agree on | Not built. With two keepers, a confirmed change is at only one. |
 | Sign each entry | Not built. A thief could leave one out, and the reader would settle past it for good. |
-| Every site stores signed batches, and sites gossip | Not built. It would also cover the loss of all keepers, if the change entered elsewhere. But every site would store every batch twice while nothing is wrong. |
+| Every site stores signed batches, and sites gossip | Built later, beside this. It would also cover the loss of all keepers, if the change entered elsewhere. But every site would store every batch twice while nothing is wrong. |
 | **Sign whole batches, for the keepers only** | Chosen. To its reader, such a batch is a late answer from a region, which the log already had to bear. |
 
 ## What makes it safe
@@ -55,7 +57,6 @@ In the others, some site has the change but cannot prove it. A dearer design cou
 
 | Case | What would close it | Has a failing test |
 |---|---|---|
-| Every keeper is silent, and the site that took the edit runs | Every site stores signed batches, and a reader searches all sites, as it cannot know which one took the edit. | Yes |
 | The reader missed over 4 MiB, or a restore | The region signs a digest of all its records with each batch, so that a keeper can prove its whole copy. Any other bound only moves the case. | Yes, both |
 | A batch went through a node of 0.6.0, or its signer has been revoked | The same digest, once a later batch is signed. | No |
 | One batch has a confirmed edit and an unconfirmed one, and the other keepers are silent | The region signs the confirmed part too, and its log keeps the edits that unconfirmed ones replace. | No |

@@ -9,7 +9,7 @@ from skerry.directory.ending_editor import HOME_PATIENCE_S, SPREADS_WITHIN_S
 from skerry.directory.procedures import APPLY, COPY_NOW
 from skerry.directory.spreading import COPY_WITHIN_S, SILENCE_S
 from skerry.runtime.errors import Overloaded
-from tests.directory.test_late_changes import BOUND_S, V3, statuses, tenants_of
+from tests.directory.test_late_changes import BOUND_S, FLAVORS, V3, statuses, tenants_of
 
 HOME, OTHER = "region-02", "region-01"
 USUAL_S = 0.3
@@ -180,6 +180,52 @@ def test_an_ending_outlives_the_region_that_took_it_for_a_dead_home(make_fleet):
     kill(fleet, OTHER)
     fleet.world.run_for(BOUND_S)
     assert 200 not in statuses(fleet, leaver)
+
+
+def lose(fleet, *regions, and_keepers):
+    for group in (*regions, *fleet.groups[regions[0]].housing * and_keepers):
+        kill(fleet, group)
+
+
+def honouring(fleet, leaver):
+    """The running sites that still take the token."""
+    sites = [site for site in fleet.sites if fleet.nodes(site)[0].running]
+    asked = {site: leaver.at(site).begin("GET", FLAVORS) for site in sites}
+    return [site for site, pending in asked.items() if pending.result().status != 401]
+
+
+@pytest.mark.parametrize("and_keepers", [False, True])
+@pytest.mark.parametrize("how", ["stalls", "is busy"])
+def test_a_site_that_the_home_gave_up_on_learns_from_other_sites(make_fleet, how, and_keepers):
+    fleet = make_fleet(sites=6, regions=1, replicas=1, hosts=1)
+    first, leaver = (tenant.at("site-001") for tenant in tenants_of(fleet, OTHER, 2))
+    fleet.world.run_for(5)
+    revoke(first)
+    if how == "stalls":
+        fleet.cut("site-006")
+    else:
+        refuse_copies(fleet, "site-006", COPY_WITHIN_S + 1)
+    revoke(leaver)
+    lose(fleet, OTHER, and_keepers=and_keepers)
+    fleet.heal()
+    fleet.world.run_for(BOUND_S)
+    assert honouring(fleet, leaver) == []
+
+
+@pytest.mark.parametrize("and_keepers", [False, True])
+def test_a_revocation_outlives_its_home_and_the_region_that_copied_it(make_fleet, and_keepers):
+    fleet = make_fleet(sites=12, regions=2, replicas=1, hosts=1)
+    leaver = tenants_of(fleet, HOME, 1)[0].at(entry := fleet.sites[-1])
+    fleet.world.run_for(5)
+    deaf = set(fleet.sites) - {entry, *fleet.groups[HOME].housing}
+    sources = [node.name for region in fleet.regions for node in fleet.nodes(region)]
+    fleet.world.internet.block(
+        sources, [n.name for site in sorted(deaf) for n in fleet.nodes(site)]
+    )
+    revoke(leaver)
+    lose(fleet, HOME, OTHER, and_keepers=and_keepers)
+    fleet.world.run_for(BOUND_S)
+    assert honouring(fleet, leaver) == []
 
 
 def forget(nodes, *methods):

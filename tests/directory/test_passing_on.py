@@ -94,7 +94,16 @@ def test_one_keeper_gives_a_healed_site_all_that_it_missed(make_fleet, monkeypat
     monkeypatch.setattr(passing_on, "BATCHES_AT_ONCE", 3)
     miss_edits_in_a_cut(scene := Scene(make_fleet(sites=4)))
     assert scene.shown(scene.behind) == {"new"}
-    assert not scene.homes(scene.behind).local.query(SignedBatch).first()
+
+
+def test_a_site_that_is_no_keeper_stores_only_the_latest_batches(make_fleet, monkeypatch):
+    monkeypatch.setattr(signed_batches, "KEPT_ELSEWHERE_BYTES", 1)
+    scene = Scene(make_fleet(sites=4, replicas=1))
+    at_keeper, elsewhere = (
+        scene.homes(site).local.query(SignedBatch).count()
+        for site in (scene.keepers[0], scene.behind)
+    )
+    assert elsewhere == 1 < at_keeper
 
 
 def test_a_site_that_was_half_way_through_a_backlog_gets_the_rest(make_fleet, monkeypatch):
@@ -132,6 +141,7 @@ def every_keeper_dies(scene, _monkeypatch):
 
 
 def more_is_missed_than_is_kept(scene, monkeypatch):
+    monkeypatch.setattr(signed_batches, "KEPT_ELSEWHERE_BYTES", 1)
     monkeypatch.setattr(signed_batches, "KEPT_BYTES", 1)
     miss_edits_in_a_cut(scene)
 
@@ -146,11 +156,18 @@ class OldRecordShown(Exception):
     pass
 
 
-@pytest.mark.xfail(
+OPEN = pytest.mark.xfail(
     strict=True, raises=OldRecordShown, reason="journal/design/keepers-pass-changes-on.md"
 )
+
+
 @pytest.mark.parametrize(
-    "story", [every_keeper_dies, more_is_missed_than_is_kept, a_restore_is_missed]
+    "story",
+    [
+        every_keeper_dies,
+        pytest.param(more_is_missed_than_is_kept, marks=OPEN),
+        pytest.param(a_restore_is_missed, marks=OPEN),
+    ],
 )
 def test_a_site_gets_a_change_that_a_site_in_its_reach_shows(make_fleet, monkeypatch, story):
     story(scene := Scene(fleet := make_fleet(sites=5, replicas=1, hosts=1)), monkeypatch)
@@ -170,6 +187,30 @@ def test_a_change_that_is_not_confirmed_is_not_passed_on(make_fleet):
     first, *rest = map(scene.held, fleet.sites)
     assert all(held.reach < first.reach for held in rest)
     assert scene.shown(*fleet.sites) == {"old"}
+
+
+def test_keepers_that_were_away_get_a_change_from_the_site_that_took_it(wide):
+    scene = Scene(wide)
+    (other,) = set(wide.regions) - {scene.home.name}
+    scene.owner = scene.owner.at(scene.behind)
+    scene.feed_only(other, scene.behind)
+    deaf = [node.name for site in wide.sites[:-1] for node in wide.nodes(site)]
+    wide.world.internet.block([node.name for node in wide.nodes(other)], deaf)
+    scene.rename("new").expect(200)
+    scene.kill(*wide.regions)
+    scene.run_for(BOUND_S)
+    assert scene.shown(*wide.sites) == {"new"}
+
+
+def test_a_search_that_finds_nothing_slows_down(make_fleet, monkeypatch):
+    asked = []
+    monkeypatch.setattr(passing_on.PassingOn, "_confirmed_past", lambda *_: asked.append(1) or [])
+    scene = Scene(make_fleet(sites=5, replicas=1, hosts=1))
+    scene.kill(scene.home.name, *scene.keepers)
+    scene.run_for(60)
+    asked.clear()
+    scene.run_for(3 * passing_on.LONGEST_SEARCH_PAUSE_S)
+    assert 4 <= len(asked) <= 6
 
 
 def signed_by(network, rows):

@@ -320,7 +320,7 @@ class Copy:
             before = log.position(tx, batch.origin) if batch.signature else None
             log.apply(tx, batch, keep_log=is_region, is_own=is_own)
             if before:
-                signed_batches.keep(tx, batch, before)
+                signed_batches.keep(self._homes, tx, batch, before)
 
     def _drop(self, tx: Transaction, gone: list[Casualty]) -> None:
         for each in gone:

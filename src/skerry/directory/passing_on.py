@@ -3,12 +3,17 @@
 It may have died just after an answer, before its feed ran. They pass on only what a region has
 signed (`signed_batches.py`). They hold back what is not confirmed, as a further copy of that would
 pass for a confirmation, though a restore may have looked there already (`confirming.py`).
+
+The keepers house the home's nodes, and may fail with them. Each group then asks a few other sites,
+so that a change spreads from any site that has it.
 """
 
 import asyncio
+import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from typing import NamedTuple
 
 from skerry.directory import log, signed_batches
 from skerry.directory.copied import keepers_of
@@ -27,14 +32,39 @@ CALLS_A_KEEPER_PER_S = 100
 HOMES_PER_S = 6
 """A cut group hears no home at all."""
 BATCHES_AT_ONCE = 100
+PATIENCE_S, PATIENCE_TRIPS = 0.25, 4
+"""For a site's answer over a new link. After that it counts as silent."""
+RING_BASE = 4
+"""Among 300 sites, each asks 13, and a change needs at most five hops."""
+SEARCH_PAUSE_SHARE, LONGEST_SEARCH_PAUSE_S = 0.25, 10.0
+"""Of the time that a search has taken. A silent home makes no new changes."""
+HOMES_SEARCHED_AT_ONCE = 2
 
 _PASS_ON = Procedure[Cursor, list[SignedBatch]]("directory.pass_on", Cursor, list[SignedBatch])
+
+
+class _Search(NamedTuple):
+    began_at: float
+    due_at: float = -math.inf
+
+
+def _neighbours(ring: list[str], start: int) -> list[str]:
+    """The site at that place, and those 1, 2, 3, 4, 8, 12, 16, 32 and so on places further."""
+    sites, distance, stride = list[str](), 0, 1
+    while distance < len(ring):
+        sites.append(ring[(start + distance) % len(ring)])
+        distance += stride
+        if distance == stride * RING_BASE:
+            stride = distance
+    return sites
 
 
 class PassingOn:
     def __init__(self, homes: Homes, copy: Copy) -> None:
         self._homes, self._copy = homes, copy
         self._followed_to = Counter[str]()
+        self._unanswered_since: dict[str, float] = {}
+        self._now = homes.runtime.clock.monotonic
         self._is_site = homes.topology.group(homes.group).kind == "site"
         if self._is_site:
             homes.serve_read(_PASS_ON, self._confirmed_past, any_node)
@@ -43,6 +73,12 @@ class PassingOn:
         """Ask the keepers of each silent home in turn, until there is none."""
         homes, topology, runtime = self._homes, self._homes.topology, self._homes.runtime
         asking, turns = dict[tuple[str, str], asyncio.Task[None]](), dict[str, float]()
+        searches: dict[str, _Search] = {}
+
+        def ask(home: Group, site: str, lane: str) -> None:
+            if (pair := (lane, site)) not in asking or asking[pair].done():
+                asking[pair] = runtime.spawn(self._take(home, site), "ask a site for changes")
+
         try:
             while unheard := silent():
                 askers = len(topology.served_sites() if self._is_site else topology.regions())
@@ -52,17 +88,58 @@ class PassingOn:
                     is_due, turns[home.name] = divmod(turn + ASK_EVERY_S / every_s, 1)
                     housing = topology.group(home.name).housing if is_due else ()
                     for keeper in sorted(keepers_of(topology, housing) - {homes.group}):
-                        if (pair := (home.name, keeper)) not in asking or asking[pair].done():
-                            asking[pair] = runtime.spawn(self._take(home, keeper), "ask a keeper")
+                        ask(home, keeper, home.name)
+                for home, site in self._searched_now(unheard, searches):
+                    # A cut group hears no home and no site, and has one call open to each site.
+                    ask(home, site, "" if self._is_silent(site) else home.name)
                 await asyncio.sleep(ASK_EVERY_S)
         finally:
             abandon(asking.values())
+            self._unanswered_since.clear()
 
-    async def _take(self, home: Group, keeper: str) -> None:
+    def _searched_now(
+        self, unheard: list[Group], searches: dict[str, _Search]
+    ) -> Iterator[tuple[Group, str]]:
+        now = self._now()
+        wanted = {home.name: sites for home in unheard if (sites := self._other_holders(home))}
+        for name in searches.keys() - wanted.keys():
+            del searches[name]
+        due = [name for name in wanted if searches.setdefault(name, _Search(now)).due_at <= now]
+        for name in sorted(due, key=lambda name: searches[name].due_at)[:HOMES_SEARCHED_AT_ONCE]:
+            # For a group that is cut off, the search only begins at the heal.
+            began_at = now if all(map(self._is_silent, wanted[name])) else searches[name].began_at
+            pause_s = min((now - began_at) * SEARCH_PAUSE_SHARE, LONGEST_SEARCH_PAUSE_S)
+            searches[name] = _Search(began_at, now + pause_s)
+            yield from ((self._homes.topology.group(name), site) for site in wanted[name])
+
+    def _other_holders(self, home: Group) -> list[str]:
+        """Whom to ask besides the keepers. Nobody, while those that answer must have every change.
+
+        A keeper always looks further, as a region may have confirmed one while it was away.
+        """
+        homes, topology = self._homes, self._homes.topology
+        keepers = keepers_of(topology, topology.group(home.name).housing)
+        is_keeper = homes.group in keepers
+        if not is_keeper and 2 * sum(map(self._is_silent, keepers)) < len(keepers):
+            return []
+        ring = sorted(site.name for site in topology.served_sites() if site.name not in keepers)
+        if homes.group in ring:
+            return _neighbours(ring, ring.index(homes.group))[1:]
+        drawn = homes.runtime.random.getrandbits(32) if is_keeper else 0
+        return _neighbours(ring, topology.group(homes.group).number + drawn)
+
+    def _is_silent(self, site: str) -> bool:
+        trip_s = self._homes.topology.round_trip_ms(self._homes.group, site) / 1000
+        waited_s = self._now() - self._unanswered_since.get(site, math.inf)
+        return waited_s > PATIENCE_S + PATIENCE_TRIPS * trip_s
+
+    async def _take(self, home: Group, site: str) -> None:
         homes, asked = self._homes, None
         with suppress(SkerryError):
             while (cursor := self._cursor(home)) != asked:
-                rows = await homes.read(keeper, _PASS_ON, asked := cursor, STEP_TIMEOUT_S)
+                self._unanswered_since.setdefault(site, self._now())
+                rows = await homes.read(site, _PASS_ON, asked := cursor, STEP_TIMEOUT_S)
+                self._unanswered_since.pop(site, None)
                 if not (batches := self._usable(home, rows[:BATCHES_AT_ONCE])):
                     return
                 await self._copy.store(batches)
@@ -80,14 +157,13 @@ class PassingOn:
         """Those that are genuine, as far as they follow this copy and each other with no gap."""
         cursor, batches = self._cursor(home), list[LogBatch]()
         sequence, settled = cursor.sequence, cursor.settled
-        is_keeper = self._homes.group in self._homes.topology.group(home.name).housing
         for row in rows:
             if (found := signed_batches.opened(self._homes, row)) is None:
                 break
             batch, signature = found
             if batch.origin != home.number or signature.since > settled or batch.after > sequence:
                 break
-            batches.append(replace(batch, signature=signature) if is_keeper else batch)
+            batches.append(replace(batch, signature=signature) if self._is_site else batch)
             settled = max(settled, batch.settled or 0)
             sequence = max(sequence, settled, *(entry.sequence for entry in batch.entries[-1:]))
         return batches

@@ -1,8 +1,8 @@
-"""A region signs what it sends to a home's keepers, so that they can pass it on, but not forge it.
+"""A region signs what it sends to sites, so that they can pass it on, but not forge it.
 
-The keepers are the sites where the home's nodes stand, which confirm its changes (`copied.py`).
+A home's keepers, the sites where its nodes stand (`copied.py`), store more of it than the others.
 To its next reader such a batch is a late answer from that region, and `log.py` makes those
-harmless. That needs a reader that is settled as far as the keeper was, with no restore or trim
+harmless. That needs a reader that is settled as far as the first was, with no restore or trim
 since (journal/design/keepers-pass-changes-on.md).
 """
 
@@ -18,6 +18,8 @@ from skerry.net.topology import Identity
 
 KEPT_BYTES = 4 << 20
 """Of each log: a minute of the worst link, or some thousands of ordinary edits."""
+KEPT_ELSEWHERE_BYTES = 256 << 10
+"""Some hundreds of ordinary edits. A site stores that much for each region of the fleet."""
 DROPS_AT_ONCE = 250
 
 
@@ -39,13 +41,12 @@ def _statement(batch: LogBatch, since: int) -> bytes:
 def signed_for(
     peer: Identity, homes: Homes, reader: Reader, cursors: list[Cursor], batches: list[LogBatch]
 ) -> list[LogBatch]:
-    """At a region: its answer to those cursors, signed for each log that the peer's site keeps."""
+    """At a region: its answer to those cursors, signed if it is for a site."""
+    if peer.role != "site":
+        return batches
     network = homes.rpc.network
 
     def signed(batch: LogBatch) -> LogBatch:
-        home = homes.topology.region_by_number(batch.origin)
-        if peer.role != "site" or home is None or peer.site not in home.housing:
-            return batch
         since = next(cursor.settled for cursor in cursors if cursor.origin == batch.origin)
         has_news = batch.entries or (batch.after != log.END and (batch.settled or 0) > since)
         if not has_news or batch.floor or log.was_restored_after(reader, batch.origin, since):
@@ -56,7 +57,7 @@ def signed_for(
     return list(map(signed, batches))
 
 
-def keep(tx: Transaction, batch: LogBatch, before: LogPosition) -> None:
+def keep(homes: Homes, tx: Transaction, batch: LogBatch, before: LogPosition) -> None:
     """At a site that has just applied the batch. The oldest ones make room."""
     held, signature = log.position(tx, batch.origin), batch.signature
     if signature is None or (held.sequence, held.settled) == (before.sequence, before.settled):
@@ -74,8 +75,10 @@ def keep(tx: Transaction, batch: LogBatch, before: LogPosition) -> None:
         proof=signature.proof,
         bytes_before=last.bytes_before + size_of(last) if last else 0,
     )
+    home = homes.topology.region_by_number(batch.origin)
+    most_bytes = KEPT_BYTES if home and homes.group in home.housing else KEPT_ELSEWHERE_BYTES
     for _ in range(DROPS_AT_ONCE):
-        if not (oldest := kept.first()) or row.bytes_before - oldest.bytes_before <= KEPT_BYTES:
+        if not (oldest := kept.first()) or row.bytes_before - oldest.bytes_before <= most_bytes:
             break
         tx.delete(oldest)
     tx.put(row)

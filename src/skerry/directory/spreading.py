@@ -1,8 +1,8 @@
 """A change that may end access is confirmed only once no connected site needs its home to learn it.
 
-The few sites that pass changes on (`passing_on.py`) may fail with the home, whose nodes they house.
-So either another region has the change, or every site that answers its home
-(journal/bugs/revocation-stayed-at-its-homes-sites.md).
+The few sites that confirm other changes may fail with the home, whose nodes they house. So either
+another region has the change, or every site that answers its home. Those pass it on to the rest
+(`passing_on.py`, journal/bugs/revocation-stayed-at-its-homes-sites.md).
 """
 
 import asyncio
