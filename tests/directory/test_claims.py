@@ -8,7 +8,16 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skerry.directory.claims import MAX_TOKEN_CHARS, PREFIX, Claims, parse, sign
+from skerry.directory.claims import (
+    MAX_BETWEEN,
+    MAX_TOKEN_CHARS,
+    PREFIX,
+    Claims,
+    Proof,
+    Trustee,
+    parse,
+    sign,
+)
 from skerry.runtime.errors import Unauthenticated
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
@@ -34,6 +43,29 @@ packable = st.recursive(
     lambda inner: st.lists(inner, max_size=3) | st.dictionaries(st.text(), inner, max_size=2),
     max_leaves=4,
 )
+
+
+def test_the_longest_token_that_a_node_signs_can_be_read():
+    far = 2**62
+    longest = msgspec.structs.replace(
+        CLAIMS,
+        signer="s" * 255,
+        credential_id="d" * 32,
+        audit_ids=("c" * 16,) * 2,
+        versions=(far, far),
+        between=("c" * 16,) * MAX_BETWEEN,
+        restored_at=far,
+        proof=Proof(
+            elevated=True,
+            ends_s=2**36,
+            tick_id="t" * 32,
+            last_tick=far,
+            home_sequence=far,
+            signature=bytes(64),
+        ),
+        trustee=Trustee("e" * 32, far, True),
+    )
+    assert parse(sign(longest, KEY)).claims == longest
 
 
 def is_accepted(token: str) -> bool:

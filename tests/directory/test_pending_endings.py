@@ -5,11 +5,13 @@ import pytest
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory import log
 from skerry.directory.copy import Copy
+from skerry.directory.moves.heir import INHERIT, Order
 from skerry.mapper import replace
 from skerry.models.directory import Project, User
+from skerry.models.moves import Closure
 from tests.api.identity import test_trusts as trusts
 from tests.api.identity.test_keystone import make_credential, use_credential
-from tests.directory.test_late_changes import FLAVORS, V3, tenants_of
+from tests.directory.test_late_changes import FLAVORS, V3, statuses, tenants_of
 
 HOME, OTHER = "region-02", "region-01"
 
@@ -187,6 +189,24 @@ def test_a_site_that_missed_the_enabling_does_not_call_a_later_token_ended(scene
     scene.edit_project(enabled=True).expect(200)
     scene.log_in(scene.host, scene.host).at("site-004").get(FLAVORS).expect(503)
     scene.host.at("site-004").get(FLAVORS).expect(401)
+
+
+def test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move(scene):
+    fleet, operator, host = scene.fleet, scene.fleet.operator.program, scene.host
+    slots = operator.topology.slots
+    moving = {*slots.of(HOME)[8:], slots.slot_of(host.user_id)}
+    fleet.operator.run(operator.write(OTHER, INHERIT, Order(tuple(sorted(moving)))))
+    fleet.world.run_until(lambda: fleet.leader(HOME).program.homes.local.query(Closure).first())
+    for node in fleet.nodes(OTHER):
+        node.kill()
+    fleet.world.run_for(10)
+    host.delete(trusts.TOKENS, {"x-subject-token": host.token}).expect(204)
+    fleet.world.run_for(5)
+    assert statuses(fleet, host) == {401}
+    for node in fleet.nodes(OTHER):
+        node.start()
+    fleet.world.run_for(30)
+    assert statuses(fleet, host) == {401}
 
 
 ENDINGS = {

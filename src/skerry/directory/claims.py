@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from skerry.models.directory import Role
 from skerry.runtime.errors import Unauthenticated
 
-MAX_TOKEN_CHARS = 1024
+MAX_TOKEN_CHARS = 1536
 MAX_BETWEEN = 16
 SIGNATURE_BYTES = 64
 PREFIX = "sk1."

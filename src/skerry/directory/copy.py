@@ -153,7 +153,7 @@ class Copy:
         return self.current(record)
 
     async def _bring_level(self, kind: type[R], *key: str) -> None:
-        await self.catch_up(home_of(self._homes.topology, key[0]))
+        await self.catch_up(home_of(self._homes.topology, key[0]), about=key[0])
         if self.local.row(kind, *key) != self._homes.local.row(kind, *key):
             await self.await_confirmed(key[0])
 
@@ -174,20 +174,26 @@ class Copy:
         holders = self.local.query(kind).where(name=name).keep(lambda r: bool(r.unique_name))
         return max(holders, key=lambda record: (record.revision, record.sequence), default=None)
 
-    async def catch_up(self, home: Group) -> None:
+    async def catch_up(self, home: Group, about: str | None = None) -> None:
         """Return once this node has every change that the home acknowledged before the call.
 
-        If the home turns out to have given slots away, that goes for their heirs too.
+        If the home turns out to have given slots away, that goes for their heirs too. For a
+        question `about` one id only its own slot's heir counts, so a dead heir stops no other.
         """
         topology, before = self._homes.topology, self._homes.topology.slots
         asked, due = set[str](), {home.name}
+
+        def counts(slot: int) -> bool:
+            return about is None or slot == before.slot_of(about)
+
         while due:
             for name in sorted(due):
                 await self.read_to_the_end(topology.group(name))
             asked |= due
             now = topology.slots
-            moved = () if now is before else map(now.home, before.of(home.name))
-            heirs = unfenced(self._homes.local, map(topology.group, now.leaving(*asked)))
+            moved = () if now is before else map(now.home, filter(counts, before.of(home.name)))
+            leaving = (to for to, slots in now.leaving(*asked).items() if any(map(counts, slots)))
+            heirs = unfenced(self._homes.local, map(topology.group, leaving))
             due = {*moved, *(heir.name for heir in heirs if not heir.retired)} - asked
 
     async def read_to_the_end(self, home: Group) -> None:

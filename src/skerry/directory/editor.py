@@ -252,19 +252,22 @@ class Editor:
         topology, slot = self._homes.topology, slots.slot_of(homed_with)
         while True:
             term = topology.slots.term(slot)
-            is_copied = await self._is_copied_from(self._home(homed_with), known, must_spread)
+            is_copied = await self._is_copied_from(homed_with, known, must_spread)
             if topology.slots.term(slot) == term:
                 return is_copied and term == slots.term(slot)
 
-    async def _is_copied_from(self, home: Group, known: dict[str, int], must_spread: bool) -> bool:
+    async def _is_copied_from(
+        self, homed_with: str, known: dict[str, int], must_spread: bool
+    ) -> bool:
         if self._copy is None:
             return True
+        home = self._home(homed_with)
         copying = asyncio.ensure_future(await_copy(self._homes, home.name))
         spreads = (
             [asyncio.ensure_future(await_spread(self._homes, home.name))] if must_spread else []
         )
         try:
-            await self._copy.catch_up(home)
+            await self._copy.catch_up(home, about=homed_with)
             copied = await copying
             await asyncio.gather(*spreads)
         finally:

@@ -207,9 +207,13 @@ class EndingEditor(Editor):
             await asyncio.sleep(spread_at - clock.monotonic())
 
     def _stand_ins(self, ending: Ending) -> list[Group]:
-        """None while a node of 0.6.0 runs, which would not store the record."""
+        """None while a node of 0.6.0 runs, which would not store the record.
+
+        A home decides nothing in a slot that is moving, but can take an ending in another.
+        """
         topology, home = self._homes.topology, self._home(ending.subject_id)
-        others = (region for region in topology.homes() if region is not home)
+        is_moving = topology.slots.is_moving(topology.slots.slot_of(ending.subject_id))
+        others = (region for region in topology.homes() if is_moving or region is not home)
         count = REGIONS_TO_TRY * ticks.has_begun(self._homes.local)
         return topology.nearest(self._homes.group, others)[:count]
 
@@ -228,24 +232,27 @@ def _refusal(change: Callable[[R | None], R | None], record: R | None) -> Skerry
 
 def carry_out_endings(homes: Homes) -> None:
     """At a region, for the records that are homed there."""
-    editor, has_changed = Editor(homes), asyncio.Event()
+    editor, is_due = Editor(homes), asyncio.Event()
 
     async def carry_out(kind: type[R]) -> None:
         for ending in resumable(homes.local.query(Ending).where(kind=kind.schema.name)):
             key = tuple(filter(None, (ending.subject_id, ending.second_id)))
             is_own = home_of(homes.topology, ending.subject_id).name == homes.group
             if is_own and endings.pending(homes.local, homes.local.get(kind, *key)):
-                await editor.edit(None, kind, key, partial(endings.applied, homes.local))
+                try:
+                    tenure.require_home(homes, homes.local, ending.subject_id)
+                    await editor.edit(None, kind, key, partial(endings.applied, homes.local))
+                except SkerryError:
+                    is_due.set()  # It holds up no other.
             await asyncio.sleep(0)
 
     async def run() -> None:
         while True:
-            has_changed.clear()
-            with suppress(SkerryError):
-                for kind in endings.KINDS:
-                    await carry_out(kind)
-                await has_changed.wait()
+            is_due.clear()
+            for kind in endings.KINDS:
+                await carry_out(kind)
+            await is_due.wait()
             await asyncio.sleep(RETRY_S)
 
-    homes.watch(Ending, lambda _: has_changed.set())
+    homes.watch(Ending, lambda _: is_due.set())
     homes.while_leading(tenure.after_each_move(homes, run))

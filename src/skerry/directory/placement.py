@@ -47,9 +47,10 @@ def hex_id_beside(homes: Homes, id_or_name: str) -> str:
 
 
 def hex_id_in(homes: Homes, home: Group) -> str:
-    if not (slots := homes.topology.slots.of(home.name)):
+    table = homes.topology.slots
+    if not (slots := {slot for slot in table.of(home.name) if not table.is_moving(slot)}):
         raise Unavailable(f"{home.name} is no longer the home of anything.")
-    return homes.topology.slots.nudged(_fresh(homes).hex, set(slots))
+    return table.nudged(_fresh(homes).hex, slots)
 
 
 def uuid_beside(homes: Homes, id_or_name: str, prefix: str = "") -> str:
