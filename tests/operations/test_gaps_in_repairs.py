@@ -1,0 +1,175 @@
+"""Open bugs of the operator's tools. Each has an entry in the journal, which its mark names."""
+
+from contextlib import suppress
+
+import pytest
+
+from simulation.fleet import COMPUTE
+from simulation.fleet.fleet import PASSWORD
+from simulation.fleet.images import IMAGES
+from skerry.agent.fake import SNAPSHOT_S
+from skerry.compute.orders import SettingsChange
+from skerry.compute.site.host_admin import HostAdmin
+from skerry.directory.placement import home_of
+from skerry.directory.taking_back import Word
+from skerry.node.repair import removal, replicas
+from skerry.runtime.errors import Conflict, OutcomeUnknown
+from tests.images.owner import download, holders, holding_sites, uploaded, wait_for_status
+from tests.images.test_second_site import give_room
+from tests.images.test_snapshots import snapshot
+from tests.lab.waiting import eventually
+from tests.operations.desk import free_address
+from tests.operations.simulated import by_restore
+
+SITE, REGION = "site-001", "region-01"
+
+
+def open_bug(entry, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{entry}.md")
+
+
+def site_to_retire(fleet):
+    return min({*fleet.sites} - {*fleet.groups[REGION].housing})
+
+
+def kept_image(fleet, site):
+    """With its other keeper."""
+    image = uploaded(fleet.tenant.at(site))
+    fleet.world.run_until(lambda: len(holders(fleet, image)) == 6)
+    (other,) = holding_sites(fleet, image) - {site}
+    return image, other
+
+
+def log_in(fleet, at):
+    return fleet.anonymous.at(at).login("demo", PASSWORD, "demo")
+
+
+def replace_node(office, node):
+    office.run(replicas.replace_machine, office.crew.register.machine(node.name))
+    node.kill()
+    node.drive.wipe()
+    office.desk.enrol(office.crew, node.name).start()
+
+
+@open_bug("re-addressing-loses-a-lone-sites-images")
+def test_replacing_a_lone_sites_nodes_in_turn_keeps_its_images(make_office):
+    office = make_office(sites=1)
+    fleet, image = office.fleet, uploaded(office.fleet.tenant)
+    with suppress(Conflict, OutcomeUnknown):
+        for node in fleet.nodes(SITE):
+            replace_node(office, node)
+            fleet.world.run_until(lambda node=node: node.program)
+            node.program.shelf.room_bytes = lambda: 0  # Its copy is slower than the operator.
+            office.run(lambda crew: crew.publish())
+            office.run(lambda crew: crew.until_well(SITE))
+    assert holders(fleet, image)
+
+
+@open_bug("restored-site-gives-out-another-sites-addresses")
+def test_a_restored_site_gives_out_no_address_of_another_site(make_office):
+    office = make_office(sites=2)
+    fleet, hosts = office.fleet, HostAdmin(office.crew.operator.homes)
+
+    def give(site, network):
+        fleet.operator.run(hosts.configure(None, site, SettingsChange(network=network)))
+
+    def new_address(site):
+        server = fleet.tenant.show(fleet.tenant.boot(site=site, networks="auto")).server
+        return server["addresses"][site][0]["addr"]
+
+    give(SITE, "172.16.0.0/29")
+    lose = by_restore(office, SITE)
+    give(SITE, "172.17.0.0/24")
+    give("site-002", "172.16.0.0/29")
+    taken = {new_address("site-002") for _ in range(5)}
+    office.run(lose())
+    fleet.world.run_for(10)
+    assert new_address(SITE) not in taken
+
+
+@open_bug("doctor-makes-good-snapshots-read-as-failed")
+def test_the_doctor_fails_no_snapshot(make_fleet):
+    fleet = make_fleet(sites=1)
+    tenant, server_id = fleet.tenant, fleet.tenant.boot(site=SITE)
+    for delay_ms in range(-40, 20, 4):
+        image = snapshot(tenant, server_id).json["image_id"]
+        fleet.world.run_for(SNAPSHOT_S + delay_ms / 1000)
+        fleet.operator.run(HostAdmin(fleet.operator.program).cross_check(None, SITE))
+        wait_for_status(tenant, image, "active")
+        fleet.world.run_for(6)
+        actions = tenant.get(f"{COMPUTE}/servers/{server_id}/os-instance-actions").json
+        assert actions["instanceActions"][0]["message"] is None
+
+
+@open_bug("replaced-nodes-tokens-fail-while-region-is-down")
+def test_a_node_that_is_replaced_while_its_region_is_down_signs_good_tokens(make_desk, tmp_path):
+    """In a lab, as the simulator plays the enrolment, and gives a new machine the old one's key."""
+    desk, node = make_desk(sites=1), f"{SITE}/node-3"
+    desk.lab.kill(REGION, node)
+    api = f"http://{free_address()}"
+    desk.run("group", "replace", node, "--address", free_address(), "--api", api, "--yes")
+    desk.spawn("fleet", "serve", log=(log := tmp_path / "serve.log"))
+    eventually(lambda: "listening" in log.read_text())
+    desk.attempt("enrol", tmp_path / "new", stdin=desk.run("fleet", "token", node)[node])
+    desk.spawn("node", "run", tmp_path / "new/skerry.toml", log=tmp_path / "new.log")
+    desk.until_well(SITE)
+    anonymous, demo = desk.fleet.admin._replace(token="").at(api), desk.lab.cluster["demo"]
+    client = eventually(lambda: anonymous.log_in(**demo))
+    assert client.at(desk.fleet.api(SITE)).get(f"{COMPUTE}/flavors").status == 200
+
+
+@open_bug("retire-waits-for-a-leaderless-site", OutcomeUnknown)
+def test_a_site_with_no_leader_is_passed_over_as_the_next_keeper(make_office):
+    office = make_office(sites=4, regions=1)
+    fleet, lost, topology = office.fleet, site_to_retire(office.fleet), office.crew.rpc.topology
+    _, keeper = kept_image(fleet, lost)
+    near = next(site for site in topology.served_around(keeper) if site not in (lost, keeper))
+    office.stop(lost)
+    for node in fleet.nodes(near)[1:]:
+        node.kill()
+    fleet.world.run_for(5)
+    office.run(removal.retire, lost)
+
+
+@open_bug("snapshot-of-a-retired-site-is-saving-for-ever")
+def test_a_retired_sites_snapshot_ends(make_office):
+    office = make_office(sites=4, regions=1)
+    fleet, lost = office.fleet, site_to_retire(office.fleet)
+    tenant = log_in(fleet, fleet.groups[REGION].housing[0])
+    server_id = tenant.boot(site=lost)
+    fleet.agent(lost).pause()
+    image = snapshot(tenant, server_id).json["image_id"]
+    office.stop(lost)
+    office.run(removal.retire, lost)
+    fleet.world.run_for(180)
+    assert tenant.get(f"{IMAGES}/{image}").status == 404
+
+
+@open_bug("dead-regions-repair-blocks-revocations")
+def test_a_dead_regions_repair_holds_up_no_other_revocation(make_office):
+    office, dead = make_office(sites=4, regions=2), "region-02"
+    fleet, machine, topology = office.fleet, office.crew.register.machine, office.crew.rpc.topology
+    site = next(name for name in fleet.sites if home_of(topology, name).name != dead)
+    tenant = log_in(fleet, node := f"{site}/node-1")
+    office.stop(dead)
+    office.run(replicas.replace_machine, machine(f"{dead}/node-1"))
+    with suppress(OutcomeUnknown):
+        office.run(removal.revoke, [machine(node)])
+    fleet.world.run_for(10)
+    assert tenant.at(max({*fleet.sites} - {site})).get(f"{COMPUTE}/flavors").status != 200
+
+
+@open_bug("undoing-a-region-erases-handed-over-images")
+def test_taking_a_region_back_keeps_an_image_whose_keepers_have_retired(make_office):
+    office = make_office(sites=5, regions=1)
+    fleet, housing = office.fleet, office.fleet.groups[REGION].housing
+    give_room(fleet, housing, 0)
+    image, second = kept_image(fleet, first := site_to_retire(fleet))
+    give_room(fleet, housing, 1 << 30)
+    lose = by_restore(office, REGION)
+    for site in (first, second):
+        office.stop(site)
+        office.run(removal.retire, site)
+    office.run(lose(), word=Word(given_up=housing))
+    fleet.world.run_for(20)
+    assert download(log_in(fleet, housing[0]), image).status == 200
