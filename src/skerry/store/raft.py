@@ -160,6 +160,9 @@ class Raft:
 
     def suspect_leader(self, now: float) -> None:
         self._timer.lose_leader(now)
+        if self.is_late:
+            # Its next tick may be long in coming, and calls would go to a dead node until then.
+            self._set_leader(None)
         self.has_news = True
 
     def tick(self, now: float) -> None:
