@@ -126,6 +126,14 @@ def test_changes_that_queued_before_their_project_was_paced_leave_room_too(route
             assert flood(fleet, case)[0] < MOST_SHARE
 
 
+@pytest.mark.slow
+def test_a_leader_paces_a_flood_of_console_urls_that_its_follower_passes_on():
+    case = next(case for case in CASES if "os-getSerialConsole" in str(case))
+    for seed in range(2, 8):
+        with counted_fleet(seed) as fleet:
+            assert flood(fleet, case)[0] < MOST_SHARE
+
+
 def test_a_far_node_paces_a_flood_that_its_entry_site_has_room_for(fleet):
     case = next(case for case in CASES if case.path == f"/fleet/v1/groups/{SITE}")
     del fleet.watched["site-002"]  # Alone there, the project may have nearly all of the core.

@@ -25,7 +25,7 @@ class Opened(msgspec.Struct, frozen=True):
 
 
 # An endpoint's calls. The first returns a secret, and the second spends it.
-ISSUE = Method[About, str]("serial.issue", About, str)
+ISSUE = Method[About, str]("serial.issue", About, str, may_shed=True)
 OPEN = Method[str, Opened]("serial.open", str, Opened)
 # An agent's word that the guest's port is ready. It takes the line.
 ANSWER = Method[bytes, None]("serial.answer", bytes, None)
