@@ -22,13 +22,12 @@ def slow_member_in(error: SkerryError) -> str | None:
 
 def may_ask_elsewhere(error: SkerryError, runtime: Runtime) -> bool:
     """A process that is refusing work itself adds to nobody else's."""
-    return slow_member_in(error) is not None and not runtime.strain.refused_share
+    return slow_member_in(error) is not None and not runtime.strain.shed_share
 
 
 class SlowMembers:
     def __init__(self, runtime: Runtime) -> None:
         self._now, self._counts = runtime.clock.monotonic, runtime.counts
-        self._strain = runtime.strain
         self._until: dict[str, float] = {}
 
     def __contains__(self, member: str) -> bool:
@@ -39,7 +38,6 @@ class SlowMembers:
     def add(self, member: str) -> None:
         self._counts["slow_members_avoided"] += member not in self
         self._until[member] = self._now() + AVOID_FOR_S
-        self._strain.note_slow_process(self._now())
 
     def are_most_of(self, members: Collection[str]) -> bool:
         return 2 * sum(member in self for member in members) > len(members)

@@ -64,7 +64,6 @@ from skerry.runtime import Runtime, real_runtime
 from skerry.runtime.charges import start_sampling
 from skerry.runtime.disk import DirectoryDisk, FileBootMemory
 from skerry.runtime.errors import Invalid
-from skerry.runtime.rests import rest_when_wanted
 
 READY = "READY=1"
 ATTACHED = "STATUS=attached to its site"
@@ -311,7 +310,6 @@ def _run(
         loop.add_signal_handler(signal.SIGHUP, reloading.set)
         async with services(runtime, topology) as caretaker:
             runtime.spawn(_reload_when_told(reloading, caretaker), "read certificates on SIGHUP")
-            runtime.spawn(rest_when_wanted(runtime.strain), "rest when wanted")
             gc.freeze()
             log.info("started")
             notify(READY)
