@@ -14,7 +14,7 @@ from importlib.util import find_spec
 from pathlib import Path
 from types import ModuleType, SimpleNamespace
 from typing import Any
-from unittest.mock import MagicMock, Mock, patch
+from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 from simulation.world import Process, World
 from skerry.agent.agent import Agent
@@ -57,6 +57,7 @@ def modelled_drivers() -> Iterator[None]:
     roomy = Mock(**{"disk_usage.return_value.total": 1 << 60})
     with (
         patch.multiple(driver, in_thread=_in_time, shutil=roomy, ImageCache=Mock()),
+        patch.object(driver, "HeldImages", lambda *_: AsyncMock()),
         patch("skerry.agent.libvirt.records.in_thread", _in_time),
     ):
         yield
@@ -109,6 +110,9 @@ class Files:
         assert disk is not None
         return Footprint(disk.size_gb, int(self.snapshot is not None))
 
+    def list_disks_once(self, _attached: set[str]) -> None:
+        """The model's guests have only a root disk."""
+
     def check_disks(self) -> None:
         self.machine.attempt("disk")
 
@@ -156,6 +160,9 @@ class Domains:
 
     def power(self, _host: str, server_id: str) -> Power | None:
         return self.powers.get(server_id, "stopped")
+
+    def disk_names(self, _host: str, _server_id: str) -> set[str]:
+        return set()
 
     def has_qemu(self, _host: str, server_id: str) -> bool:
         return self.powers.get(server_id) in ("running", "paused")
