@@ -1,6 +1,7 @@
 # A region deposits what it gives out with five sites
 
 **Partly superseded.** Copies are now signed, and three trustees store each change, because [one may be stolen](../bugs/stolen-trustee-forges-its-copy.md).
+A trustee no longer drops its copy, and no change skips a copy that is still filling: see [salvage](salvage.md).
 
 **Decision.** A region's ledgers, key claims and affinity pins are copied to five sites, its *trustees*. Nothing that rests on one of those rows leaves the
 region until two trustees have stored it. After a joint reboot, a vouch or a restore, the region takes the rows back from any four trustees, and goes

@@ -4,7 +4,10 @@
    and a name once two of those sites or one other region have. No number may count twice.
 
    Either heir may ask the old home for the slot, or take it while that home still runs. Any step may
-   be the last, an order may be given again, and the old home or an heir may be restored. */
+   be the last, an order may be given again, and the old home or an heir may be restored.
+
+   With REBOOT, two sites may lose their power and keep their disks. Their copies then prove nothing,
+   so an heir hears every site, and salvages the fullest. */
 
 #define HEIRS 2
 #define SITES 3
@@ -18,7 +21,7 @@ mtype = { idle, asking, taking, ready, logged, serving };
 byte rights, names, closed_for, deposited_closure;
 /* Its sites. */
 byte site_rights[SITES], site_names[SITES];
-bool site_fence[SITES];
+bool site_fence[SITES], have_rebooted;
 /* The other regions. */
 mtype stage[HEIRS] = idle;
 byte heir_rights[HEIRS], heir_names[HEIRS], asked[HEIRS];
@@ -106,7 +109,12 @@ active [HEIRS] proctype heir() {
 #ifdef WITHOUT_A_QUORUM
     :: atomic { stage[H] == taking && has_fenced_other[H] && SITES_ASKED(H) >= 1 -> stage[H] = ready }
 #else
-    :: atomic { stage[H] == taking && has_fenced_other[H] && SITES_ASKED(H) >= 2 -> stage[H] = ready }
+    :: atomic { stage[H] == taking && has_fenced_other[H] && SITES_ASKED(H) >= 2 + have_rebooted ->
+#ifdef WITHOUT_SALVAGE
+        heir_rights[H] = (have_rebooted -> 0 : heir_rights[H]);
+#endif
+        stage[H] = ready
+    }
 #endif
     :: atomic { stage[H] == ready && !knows_of_other[H] -> stage[H] = logged }
     /* Its Handover is confirmed once another region holds it. */
@@ -142,6 +150,9 @@ active proctype old_home() {
     do
     :: atomic { IS_OPEN && rights < GIFTS -> rights++ }
     :: atomic { IS_OPEN && names < GIFTS -> names++ }
+#ifdef REBOOT
+    :: have_rebooted = true
+#endif
     :: atomic { site_steps(0) }
     :: atomic { site_steps(1) }
     :: atomic { site_steps(2) }

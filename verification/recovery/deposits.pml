@@ -6,6 +6,9 @@
  * earlier state, and forget who its trustees are. So may a trustee, which then knows only that it
  * had a blackout. A region that was left behind by a restore may go on giving.
  *
+ * If too few copies count, the gifts in the mask PLANS must be in the fullest that is left, as no
+ * site need know of them. The sites tell it the others, some time later.
+ *
  * There are two sets of three trustees among four sites. Two store a gift, and two show a copy.
  */
 
@@ -18,18 +21,22 @@
 #define TO_STORE 2
 #endif
 #define TO_SHOW 2
+#ifndef PLANS
+#define PLANS 1
+#endif
 
 typedef Deposit { byte set, gifts, through, fence, owner };
-typedef Leader { byte id, epoch, revision, gifts, set, opened, stored, left; bool is_ending };
+typedef Leader { byte id, epoch, revision, gifts, set, opened, stored, left, untold; bool is_ending };
 
 Deposit held[SITES];
 /* The present leader, and the one before it. */
 Leader leaders[2];
-byte counted, made, ids = 1, losses, elections, blackouts, moves;
+byte counted, made, ids = 1, losses, elections, blackouts, reboots, moves;
 /* The former leader still has a majority of its own. */
 bool is_split;
 Deposit image;
 bool is_taking_back;
+/* By set. Those at 0 are of all copies, whether or not they count. */
 byte shown[3], best_gifts[3], best_through[3], asked;
 
 #define me leaders[who]
@@ -42,14 +49,14 @@ byte shown[3], best_gifts[3], best_through[3], asked;
 inline depose() {
     leaders[1].id = present.id; leaders[1].epoch = present.epoch; leaders[1].revision = present.revision;
     leaders[1].gifts = present.gifts; leaders[1].set = present.set; leaders[1].opened = present.opened;
-    leaders[1].stored = present.stored; leaders[1].is_ending = present.is_ending;
+    leaders[1].stored = present.stored; leaders[1].is_ending = present.is_ending; leaders[1].untold = present.untold;
     ids++; present.id = ids; present.opened = 0; present.stored = 0; present.left = 0; present.is_ending = false
 }
 
 inline send(who, site) {
     if
     :: d_step {
-        IS_IN(site, me.set) && me.epoch >= held[site].fence && held[site].owner != me.id ->
+        (IS_IN(site, me.set) || MOVES && me.set) && me.epoch >= held[site].fence && held[site].owner != me.id ->
         held[site].fence = me.epoch; held[site].owner = me.id;
 #ifdef WITHOUT_CONFIRMING_THE_LEAD
         me.opened = me.opened | BIT(site)
@@ -57,16 +64,29 @@ inline send(who, site) {
         me.opened = (CAN_COMMIT -> me.opened | BIT(site) : me.opened & ~BIT(site))
 #endif
     }
-    /* A copy that does not count yet is not waited for. */
+#ifdef WITHOUT_AWAITING_NEW_COPIES
     :: d_step {
         me.opened & BIT(site) && held[site].owner == me.id && held[site].set != me.set ->
         me.stored = me.stored | BIT(site)
     }
+#endif
+    /* A site outside the set is filled before it joins, and cleared after it has left. */
+    :: d_step {
+#ifndef WITHOUT_KEEPING_THE_OLD_COPY
+        COUNT(HAS_STORED, me.set) >= TO_STORE &&
+#endif
+        who == 0 && me.opened & BIT(site) && held[site].owner == me.id && !IS_IN(site, me.set) ->
+        held[site].set = 0; held[site].gifts = 0; held[site].through = 0
+    }
     :: d_step {
         me.opened & BIT(site) && held[site].owner == me.id ->
         held[site].gifts = me.gifts; held[site].through = me.revision;
-        held[site].set = (me.is_ending -> 0 : me.set);
-        me.stored = me.stored | BIT(site);
+#ifdef WITHOUT_AWAITING_THE_SITES
+        held[site].set = (me.is_ending || !IS_IN(site, me.set) -> 0 : me.set);
+#else
+        held[site].set = (me.is_ending || !IS_IN(site, me.set) || me.untold -> 0 : me.set);
+#endif
+        me.stored = me.stored | (IS_IN(site, me.set) -> BIT(site) : 0);
         me.left = (me.is_ending && who == 0 -> me.left | BIT(site) : 0)
     }
     fi
@@ -79,11 +99,22 @@ inline lead(who) {
         me.gifts = me.gifts | BIT(made); made++; me.revision++; me.stored = 0
     }
     :: d_step {
-        me.set && COUNT(HAS_STORED, me.set) >= TO_STORE || who == 0 && !me.set && !is_taking_back ->
+#ifdef WITHOUT_AWAITING_TRUSTEES
+        who == 0 && !me.set && !is_taking_back ||
+#endif
+        me.set && COUNT(HAS_STORED, me.set) >= TO_STORE ->
         counted = counted | me.gifts;
-        assert(is_taking_back || (counted & ~present.gifts) == 0)
+        assert(is_taking_back || (counted & ~(present.gifts | present.untold)) == 0)
     }
     :: send(who, 0) :: send(who, 1) :: send(who, 2) :: send(who, 3)
+    fi
+}
+
+inline compare(site, among) {
+    if
+    :: held[site].through >= best_through[among] ->
+        best_through[among] = held[site].through; best_gifts[among] = held[site].gifts
+    :: else
     fi
 }
 
@@ -95,26 +126,28 @@ inline ask(site) {
         held[site].fence = present.epoch;
 #endif
         held[site].owner = 0;
+        compare(site, 0);
         if
-        :: held[site].set ->
-            shown[held[site].set]++;
-            if
-            :: held[site].through >= best_through[held[site].set] ->
-                best_through[held[site].set] = held[site].through;
-                best_gifts[held[site].set] = held[site].gifts
-            :: else
-            fi
+        :: held[site].set -> shown[held[site].set]++; compare(site, held[site].set)
         :: else
         fi
     }
 }
 
 inline take(found) {
-    present.set = found; present.gifts = (found -> best_gifts[found] : present.gifts);
-    assert((counted & ~present.gifts) == 0);
-    is_taking_back = false; asked = 0;
+    present.set = found; present.gifts = (found -> best_gifts[found] : best_gifts[0] & PLANS);
+    present.untold = (found -> 0 : counted & ~PLANS);
+    assert((counted & ~(present.gifts | present.untold)) == 0);
+    is_taking_back = false; asked = 0; best_gifts[0] = 0; best_through[0] = 0;
     shown[1] = 0; best_gifts[1] = 0; best_through[1] = 0;
     shown[2] = 0; best_gifts[2] = 0; best_through[2] = 0
+}
+
+inline doubt(site) {
+#ifdef WITHOUT_KEEPING_A_DOUBTED_COPY
+    held[site].gifts = 0; held[site].through = 0;
+#endif
+    held[site].set = 0; held[site].owner = 0
 }
 
 init {
@@ -142,11 +175,19 @@ init {
     :: ask(0) :: ask(1) :: ask(2) :: ask(3)
     :: d_step { is_taking_back && shown[1] >= TO_SHOW -> take(1) }
     :: d_step { is_taking_back && shown[2] >= TO_SHOW -> take(2) }
-    /* The copies are lost. It outwaits what is under way, and hears the rest from every site. */
+    /* Too few copies count. It outwaits what is under way, and hears the rest from every site. */
     :: d_step {
         is_taking_back && asked == BIT(SITES) - 1 && shown[1] < TO_SHOW && shown[2] < TO_SHOW ->
-        leaders[1].stored = 0; present.gifts = counted; take(0)
+        leaders[1].stored = 0; take(0)
     }
+    :: d_step {
+        present.untold && !is_taking_back ->
+        present.gifts = present.gifts | present.untold; present.untold = 0; present.revision++; present.stored = 0
+    }
+#ifdef REBOOTS
+    /* Every site loses its power, and keeps its disks. */
+    :: d_step { reboots < REBOOTS -> reboots++; doubt(0); doubt(1); doubt(2); doubt(3) }
+#endif
 #ifdef BLACKOUTS
     /* The second site is in both sets. A fence that went back stops no region that still runs. */
     :: d_step {
@@ -157,10 +198,9 @@ init {
     :: d_step {
         blackouts < BLACKOUTS ->
         blackouts++; is_split = false; held[1].fence = image.fence; held[1].owner = 0;
-#ifdef WITHOUT_DOUBT_AFTER_A_BLACKOUT
         held[1].set = image.set; held[1].gifts = image.gifts; held[1].through = image.through;
-#else
-        held[1].set = 0; held[1].gifts = 0; held[1].through = 0;
+#ifndef WITHOUT_DOUBT_AFTER_A_BLACKOUT
+        doubt(1);
 #endif
         image.set = 0; image.gifts = 0; image.through = 0; image.fence = 0
     }

@@ -234,7 +234,7 @@ class PlanLoss(Record, kw_only=True, frozen=True):
 
 @model("found_plan", home="region", key=("project_id",))
 class FoundPlan(Record, kw_only=True, frozen=True):
-    """From a deposit that was left. It has yet to be compared with the directory."""
+    """What 0.7.0 salvaged from a deposit. It has yet to be compared with the directory."""
 
     project_id: str
     plan: Plan

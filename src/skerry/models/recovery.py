@@ -41,6 +41,8 @@ class Deposit(Record, kw_only=True, frozen=True):
     """Only the leader that was last given this may change the copy."""
     seal: bytes = b""
     """The region's signature of `trustees`, `epoch`, `through` and the rows."""
+    sealed_for: tuple[str, ...] = ()
+    """The `trustees` in the seal, once this site may have gone back. It then counts for none."""
 
 
 @model("deposited_row", home="site", key=("region", "generation", "key"))

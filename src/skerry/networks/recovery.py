@@ -12,7 +12,7 @@ import msgspec
 
 from skerry.directory import log, project_region
 from skerry.directory.home import require_restored
-from skerry.mapper import Homes, Procedure, Reader, Record, Transaction, replace
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.plans import (
     Blocks,
     FoundPlan,
@@ -97,7 +97,7 @@ def _vouched(reader: Reader, region: str, stored: StoredPlan) -> Plan:
     plan, names = stored.plan, reader.get(NetworkNames, stored.project_id)
     if names and reader.row(PlanLoss, region):
         found = reader.get(FoundPlan, stored.project_id)
-        plan = found.plan if found and _is_later(found.plan, plan, names) else plan
+        plan = found.plan if found and _is_later(found.plan, plan, names, is_sealed=True) else plan
         plan = plan if digest_of(plan) == names.digest else remains.trimmed(plan, names)
     return replace(plan, version=names.sequence if names else 0)
 
@@ -169,25 +169,26 @@ def recover_plans(homes: Homes, deposits: Deposits) -> None:
         may_have_any = log.is_restoring(reader) or homes.group in own
         return [site.name for site in homes.topology.served_sites() if may_have_any]
 
-    def salvage(reader: Reader, found: Found) -> Iterator[Taking]:
-        yield partial(_put, PlanLoss(region=homes.group))
-        for row in found.records(StoredPlan):
-            is_news = row.plan != _row(reader, row.project_id).plan
-            kept = FoundPlan(project_id=row.project_id, plan=row.plan)
-            yield partial(_put, kept) if is_news else None
-
-    deposits.add(StoredPlan, Join, PlanLoss, salvage=salvage)
+    deposits.add(StoredPlan, Join, PlanLoss, salvage=_salvage)
     recover(homes, PLANS, every_site, collect, _merge, after=DEPOSITS)
+
+
+def _salvage(_: Reader, found: Found) -> Iterator[Taking]:
+    """By now the directory has been taken back, so it can judge each plan."""
+
+    def take(row: StoredPlan, tx: Transaction) -> None:
+        own = _row(tx, row.project_id)
+        if (row.plan, row.found) != (own.plan, own.found):
+            _take_copy(tx, row.project_id, row.plan, row.found or row.plan, is_sealed=True)
+
+    return (partial(take, row) for row in found.records(StoredPlan))
 
 
 def _merge(tx: Transaction, site: str, held: _Held) -> None:
     require_restored(tx)
     said, project_id = replace(held.join, site=site), held.join.project_id
-    row, names = _row(tx, project_id), tx.get(NetworkNames, project_id)
-    if names:
-        if not (row.found and row.revision > tx.restored_at):
-            _forget_blocks(tx, project_id)
-        tx.put(_with_copy(row, held, names))
+    copy = held.copy or Plan()
+    _take_copy(tx, project_id, copy, moves.with_deleted(copy, held.deleted), is_sealed=False)
     known = tx.get(Join, project_id, site) or said
     later, earlier = (said, known) if said.turn >= known.turn else (known, said)
     tx.put(
@@ -206,14 +207,20 @@ def _forget_blocks(tx: Transaction, project_id: str) -> None:
         tx.put(with_blocks(join, {}, after=join), doubted={}, arrived=())
 
 
-def _with_copy(row: StoredPlan, held: _Held, names: NetworkNames) -> StoredPlan:
-    own, copy = row.plan, held.copy
-    found = lost_moves.latest(copy or Plan(), row.found or own)
-    if copy and _is_later(copy, own, names):
-        own = copy
-    elif copy and digest_of(own) not in digests_in(names):
-        own = remains.with_items_of(copy, own, names)
-    return replace(row, plan=own, found=moves.with_deleted(found, held.deleted))
+def _take_copy(tx: Transaction, project_id: str, copy: Plan, moved: Plan, is_sealed: bool) -> None:
+    """Into the stored plan, which is deposited. So a second loss does not undo this."""
+    row, names = _row(tx, project_id), tx.get(NetworkNames, project_id)
+    if not names:
+        return
+    if not (row.found and row.revision > tx.restored_at):
+        _forget_blocks(tx, project_id)
+    is_later = _is_later(copy, row.plan, names, is_sealed)
+    plan, other = (copy, row.plan) if is_later else (row.plan, copy)
+    if digest_of(plan) != names.digest:
+        fuller = remains.with_items_of(other, plan, names)
+        if fuller.items.keys() - plan.items.keys():
+            plan = replace(fuller, version=plan.version)
+    tx.put(replace(row, plan=plan, found=lost_moves.latest(moved, row.found or row.plan)))
 
 
 def _make_way(tx: Transaction, said: Join, is_sure: bool) -> Blocks:
@@ -228,13 +235,13 @@ def _make_way(tx: Transaction, said: Join, is_sure: bool) -> Blocks:
     return said.blocks
 
 
-def _is_later(copy: Plan, own: Plan, names: NetworkNames) -> bool:
-    return digest_of(copy) in takewhile(digest_of(own).__ne__, digests_in(names))
+def _is_later(copy: Plan, own: Plan, names: NetworkNames, is_sealed: bool) -> bool:
+    """A plan that no digest names is far behind, or ahead by a change that was never confirmed."""
+    known, theirs, ours = digests_in(names), digest_of(copy), digest_of(own)
+    if names.digest in (theirs, ours) or (theirs in known and ours in known):
+        return theirs in takewhile(ours.__ne__, known)
+    return (is_sealed or theirs in known) and copy.version > own.version
 
 
 def _row(reader: Reader, project_id: str) -> StoredPlan:
     return reader.get(StoredPlan, project_id) or StoredPlan(project_id=project_id)
-
-
-def _put(row: Record, tx: Transaction) -> None:
-    tx.put(row)

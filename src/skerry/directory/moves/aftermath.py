@@ -35,7 +35,7 @@ def tidy_region(homes: Homes, copy: Copy, estate: Estate) -> None:
                 yield copy.cascades.missed_for(reader, record) if is_own else None
 
     async def tidy() -> None:
-        while homes.topology.slots.moves:
+        while homes.topology.slots.moves or homes.local.query(Uncounted).first():
             if not log.is_restoring(homes.local) and estate.is_recovered(homes.local):
                 with suppress(SkerryError):
                     await run_steps(homes, partial(estate.clearings, has_left))
@@ -67,15 +67,19 @@ async def _count(homes: Homes) -> None:
         return [site.name for site in homes.topology.enrolled_sites() if site.name not in told]
 
     def end(tx: Transaction) -> None:
-        for row in counted:
+        for row in over:
             tx.delete(row)
 
     def begin(tx: Transaction) -> None:
         for row in rows:
             tx.put(replace(row, epoch=tx.restored_at))
 
-    epoch = homes.local.restored_at
-    if counted := [row for row in rows if row.epoch is not None and row.epoch < epoch]:
+    def is_over(row: Uncounted) -> bool:
+        """The move that was to bring the slot may have been given up."""
+        is_counted = row.epoch is not None and row.epoch < homes.local.restored_at
+        return is_counted or homes.topology.slots.home(row.slot) != homes.group
+
+    if over := [*filter(is_over, rows)]:
         return await homes.write_now(end)
     while untold():
         await asyncio.gather(*map(tell, untold()))

@@ -22,9 +22,8 @@ from skerry.models.recovery import Deposit
 from skerry.net.rpc import regions
 from skerry.net.topology import group_of
 from skerry.recovery import Found, tenure
-from skerry.recovery.deposits.quorums import fullest_copy, to_show
 from skerry.recovery.deposits.seals import if_sealed
-from skerry.recovery.deposits.taking_back import read_copy
+from skerry.recovery.deposits.taking_back import Source, best_source, read_copy
 from skerry.recovery.deposits.trustee import held_for
 from skerry.runtime.errors import Conflict, SkerryError, Unavailable
 
@@ -57,7 +56,7 @@ def _fence(homes: Homes, tx: Transaction, fences: list[Fence]) -> list[Deposit]:
 async def seize(
     homes: Homes, copy: Copy, order: Inheritance, pause: Callable[[str], Awaitable[None]]
 ) -> dict[str, Found | None]:
-    """Take the lost regions' logs. Returns each one's deposits, or None if those are lost too."""
+    """Take the lost regions' logs. Returns the best copy of each one's deposits, if any."""
     topology, turns = homes.topology, asyncio.Semaphore(GROUPS_AT_ONCE)
     lost = [topology.group(name) for name in order.lost]
     fences = [Fence(region=each.name, origin=each.number, term=order.term) for each in lost]
@@ -70,12 +69,14 @@ async def seize(
                 heads = await homes.write(name, _FENCE, fences, STEP_TIMEOUT_S)
             shown[name] = [if_sealed(homes.rpc.network, head.region, head) for head in heads]
 
-    async def read(site: str, head: Deposit) -> Found | None:
+    async def read(source: Source) -> Found | None:
         """A site that withholds its rows counts as silent, and one that alters them as empty."""
-        heads = shown.pop(site, [])
+        heads = shown.pop(source.site, [])
         with suppress(SkerryError):
-            found = await read_copy(homes, site, head)
-            shown[site] = heads if found else []
+            # A retired region's slots have had an heir, whose decisions its copies do not show.
+            is_latest = source.is_latest and not topology.group(source.head.region).retired
+            found = await read_copy(homes, source._replace(is_latest=is_latest))
+            shown[source.site] = heads if found else []
             return found
         return None
 
@@ -90,29 +91,20 @@ async def seize(
         for search in searches:
             fenced = [group for name, group in asked.items() if name in shown]
             awaited |= await search.take_over(fenced, order.given_up)
-        sources = {name: _fullest(shown, name, has_heard_all=not silent) for name in order.lost}
-        awaited |= silent if None in sources.values() else set()
+        sources = {name: best_source(_copies_of(name, shown), not silent) for name in order.lost}
+        awaited |= set() if all(at and at.is_latest for at in sources.values()) else silent
         # Their logs may have told of more sites.
         awaited |= {site.name for site in topology.enrolled_sites()} - skipped - asked.keys()
         if not awaited:
-            copies = {name: at and await read(*at) for name, at in sources.items()}
+            copies = {name: await read(at) if at else None for name, at in sources.items()}
             if all(copies[name] or not at for name, at in sources.items()):
                 return copies
-            awaited = {at[0] for at in sources.values() if at}
+            awaited = {at.site for at in sources.values() if at}
         await pause(
             f"It needs more of {some_of(sorted(awaited))} to answer. Name any region that is lost "
             "too, and give --give-up SITE for a site that is gone for good."
         )
 
 
-def _fullest(
-    shown: dict[str, list[Deposit]], region: str, has_heard_all: bool
-) -> tuple[str, Deposit] | None:
-    """One stolen site could name itself as the only trustee."""
-    copies = {
-        site: held
-        for site, each in shown.items()
-        for held in each
-        if held.region == region and (has_heard_all or to_show(held.trustees) > 1)
-    }
-    return (site, copies[site]) if (site := fullest_copy(copies)) else None
+def _copies_of(region: str, shown: dict[str, list[Deposit]]) -> dict[str, Deposit]:
+    return {site: held for site, each in shown.items() for held in each if held.region == region}

@@ -113,7 +113,8 @@ class Heir:
         DEPOSITS.require(tx)
         if not ticks.has_begun(tx):
             raise Conflict("Some nodes are not upgraded yet. Nothing was done. Finish the upgrade.")
-        others = {region.name for region in topology.regions()} - {self._homes.group}
+        regions = topology.slots.homes().union(region.name for region in topology.regions())
+        others = regions - {self._homes.group}
         is_known = all(0 <= slot < topology.slots.count for slot in order.slots)
         if bool(order.slots) == bool(order.lost) or not (is_known and others >= {*order.lost}):
             raise Invalid("A move needs either slots, or other regions that are lost.")
@@ -153,7 +154,8 @@ class Heir:
         slots = {*table.of(*order.lost), *order.slots}
         if any(table.home(slot) not in found for slot in slots):
             raise Conflict("Another move has taken some of those slots.")
-        whole = [each for each in found.values() if each and estate.is_whole_in(each)]
+        copies = [each for each in found.values() if each]
+        whole = [each for each in copies if estate.is_whole_in(each)]
         uncounted = table.of(*found.keys() - {each.head.region for each in whole})
 
         def is_taken(_: Reader, id_or_name: str) -> bool:
@@ -163,8 +165,14 @@ class Heir:
             home = table.home(table.slot_of(id_or_name))
             return home == giver.head.region and is_taken(reader, id_or_name)
 
+        def note_uncounted(tx: Transaction) -> None:
+            for slot in uncounted:
+                tx.put(Uncounted(slot=slot))
+
+        # The trustees must have this before the Handover is logged, which outlives a restore.
+        await self._write(order, note_uncounted)
         await self._run(order, partial(estate.clearings, is_taken))
-        for each in whole:
+        for each in copies:
             await self._run(order, partial(estate.takings, partial(is_from, each), each))
         await self._run(order, partial(_claims_of_records, is_taken))
         for each in whole:
@@ -173,13 +181,11 @@ class Heir:
 
         begun = (move.term for move in homes.topology.slots.moves if not move.is_done)
         term = max(order.term, *begun, _next_term(homes.local, self._origin, only_logs=True))
-        seen = max([homes.local.revision, *(each.head.through for each in whole)])
+        seen = max([homes.local.revision, *(each.head.through for each in copies)])
         await self._write(order, lambda tx: log.enter_term(tx, self._origin, term))
         await self._log_again(order, is_taken, leap(homes.runtime.clock.wall(), seen))
 
         def hand_over(tx: Transaction) -> None:
-            for slot in uncounted:
-                tx.put(Uncounted(slot=slot))
             move = Move(term, homes.group, tuple(sorted(slots)), is_done=True, lost=order.lost)
             giving.log_move(homes, tx, move)
             log.append_purge(tx, self._origin, 0)

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 from skerry.mapper import Reader, Record, Transaction, decode_record
@@ -23,6 +23,8 @@ def as_they_are(kind: type[Record], _: Reader, found: Found) -> Iterator[Taking]
 class Estate:
     kinds: list[type[Record]] = field(default_factory=list)
     merges: list[Merge] = field(default_factory=list)
+    # These take what they can from a copy that is not whole.
+    salvages: list[Merge] = field(default_factory=list)
     # A row of one of these says that the region has yet to learn all that it gave out.
     doubts: list[type[Record]] = field(default_factory=list)
     resources: list[Resource] = field(default_factory=lambda: [DEPOSITS])
@@ -34,7 +36,8 @@ class Estate:
         return self.is_recovered(reader) and not any(reader.query(k).first() for k in self.doubts)
 
     def is_whole_in(self, found: Found) -> bool:
-        return not any(found.tables.get(kind.schema.primary.prefix) for kind in self.doubts)
+        has_doubts = any(found.tables.get(kind.schema.primary.prefix) for kind in self.doubts)
+        return found.is_latest and not has_doubts
 
     def takings(
         self, is_wanted: Callable[[Reader, str], bool], found: Found, reader: Reader
@@ -46,8 +49,8 @@ class Estate:
                 if is_wanted(reader, owner_of(decode_record(kind, row))):
                     tables[prefix].append(row)
                 yield None
-        for merge in self.merges:
-            yield from merge(reader, Found(found.head, tables))
+        for merge in self.merges if self.is_whole_in(found) else self.salvages:
+            yield from merge(reader, replace(found, tables=tables))
 
     def clearings(
         self, is_unwanted: Callable[[Reader, str], bool], reader: Reader

@@ -66,7 +66,8 @@ def if_sealed(network: Network, region: str, head: Deposit) -> Deposit:
 
 
 def _statement(head: Deposit, digest: Digest) -> bytes:
-    fields = ("skerry deposit", head.region, head.trustees, head.epoch, head.through, digest)
+    trustees = head.trustees or head.sealed_for
+    fields = ("skerry deposit", head.region, trustees, head.epoch, head.through, digest)
     return msgspec.msgpack.encode(fields)
 
 

@@ -27,16 +27,17 @@ class Sender:
         site: str,
         trustees: Sites,
         on_news: Callable[[], None],
+        may_count: Callable[[], bool],
     ) -> None:
         self._homes, self._kinds, self._site, self._on_news = homes, kinds, site, on_news
-        self._trustees = self._named = trustees
+        self._trustees, self._may_count, self._has_ended = trustees, may_count, False
         self._held = Deposit(region=homes.group)
         # What the next seal builds on. None of it rests on the trustee's word.
         self._digest, self._epoch, self._counts = Digest(), 0, False
         self._sealed_as = b""
         self._woken, self._must_write = asyncio.Event(), False
         self._backoff = Backoff(homes.runtime.random, FIRST_RETRY_S, LAST_RETRY_S)
-        # No copy there that counts will ever lack a change up to this revision.
+        # The sealed copy there has every change up to this revision, and so will any later one.
         self.stored = 0
         # It has heard that the set has ended.
         self.has_left = False
@@ -48,11 +49,15 @@ class Sender:
         self._woken.set()
 
     def end(self) -> None:
-        self._named = ()
+        self._has_ended = True
         self.wake()
 
+    @property
+    def _named(self) -> Sites:
+        return self._trustees if self._may_count() and not self._has_ended else ()
+
     def compare(self, found: Deposit) -> None:
-        """A site that may have gone back has dropped its copy, and must get another."""
+        """A site that may have gone back doubts its copy, which must be sealed again."""
         if found.stamp != self._held.stamp:
             self._must_write = True
         if self._must_write or self._is_seal_old():
@@ -81,9 +86,9 @@ class Sender:
         if not held.stamp or held.through > revision:
             self.lost_revision = max(held.fence, held.through)
             raise Unavailable(f"{self._site} has seen a later state of {homes.group}.")
-        self._note(revision)
         digest = sealed_digest(homes.rpc.network, homes.group, held)
-        self._epoch, self._counts = epoch, bool(digest) and held.trustees == self._trustees
+        self._epoch = epoch
+        self._counts = bool(digest) and held.trustees == self._trustees and self._may_count()
         if digest and held.epoch == epoch and self._changes(held.through) is not None:
             self._digest = digest
             return held.generation, held.through
@@ -95,7 +100,7 @@ class Sender:
                 self._digest = self._digest.after(page)
                 await self._write(Batch(held.stamp, held.revision, [*page]))
                 start = page[-1][0] + b"\0"
-        if self._counts and self._changes(revision) is None:
+        if self._changes(revision) is None:
             # It must be filled again. Until then, let it show as much as it has now.
             await self._write(self._sealed_batch(held.revision, [], revision))
         return held.revision, revision
@@ -112,7 +117,7 @@ class Sender:
                 self._counts = bool(self._named) if is_level else self._counts
                 await self._write(self._sealed_batch(generation, some, since))
             else:
-                self._note(since, is_level=True)
+                self._note(level_at=since)
                 await self._woken.wait()
 
     def _sealed_batch(self, generation: int, changes: list[StoredChange], through: int) -> Batch:
@@ -132,15 +137,13 @@ class Sender:
         return None if None in feeds else sorted(changes, key=_REVISION)
 
     async def _write(self, batch: Batch) -> None:
-        revision = self._homes.local.revision
         self._held, self._must_write = await self._homes.write(self._site, STORE, batch, TIMEOUT_S)
-        self._note(revision)
+        self._note()
 
-    def _note(self, revision: int, is_level: bool = False) -> None:
-        """A copy that does not count yet will only count once it is level, so none waits for it."""
-        counts = self._held.trustees == self._trustees
-        self.stored = max(self.stored, revision if is_level or not counts else self._held.through)
-        self.has_left, self.failures = not (counts or self._named), 0
+    def _note(self, level_at: int = 0) -> None:
+        self.stored = max(self.stored, self._held.through, level_at)
+        self.has_left = self._has_ended and self._held.trustees != self._trustees
+        self.failures = 0
         self._backoff.reset()
         self._on_news()
 

@@ -2,16 +2,17 @@
 
 import asyncio
 import heapq
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import compress, count
 from typing import TypeVar
 
 from skerry.mapper import Homes, Procedure, Reader, Record, RecordChange, Transaction
 from skerry.mapper.ages import some_of
+from skerry.models.formats import V0_8, group_uses
 from skerry.models.moves import Closure, Uncounted
-from skerry.models.recovery import Trustees
+from skerry.models.recovery import Recovery, Trustees
 from skerry.net.rpc import Allow, Method, any_node, regions
 from skerry.recovery.deposits.estate import Estate, as_they_are
 from skerry.recovery.deposits.quorums import (
@@ -25,7 +26,14 @@ from skerry.recovery.deposits.quorums import (
     to_store,
 )
 from skerry.recovery.deposits.sender import Sender, clear_copy
-from skerry.recovery.deposits.taking_back import DEPOSITS, Merge, TakingBack, newer_wins
+from skerry.recovery.deposits.taking_back import (
+    DEPOSITS,
+    Merge,
+    Taking,
+    TakingBack,
+    must_count,
+    newer_wins,
+)
 from skerry.recovery.deposits.trustee import LOOK, TIMEOUT_S
 from skerry.recovery.resources import Resource
 from skerry.runtime import errands
@@ -35,10 +43,11 @@ A = TypeVar("A")
 R = TypeVar("R")
 Then = Callable[[SkerryError | None], None]
 
-# A silent trustee is replaced, and one that dropped its copy gets another, within about this long.
+# A silent trustee is replaced, and one that doubts its copy has it renewed, within about this long.
 REVIEW_EVERY_S = 20.0
 REVIEW_VACANCY_EVERY_S = 5.0
 RETRY_S = 0.5
+LOOK_EVERY_S = 0.1
 MOST_CANDIDATES = 3 * MOST_TRUSTEES
 FAILURES_OF_THE_SILENT = 3
 EXPLAIN_TIMEOUT_S = 1.0
@@ -62,7 +71,7 @@ class Deposits:
         self._now = homes.runtime.clock.monotonic
         self._kinds: list[type[Record]] = []
         self._merges: list[Merge] = []
-        self._salvages: list[Merge] = []
+        self._doubts: list[Merge] = []
         self._settled: list[Resource] = []
         self._senders: dict[str, Sender] = {}
         self._sites: Sites = ()
@@ -74,6 +83,7 @@ class Deposits:
         homes.rpc.serve(_CAN_DEPOSIT, _know_the_question, regions)
         homes.serve_write(_OBSTACLE, lambda *_: self._obstacle(failures=1), any_node)
         homes.topology.watch(lambda _: self._news.set())
+        homes.watch(Recovery, lambda _: self._wake_senders())
         homes.while_leading(self._lead)
         self.estate = Estate(doubts=[Uncounted])
         self._deposit((Closure, Uncounted))
@@ -88,7 +98,8 @@ class Deposits:
     ) -> None:
         """Deposit these tables. `settles` is how they are recovered if the copies are lost.
 
-        `salvage` is then given the best copy that is left, which may be outdated or empty.
+        `salvage` is then given the best copy that is left, which may be outdated or empty. It
+        may also be that of a lost region.
 
         Their rows move with the hash slot of their key's first field, and `inherit` takes those of
         another region. But a row whose key is its region stays, and says that others are missing.
@@ -100,7 +111,8 @@ class Deposits:
         estate.merges += [inherit] if inherit else [partial(as_they_are, kind) for kind in moving]
         estate.resources += [settles] if settles else []
         self._settled += [settles] if settles else []
-        self._salvages += [salvage] if salvage else []
+        estate.salvages += [salvage] if salvage else []
+        self._doubts += [partial(_doubt, kind, self._homes.group) for kind in staying]
         self._deposit(kinds, merge)
 
     def _deposit(self, kinds: tuple[type[Record], ...], merge: Merge | None = None) -> None:
@@ -142,6 +154,9 @@ class Deposits:
     def _note_changes(self, changes: list[RecordChange[Record]] | None) -> None:
         revision = changes[-1].revision if changes else self._homes.local.revision
         self._changed_at = max(self._changed_at, revision) if changes else revision
+        self._wake_senders()
+
+    def _wake_senders(self) -> None:
         for sender in self._senders.values():
             sender.wake()
 
@@ -169,7 +184,7 @@ class Deposits:
 
     def _release(self) -> None:
         homes, waiting = self._homes, self._waiting
-        is_free = not (homes.local.row(Trustees, homes.group) or DEPOSITS.is_pending(homes.local))
+        is_free = not self._must_deposit()
         while waiting:
             revision, _, since, then = waiting[0]
             is_stored = is_free or revision <= self._stored
@@ -178,10 +193,24 @@ class Deposits:
             heapq.heappop(waiting)
             then(None if is_stored else OutcomeUnknown("Its trustees have yet to store it."))
 
+    def _must_deposit(self) -> bool:
+        """A region with no trustees waits for them, unless it is still being upgraded."""
+        homes, local = self._homes, self._homes.local
+        if local.row(Trustees, homes.group) or DEPOSITS.is_pending(local):
+            return True
+        is_upgraded = self._is_fleet_upgraded(local) and group_uses(local, V0_8)
+        return is_upgraded and bool(homes.topology.served_sites())
+
+    def _may_count(self) -> bool:
+        """Not while a copy would lack what the sites have yet to tell, unless it says so itself."""
+        local = self._homes.local
+        return not any(each.is_pending(local) for each in self._settled) or must_count(local)
+
     async def _lead(self) -> None:
         homes = self._homes
         try:
-            await TakingBack(homes, self._merges, self._salvages, self._settled).run()
+            salvages = self._doubts + self.estate.salvages
+            await TakingBack(homes, self._merges, salvages, self._settled).run()
             while True:
                 with suppress(SkerryError):
                     if trustees := homes.local.get(Trustees, homes.group):
@@ -198,9 +227,9 @@ class Deposits:
     async def _may_begin(self) -> bool:
         """A leader of 0.6.0 would give out what no copy shows."""
         homes, local = self._homes, self._homes.local
-        if not self._is_fleet_upgraded(local) or any(r.is_pending(local) for r in self._settled):
+        if not self._is_fleet_upgraded(local):
             return False
-        for name in homes.topology.names_in(homes.group):
+        for name in () if group_uses(local, V0_8) else homes.topology.names_in(homes.group):
             if name != homes.rpc.name:
                 await homes.rpc.call(name, _CAN_DEPOSIT, None, TIMEOUT_S)
         return True
@@ -208,26 +237,48 @@ class Deposits:
     async def _keep(self, sites: Sites) -> None:
         """Until others have taken their place."""
         homes = self._homes
-        self._sites, self._senders = sites, {}
-        for site in seated(sites):
-            self._senders[site] = Sender(homes, self._kinds, site, sites, self._hear_of_senders)
-        tasks = [homes.runtime.spawn(s.run(), "keep a deposit") for s in self._senders.values()]
         every_s = REVIEW_VACANCY_EVERY_S if VACANT in sites else REVIEW_EVERY_S
         try:
-            while (wanted := await self._choose(sites)) == sites:
-                await self._await_news(every_s)
-            for sender in self._senders.values():
-                sender.end()
-            while not self._have_enough_left():
-                await self._await_news(RETRY_S)
+            with self._sending(seated(sites), sites, self._may_count) as senders:
+                self._sites, self._senders = sites, senders
+                while (wanted := await self._choose(sites)) == sites or not await self._fill(
+                    wanted
+                ):
+                    await self._await_news(every_s)
+                for sender in senders.values():
+                    sender.end()
+                while not self._have_enough_left():
+                    await self._await_news(RETRY_S)
         finally:
             self._senders = {}
-            for task in tasks:
-                task.cancel()
         await self._record(Trustees(region=homes.group, sites=wanted))
         for site in seated(sites):
             if site not in wanted:
                 homes.runtime.spawn(self._dismiss(site), "clear a deposit")
+
+    @contextmanager
+    def _sending(
+        self, sites: Iterable[str], trustees: Sites, may_count: Callable[[], bool]
+    ) -> Iterator[dict[str, Sender]]:
+        homes, on_news = self._homes, self._hear_of_senders
+        senders = {s: Sender(homes, self._kinds, s, trustees, on_news, may_count) for s in sites}
+        tasks = [homes.runtime.spawn(each.run(), "keep a deposit") for each in senders.values()]
+        try:
+            yield senders
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _fill(self, wanted: Sites) -> bool:
+        """The present set serves until enough of the next have a copy. False if they cannot."""
+        new, revision = [s for s in seated(wanted) if s not in self._senders], self._changed_at
+        with self._sending(new, wanted, lambda: False) as joining:
+            senders = [(self._senders | joining)[site] for site in seated(wanted)]
+            while sum(s.failures < FAILURES_OF_THE_SILENT for s in senders) >= to_store(wanted):
+                if _have_stored(senders, revision) >= to_store(wanted):
+                    return True
+                await asyncio.sleep(LOOK_EVERY_S)
+        return False
 
     def _have_enough_left(self) -> bool:
         """Then the rest are too few for a restore to believe them."""
@@ -235,8 +286,15 @@ class Deposits:
         return sum(each.has_left for each in senders) >= min(to_store(self._sites), len(senders))
 
     async def _dismiss(self, site: str) -> None:
+        """Its copy may be the last with some change, until the next set has stored them all."""
+        revision = self._changed_at
+        while _have_stored(self._live_senders().values(), revision) < to_store(self._sites):
+            if not self._homes.is_leader:
+                return
+            await asyncio.sleep(LOOK_EVERY_S)
         with suppress(SkerryError):
-            await clear_copy(self._homes, site)
+            if site not in self._sites:
+                await clear_copy(self._homes, site)
 
     async def _record(self, trustees: Trustees) -> None:
         await self._homes.write_now(lambda tx: tx.put(trustees))
@@ -282,6 +340,17 @@ class Deposits:
             return False
 
         return {*compress(sorted(sites), await asyncio.gather(*map(answers, sorted(sites))))}
+
+
+def _have_stored(senders: Iterable[Sender], revision: int) -> int:
+    return sum(each.stored >= revision for each in senders)
+
+
+def _doubt(kind: Callable[..., Record], region: str, *_: object) -> Iterator[Taking]:
+    def put(tx: Transaction) -> None:
+        tx.put(kind(region=region))
+
+    yield put
 
 
 async def _know_the_question(*_: object) -> None:

@@ -1,24 +1,25 @@
 """A region that has gone back finds the fullest copy of its deposits, and takes its rows.
 
 It may have forgotten who its trustees were. But each copy names them, so any answers that include
-enough of one set will do. If every site has answered without that, the copies are lost.
+enough of one set will do. If every site has answered without that, it salvages what it
+can from the fullest copy that is left, and learns the rest from the sites.
 """
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from skerry.mapper import Homes, Reader, Record, Transaction, decode_record, replace
 from skerry.models.directory import Republication
 from skerry.models.moves import Uncounted
 from skerry.models.recovery import Deposit, Trustees
 from skerry.recovery.asking import HOLDERS_AT_ONCE, ITEMS_AT_ONCE
-from skerry.recovery.deposits.quorums import fullest_copy, is_retired, seated, to_show
+from skerry.recovery.deposits.quorums import Sites, fullest_copy, is_retired, seated, to_show
 from skerry.recovery.deposits.seals import Digest, if_sealed, sealed_digest
 from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place, Row
 from skerry.recovery.resources import Resource
@@ -37,17 +38,26 @@ FIRST_TRY_S = 2.0
 
 @dataclass(frozen=True)
 class Found:
-    """The region's tables as they were at `head.through`. Nothing later has counted."""
+    """The region's tables as they were at `head.through`."""
 
     head: Deposit
     tables: dict[bytes, list[bytes]]
+    # Nothing later has counted. If that is not known, the copy is only good for salvage.
+    is_latest: bool = True
 
     def records(self, kind: type[R]) -> Iterator[R]:
         rows = self.tables.get(kind.schema.primary.prefix, ())
         return (decode_record(kind, row) for row in rows)
 
 
-NO_COPY = Found(Deposit(region=""), {})
+NO_COPY = Found(Deposit(region=""), {}, is_latest=False)
+
+
+class Source(NamedTuple):
+    site: str
+    head: Deposit
+    is_latest: bool
+
 
 # A transaction, or None where the leader may pause for other work.
 Taking = Callable[[Transaction], None] | None
@@ -60,7 +70,7 @@ def is_first_try(reader: Reader) -> bool:
     return DEPOSITS.is_pending(reader) and DEPOSITS.state(reader) is None
 
 
-def _must_count(reader: Reader) -> bool:
+def must_count(reader: Reader) -> bool:
     """Some slots came from a lost region, and no copy had what that gave out."""
     return any(row.epoch is not None for row in reader.query(Uncounted))
 
@@ -98,8 +108,27 @@ def in_tables(rows: Iterable[Row]) -> dict[bytes, list[bytes]]:
     return tables
 
 
-async def read_copy(homes: Homes, site: str, head: Deposit) -> Found | None:
+def best_source(
+    shown: Mapping[str, Deposit], has_heard_all: bool, known: Sites = ()
+) -> Source | None:
+    """For a region or its heir. None if more sites must answer, or if none has a sealed copy."""
+    # One stolen site could show a copy from when it was the only trustee.
+    credible = {
+        site: held
+        for site, held in shown.items()
+        if has_heard_all or held.trustees == known or to_show(held.trustees) > 1
+    }
+    if site := fullest_copy(credible):
+        return Source(site, shown[site], is_latest=True)
+    if has_heard_all and (left := [site for site, held in shown.items() if held.seal]):
+        site = max(sorted(left), key=lambda site: shown[site].through)
+        return Source(site, shown[site], is_latest=False)
+    return None
+
+
+async def read_copy(homes: Homes, source: Source) -> Found | None:
     """None unless its rows are exactly those that its region sealed."""
+    site, head, is_latest = source
     if (sealed := sealed_digest(homes.rpc.network, head.region, head)) is None:
         return None
     place, rows, digest = (
@@ -110,7 +139,7 @@ async def read_copy(homes: Homes, site: str, head: Deposit) -> Found | None:
     while digest.size <= sealed.size and (page := await homes.read(site, READ, place, TIMEOUT_S)):
         rows += page
         place, digest = replace(place, after=page[-1][0]), digest.after(page)
-    return Found(head, in_tables(rows)) if digest.has_same_rows(sealed) else None
+    return Found(head, in_tables(rows), is_latest) if digest.has_same_rows(sealed) else None
 
 
 async def run_steps(homes: Homes, takings: Callable[[Reader], Iterable[Taking]]) -> None:
@@ -165,22 +194,16 @@ class TakingBack:
         if not any(held.trustees for held in self._shown.values()):
             silent -= self._outdated
         has_heard_all = not silent and _knows_every_site(homes.local)
-        # One stolen site could show a copy from when it was the only trustee.
-        credible = {
-            site: held
-            for site, held in self._shown.items()
-            if has_heard_all or held.trustees == self._known or to_show(held.trustees) > 1
-        }
-        if source := fullest_copy(credible):
+        source = best_source(self._shown, has_heard_all, self._known)
+        if source and source.is_latest:
             if not (found := await self._read(source)):
                 return
             await self._take(self._merges, found)
-            if _must_count(homes.local):
+            if must_count(homes.local):
                 await self._take(self._salvages, NO_COPY)
-            await homes.write_now(partial(self._finish, credible[source]))
+            await homes.write_now(partial(self._finish, source.head))
         elif has_heard_all:
-            left = [(held.through, site) for site, held in credible.items() if held.trustees]
-            found = await self._read(max(left)[1]) if left else NO_COPY
+            found = await self._read(source) if source else NO_COPY
             if not found:
                 return
             await self._take(self._salvages, found)
@@ -205,16 +228,17 @@ class TakingBack:
                 await asyncio.sleep(2 * RETRY_S)
         self._news.set()
 
-    async def _read(self, site: str) -> Found | None:
+    async def _read(self, source: Source) -> Found | None:
         """A site that withholds its rows counts as silent, and one that alters them as empty."""
-        homes, head = self._homes, self._shown.pop(site)
+        homes, site = self._homes, source.site
+        del self._shown[site]
         self._news.set()
         try:
-            found = await read_copy(homes, site, head)
+            found = await read_copy(homes, source)
         except SkerryError:
             self._asked[site] = homes.runtime.spawn(self._ask(site, RETRY_S), "ask for a deposit")
             return None
-        self._shown[site] = head if found else Deposit(region=homes.group)
+        self._shown[site] = source.head if found else Deposit(region=homes.group)
         return found
 
     async def _take(self, merges: list[Merge], found: Found) -> None:
@@ -225,5 +249,5 @@ class TakingBack:
     def _finish(self, head: Deposit | None, tx: Transaction) -> None:
         trustees = Trustees(region=self._homes.group, sites=head.trustees if head else ())
         tx.put(trustees) if head else tx.delete(trustees)
-        for resource in (DEPOSITS, *(self._settled if head and not _must_count(tx) else ())):
+        for resource in (DEPOSITS, *(self._settled if head and not must_count(tx) else ())):
             resource.note(tx, ())

@@ -62,7 +62,12 @@ def _doubt_after_blackout(homes: Homes, tx: Transaction) -> None:
     """Its disks may have gone back together with the region's."""
     for held in tx.query(Deposit).all() if homes.replica.follows_blackout else ():
         if held.stamp:
-            tx.put(Deposit(region=held.region, fence=held.fence))
+            tx.put(_doubted(held))
+
+
+def _doubted(held: Deposit) -> Deposit:
+    """It may lack what it once confirmed. But it is still a state of the region, maybe the last."""
+    return replace(held, trustees=(), stamp=0, sealed_for=held.trustees or held.sealed_for)
 
 
 def _held(reader: Reader) -> Deposit:
@@ -73,7 +78,7 @@ def _held(reader: Reader) -> Deposit:
 
 def held_for(reader: Reader, region: str) -> Deposit:
     held = reader.get(Deposit, region) or Deposit(region=region)
-    return held if held.revision > reader.restored_at else Deposit(region=region, fence=held.fence)
+    return held if held.revision > reader.restored_at else _doubted(held)
 
 
 def _open(tx: Transaction, epoch: int) -> Deposit:
@@ -94,7 +99,7 @@ def _store(tx: Transaction, batch: Batch) -> tuple[Deposit, bool]:
             tx.put(replace(row, body=body))
     if batch.through:
         held = replace(held, generation=batch.generation, epoch=held.fence, through=batch.through)
-        held = replace(held, trustees=batch.trustees, seal=batch.seal)
+        held = replace(held, trustees=batch.trustees, seal=batch.seal, sealed_for=())
     rows = tx.query(DepositedRow).where(region=held.region).limit(ROWS_CLEARED_AT_ONCE)
     unused = rows.where(generation__lt=held.generation).all()
     unused = unused or rows.where(generation__gt=batch.generation).all()
