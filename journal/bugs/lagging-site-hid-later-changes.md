@@ -17,6 +17,7 @@ The same step had two more faults, found by reading and shown in the simulator:
 It is believed by the same rule as any change, and logged again with the rest. A site always says which records it has, and the furthest site is asked first.
 
 **What remains.** A site keeps no deletions. So while every copy is in the middle of one backlog, a record's earlier change can be lost along with its latest, which no copy had.
+Two later tries did not lose a *confirmed* change that way. The furthest site had skipped an image's creation in one, and a key pair's deletion in the other, while the sites that confirmed them were further behind.
 
 **Cost.** One more call to each group that a restore takes from. A site that is not believed now holds a restore up for `--trust` or `--give-up` if it alone has a preview.
 

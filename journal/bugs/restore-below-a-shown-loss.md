@@ -1,6 +1,6 @@
 # A restore began below an earlier loss, and so did not count as one
 
-**Superseded in part.** What remained is fixed for a site. Each leader of a restored site asks its region for the last revision that it was told, and if that is higher than its own, leaps past it as after a loss. A region that is restored below its own loss has still not been tried.
+**Superseded in part.** What remained is fixed for a site. Each leader of a restored site asks its region for the last revision that it was told, and if that is higher than its own, leaps past it as after a loss. A region that is restored below its own loss learns of it from its trustees, and leaps too. `tests/quota/test_restore_below_a_loss.py` tries that, also with every site rebooted.
 
 **Found by** a model, testing the operator's tools on real processes.
 

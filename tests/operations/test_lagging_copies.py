@@ -180,3 +180,30 @@ def test_a_confirmed_change_is_taken_back_though_the_furthest_site_has_skipped_i
     office.run(repair, word=WITHOUT_ENTRY)
     office.world.run_for(30)
     barred.at("site-001").get(f"/image/v2/images/{image['id']}").expect(200)
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_a_confirmed_deletion_holds_though_the_furthest_site_has_skipped_it(
+    make_office, is_in_backup
+):
+    office = make_office(sites=5)
+    tenant, body = office.fleet.tenant.at(ENTRY), {"keypair": {"name": "stolen"}}
+    without = by_restore(office, REGION)
+    tenant.post(KEY_PAIRS, body).expect(201)
+    office.world.run_for(3)
+    lose = by_restore(office, REGION) if is_in_backup else without
+    office.stop("site-002")
+    tenant.delete(f"{KEY_PAIRS}/stolen").expect(202, 204)
+    office.world.run_for(3)
+    office.stop("site-001", "site-003", "site-004")
+    write_much(tenant, 504)
+    tenant.post(KEY_PAIRS, body).expect(504)
+    office.stop(ENTRY)
+    start_until(office, "site-002", lambda store: store.row(KeyPair, tenant.user_id, NAMES[0]))
+    repair = lose()
+    office.start("site-001", "site-003", "site-004")
+
+    office.run(repair, word=WITHOUT_ENTRY)
+    office.world.run_for(30)
+    for site in ("site-001", "site-002"):
+        tenant.at(site).get(f"{KEY_PAIRS}/stolen").expect(404)
