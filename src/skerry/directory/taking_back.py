@@ -130,9 +130,9 @@ def _read_early(reader: Reader, cursor: Cursor) -> list[EarlyEntry]:
     return entries
 
 
-def _believed_sites(topology: Topology, search: TakingBack) -> set[str]:
+def believed_sites(topology: Topology, trusted: Collection[str]) -> set[str]:
     housing = (member.site for region in topology.regions() for member in region.members)
-    return {*housing, *search.trusted}
+    return {*housing, *trusted}
 
 
 class Search:
@@ -237,7 +237,7 @@ class Search:
         self, others: list[Group], sites: list[Group], search: TakingBack
     ) -> list[str]:
         """Returns those that claim more, and are not believed."""
-        believed = _believed_sites(self._topology, search)
+        believed = believed_sites(self._topology, search.trusted)
         heard = [site.name for site in sites if site.name in self._shares]
         # The furthest first, as a site keeps no deletion that would undo another's older record.
         heard.sort(key=lambda name: self._shares[name].position.sequence, reverse=True)

@@ -11,8 +11,15 @@ from skerry.net.topology import Topology
 def home_troubles(
     topology: Topology, standings: Mapping[str, Standing], silent: Collection[str]
 ) -> Iterator[Trouble]:
-    moves = {*topology.slots.moves, *(move for each in standings.values() for move in each.moves)}
-    table, regions = Slots(topology.slots.founders, moves), topology.possible_homes()
+    regions = topology.possible_homes()
+    # Only all the regions together can say that a restore has undone a move.
+    known = [] if all(region.name in standings for region in regions) else topology.slots.moves
+    moves = {*known, *(move for each in standings.values() for move in each.moves)}
+    table = Slots(topology.slots.founders, moves)
+    for home in filter(None, map(topology.find, sorted(table.homes()))):
+        for name in standings if home.retired else ():
+            message = f"A restore has given projects and users back to the retired {home.name}."
+            yield Trouble("critical", "rehoming", name, message)
     for name in (region.name for region in regions):
         held = len(table.of(name))
         if any(name in each.fenced for each in standings.values()):

@@ -12,15 +12,18 @@ from contextlib import suppress
 from skerry.directory.membership import Memberships
 from skerry.directory.placement import home_of
 from skerry.directory.restored_site import carry_directory
-from skerry.directory.taking_back import GIVE_WORD, Word
+from skerry.directory.taking_back import GIVE_WORD, Word, believed_sites
+from skerry.mapper import decode_record
 from skerry.mapper.ages import some_of
+from skerry.models.moves import Handover
 from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Brief, Learn
 from skerry.node.install.inventory import Machine
 from skerry.node.operator import MAP_TIMEOUT_S
-from skerry.node.repair import versions
+from skerry.node.repair import homes, versions
 from skerry.node.repair.crew import Crew, Failures, listed
-from skerry.runtime.errors import Invalid, OutcomeUnknown, Unavailable
+from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, Unavailable
+from skerry.store.snapshot import read_snapshot
 
 NO_WORD = Word()
 
@@ -33,6 +36,23 @@ def check_word(crew: Crew, group: Group, word: Word) -> None:
     crew.groups(word.given_up)
     for name in word.trusted:
         crew.site(name)
+
+
+def check_moves(crew: Crew, group: Group, backup: bytes, word: Word) -> None:
+    """A move cannot be undone, as its giver has dropped those slots' ledgers and networks."""
+    topology = crew.operator.topology
+    taken = {move for move in crew.register.moves() if move.is_done and move.heir == group.name}
+    sources = believed_sites(topology, word.trusted) | {r.name for r in topology.possible_homes()}
+    left = {each.name for each in crew.groups()} & sources - {group.name, *word.given_up}
+    if left or not (taken and word.given_up):
+        return
+    prefix, stored = Handover.schema.primary.prefix, read_snapshot(backup).values
+    if taken - {decode_record(Handover, stored[k]).move for k in stored if k.startswith(prefix)}:
+        raise Conflict(
+            f"This backup is older than a move of homes to {group.name}, and every group that "
+            "could give that move back is given up. Nothing was changed. Use a later backup, give "
+            "up fewer groups, or give --trust SITE for a site that is left."
+        )
 
 
 async def check_versions(crew: Crew, group: Group, word: Word) -> None:
@@ -87,6 +107,7 @@ async def finish(crew: Crew, group: Group, word: Word) -> list[str]:
         if not progress.is_done:
             return progress.search.obstacle
         unheard[:] = sorted({*progress.search.silent, *progress.search.given_up})
+        await homes.rehome_retired(crew, group.name, progress.search.given_up)
         await _publish_what_differs(crew, group)
         return None
 
@@ -102,13 +123,12 @@ async def _publish_what_differs(crew: Crew, region: Group) -> None:
 
 async def publish_with_losses(crew: Crew) -> list[Group]:
     """The register's changes, and those that a region which went back in time has lost."""
-    homes = crew.operator.topology.homes()
 
     async def compare(region: Group) -> None:
         with suppress(Unavailable, OutcomeUnknown):
             await _owe_again(crew, region, operator.lt)
 
-    await asyncio.gather(*map(compare, homes))
+    await asyncio.gather(*map(compare, crew.operator.topology.homes()))
     return await crew.operator.publish()
 
 

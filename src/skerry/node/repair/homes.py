@@ -41,7 +41,8 @@ async def balance(crew: Crew, leaving: str = "") -> int:
     """Even out the slots, or deal out those of one region. Returns how many have moved."""
     topology, found = crew.operator.topology, await survey(crew)
     regions = [region.name for region in topology.possible_homes()]
-    if fenced := {name for each in found.values() for name in each.fenced}.intersection(regions):
+    fenced = {name for each in found.values() for name in each.fenced}.intersection(regions)
+    if fenced := fenced | _retired_homes(crew):
         raise Conflict(
             f"{listed(fenced)} was declared lost. Nothing was moved. Finish that first, with "
             f"`skerry region rehome {' '.join(sorted(fenced))}`."
@@ -99,6 +100,7 @@ async def rehome(
     if heir and (_region(crew, heir).retired or heir in lost):
         raise Invalid(f"{heir} cannot take the projects, as it is lost or retired. Name another.")
     found = await survey(crew)
+    lost = tuple(sorted({*lost, *_retired_homes(crew).intersection(names)}))
     if not topology.slots.lost.issuperset(lost):
         fenced = {name for each in found.values() for name in each.fenced}
         if alive := (found.keys() & lost) - fenced:
@@ -120,6 +122,19 @@ async def rehome(
     await _strike_off(crew, names)
     if {*topology.index_parts()} - _index_parts(crew, topology.possible_homes()):
         crew.tell("some listings now have no index node: see `skerry group add --index`")
+
+
+async def rehome_retired(crew: Crew, heir: str, given_up: Collection[str]) -> None:
+    """After a restore. If every copy of a move was lost, its slots are a retired region's again."""
+    if any(group.kind == "region" and group.retired for group in crew.register.groups()):
+        await survey(crew)
+    if names := sorted(_retired_homes(crew)):
+        sites = [name for name in given_up if crew.group(name).kind == "site"]
+        await rehome(crew, names, heir, sites)
+
+
+def _retired_homes(crew: Crew) -> set[str]:
+    return {name for name in crew.operator.topology.slots.homes() if _region(crew, name).retired}
 
 
 async def _finish_moves(crew: Crew) -> int:
