@@ -21,6 +21,7 @@ class Trustees(Record, kw_only=True, frozen=True):
 
     region: str
     sites: tuple[str, ...]
+    """None once too few of their copies counted, until it has chosen again."""
 
 
 @model("deposit", home="site", key=("region",))

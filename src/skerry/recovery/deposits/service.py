@@ -213,10 +213,10 @@ class Deposits:
             await TakingBack(homes, self._merges, salvages, self._settled).run()
             while True:
                 with suppress(SkerryError):
-                    if trustees := homes.local.get(Trustees, homes.group):
+                    if (trustees := homes.local.get(Trustees, homes.group)) and trustees.sites:
                         await self._keep(trustees.sites)
                         continue
-                    if await self._may_begin() and (sites := await self._choose(())):
+                    if (trustees or await self._may_begin()) and (sites := await self._choose(())):
                         await self._record(Trustees(region=homes.group, sites=sites))
                         continue
                 await asyncio.sleep(RETRY_S)

@@ -247,7 +247,8 @@ class TakingBack:
         )
 
     def _finish(self, head: Deposit | None, tx: Transaction) -> None:
-        trustees = Trustees(region=self._homes.group, sites=head.trustees if head else ())
-        tx.put(trustees) if head else tx.delete(trustees)
+        # A region that has ever had trustees confirms nothing until it has others.
+        if self._known or any(held.seal for held in self._shown.values()):
+            tx.put(Trustees(region=self._homes.group, sites=head.trustees if head else ()))
         for resource in (DEPOSITS, *(self._settled if head and not must_count(tx) else ())):
             resource.note(tx, ())
