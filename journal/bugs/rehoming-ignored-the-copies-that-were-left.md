@@ -14,4 +14,4 @@ An heir that was restored at that moment took the slots for counted. The note is
 
 **Cost.** The heir reads one copy that it used to skip.
 
-**Tests.** The `by_rehoming` cases in `tests/recovery/test_salvage.py`, and its last test.
+**Tests.** The `by_rehoming` cases in `tests/recovery/test_salvage.py`, and `test_an_heir_that_goes_back_at_once_remembers_that_it_must_count`.

@@ -2,17 +2,19 @@
 
 import pytest
 
-from skerry.models.moves import Handover
-from skerry.models.recovery import Deposit
+from skerry.directory.moves.heir import INHERIT, Order
+from skerry.models.moves import Closure, Handover
+from skerry.models.recovery import Deposit, Trustees
 from skerry.networks import recovery
 from skerry.networks.home import DIGESTS_KEPT
 from skerry.node.repair import homes, replicas
 from skerry.recovery import DEPOSITS
 from skerry.recovery.deposits import service
+from skerry.recovery.deposits.estate import Estate
 from skerry.recovery.deposits.sender import Sender
 from skerry.recovery.deposits.service import REVIEW_EVERY_S
 from skerry.runtime.errors import Unavailable
-from tests.directory.test_moves import ONE, TWO, make_fleet, run  # noqa: F401
+from tests.directory.test_moves import ONE, TWO, Holdings, make_fleet, run  # noqa: F401
 from tests.networks.neutron import Neutron
 from tests.quota.test_restored_projects import by_restore, tenant_homed_in
 from tests.recovery.test_deposits import each_node, reboot, store_of, trustees
@@ -169,4 +171,46 @@ def test_an_heir_that_goes_back_at_once_remembers_that_it_must_count(fleet, neut
     each_node(fleet, [TWO], "kill")
     unwritable.clear()
     go_back()
+    check_kept(neutron, router)
+
+
+def lose_the_heir_in_a_move(fleet):
+    operator = fleet.operator.program
+    fleet.operator.run(operator.write(TWO, INHERIT, Order(tuple(operator.topology.slots.of(ONE)))))
+    fleet.world.run_until(lambda: store_of(fleet, ONE).query(Closure).first())
+    each_node(fleet, [TWO], "kill")
+    fleet.world.run_for(3)
+
+
+def test_a_giver_takes_its_slots_back_although_it_must_count_their_heirs(fleet, neutron):
+    router, theirs = neutron.make("router"), store_of(fleet, TWO).get(Trustees, TWO).sites
+    lose_the_heir_in_a_move(fleet)
+    reboot(fleet, *theirs[:2])
+    run(fleet, homes.rehome, [TWO], None, ())
+    check_kept(neutron, router)
+
+
+def test_a_move_ends_after_a_power_cut_of_the_whole_fleet(fleet):
+    held = Holdings(tenant_homed_in(fleet, ONE, "web", instances=5))
+    lose_the_heir_in_a_move(fleet)
+    reboot(fleet, ONE, *fleet.sites)
+    each_node(fleet, [TWO], "start")
+    run(fleet, homes.balance)
+    fleet.world.run_for(30)
+    held.check(limit=5)
+
+
+def test_a_giver_that_is_interrupted_in_taking_its_slots_back_keeps_their_rows(
+    fleet, neutron, monkeypatch
+):
+    def fail_once(*_):
+        monkeypatch.undo()
+        raise Unavailable("It lost the lead.")
+
+    router = neutron.make("router")
+    lose_the_heir_in_a_move(fleet)
+    run(fleet, homes._inherit, ONE, Order(lost=(TWO,)))
+    monkeypatch.setattr(Estate, "takings", fail_once)
+    run(fleet, homes.rehome, [TWO], None, ())
+    assert Estate.takings is not fail_once
     check_kept(neutron, router)

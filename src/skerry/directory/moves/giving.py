@@ -13,6 +13,7 @@ from skerry.directory.procedures import READ_LOG
 from skerry.directory.taking_back import unheard_name_holders
 from skerry.mapper import Homes, Procedure, Reader, Record, Transaction, encode_record
 from skerry.models.directory import NameClaim
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.moves import Closure, Handover
 from skerry.models.recovery import Deposit
 from skerry.net.rpc import regions
@@ -120,7 +121,11 @@ def _require_fit(homes: Homes, estate: Estate, reader: Reader, move: Move) -> No
     if move.heir != group_of(reader.peer.name) or move.is_done:
         raise Forbidden("A region may ask for slots only for itself.")
     require_restored(reader)
-    if not estate.is_whole(reader) or unheard_name_holders(reader, homes.topology):
+    # Its doubts about closed slots can only be settled at their next home, so they go along.
+    # An heir of 0.7.0 would drop such rows.
+    is_closed = fleet_uses(reader, V0_8) and _closed(homes, reader).keys() >= {*move.slots}
+    is_fit = estate.is_recovered(reader) and (is_closed or not estate.doubts_in(reader))
+    if not is_fit or unheard_name_holders(reader, homes.topology):
         raise Unavailable(f"{homes.group} is recovering. `skerry doctor` says whom it awaits.")
 
 
@@ -144,4 +149,6 @@ def _rows(homes: Homes, estate: Estate, reader: Reader, asked: tuple[Move, bytes
     rows = scan()
     seen = first_page(islice(rows, ROWS_SCANNED_A_PAGE), lambda row: size_of(row) * bool(row[1]))
     head = Deposit(region=homes.group, epoch=reader.restored_at, through=homes.local.revision)
-    return _Page(head, [row for row in seen if row[1]], seen[-1][0] if seen else None)
+    doubts = [] if move.heir == homes.group else estate.doubts_in(reader)
+    page = [*seen, *((row.schema.key_of(row), encode_record(row)) for row in doubts)]
+    return _Page(head, [row for row in page if row[1]], seen[-1][0] if seen else None)

@@ -165,17 +165,22 @@ class Heir:
             home = table.home(table.slot_of(id_or_name))
             return home == giver.head.region and is_taken(reader, id_or_name)
 
+        def is_new(reader: Reader, id_or_name: str) -> bool:
+            """Of a slot that it takes back from itself, it has the only rows."""
+            home = table.home(table.slot_of(id_or_name))
+            return home != homes.group and is_taken(reader, id_or_name)
+
         def note_uncounted(tx: Transaction) -> None:
             for slot in uncounted:
                 tx.put(Uncounted(slot=slot))
 
         # The trustees must have this before the Handover is logged, which outlives a restore.
         await self._write(order, note_uncounted)
-        await self._run(order, partial(estate.clearings, is_taken))
+        await self._run(order, partial(estate.clearings, is_new))
         for each in copies:
             await self._run(order, partial(estate.takings, partial(is_from, each), each))
         await self._run(order, partial(_claims_of_records, is_taken))
-        for each in whole:
+        for each in copies:
             await self._run(order, partial(_claims_in, each))
         await self._await_deposit()
 
@@ -183,7 +188,8 @@ class Heir:
         term = max(order.term, *begun, _next_term(homes.local, self._origin, only_logs=True))
         seen = max([homes.local.revision, *(each.head.through for each in copies)])
         await self._write(order, lambda tx: log.enter_term(tx, self._origin, term))
-        await self._log_again(order, is_taken, leap(homes.runtime.clock.wall(), seen))
+        era = leap(homes.runtime.clock.wall(), seen)
+        await self._log_again(order, is_taken, era, lacks_ledgers=bool(order.lost or uncounted))
 
         def hand_over(tx: Transaction) -> None:
             move = Move(term, homes.group, tuple(sorted(slots)), is_done=True, lost=order.lost)
@@ -219,7 +225,11 @@ class Heir:
         return dict(zip(givers, await asyncio.gather(*map(ask, givers)), strict=True))
 
     async def _log_again(
-        self, order: Inheritance, is_taken: Callable[[Reader, str], bool], era: int
+        self,
+        order: Inheritance,
+        is_taken: Callable[[Reader, str], bool],
+        era: int,
+        lacks_ledgers: bool,
     ) -> None:
         """A project whose ledger may have been lost tells the sites to count again, in `era`."""
         homes = self._homes
@@ -229,7 +239,7 @@ class Heir:
                 kind, key, first = type(old), log.key_of(old), first + 1
                 match record := tx.get(kind, *key):
                     case Project() if not tx.row(Ledger, *key) and (
-                        order.lost or record.restored_at
+                        lacks_ledgers or record.restored_at
                     ):
                         record = replace(record, restored_at=max(era, record.restored_at + 1))
                     case KeyPair():

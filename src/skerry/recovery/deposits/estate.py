@@ -32,8 +32,8 @@ class Estate:
     def is_recovered(self, reader: Reader) -> bool:
         return not any(resource.is_pending(reader) for resource in self.resources)
 
-    def is_whole(self, reader: Reader) -> bool:
-        return self.is_recovered(reader) and not any(reader.query(k).first() for k in self.doubts)
+    def doubts_in(self, reader: Reader) -> list[Record]:
+        return [row for kind in self.doubts if (row := reader.query(kind).first())]
 
     def is_whole_in(self, found: Found) -> bool:
         has_doubts = any(found.tables.get(kind.schema.primary.prefix) for kind in self.doubts)
