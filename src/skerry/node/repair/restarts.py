@@ -14,10 +14,13 @@ from skerry.node.care.orders import Inspect, Restart
 from skerry.node.install.inventory import Machine
 from skerry.node.operator import MAP_TIMEOUT_S
 from skerry.node.repair import versions
-from skerry.node.repair.crew import Crew, Failures, first_unwell
+from skerry.node.repair.crew import LOOK_EVERY_S, Crew, Failures, first_unwell
 from skerry.node.version import VERSION, is_older
 from skerry.runtime.errors import Conflict, OutcomeUnknown, SkerryError, Unavailable
 from skerry.store.interface import Status, left_behind
+
+STALLS_PATIENCE_S = 20.0
+"""For a group with a majority to be seen well. The new version may be the cure for its stalls."""
 
 
 class RollingRestart:
@@ -105,9 +108,15 @@ class RollingRestart:
         if behind:
             await asyncio.gather(*(self._try_restart(m, awaited=[m.name]) for m in behind))
             statuses = await crew.statuses(group.name)
-        if not self.failures and (unwell := first_unwell(statuses)):
-            self.skipped[group.name] = unwell
-            return
+        now = crew.rpc.runtime.clock.monotonic
+        skip_at = now() + min(STALLS_PATIENCE_S, crew.patience_s)
+        while not self.failures and (unwell := first_unwell(statuses)):
+            answered = sum(isinstance(status, Status) for status in statuses.values())
+            if now() > skip_at or 2 * answered <= len(statuses):
+                self.skipped[group.name] = unwell
+                return
+            await asyncio.sleep(LOOK_EVERY_S)
+            statuses = await crew.statuses(group.name)
         leaders = [n for n, s in statuses.items() if isinstance(s, Status) and s.role == "leader"]
         # The leader last, so that the group changes leader only once.
         machines = sorted(crew.machines([group]), key=lambda m: (not m.group, m.name in leaders))
