@@ -1,5 +1,7 @@
 # Pacing a project's bulky changes
 
+Since 0.8.0 this holds for servers' metadata. [What a region stores](#what-a-region-stores) is paced by the record.
+
 **Decision.** Each API process makes a project's large metadata and image records wait their turn, by the compressed bytes in which each differs
 from the one before. Past 5 s of waiting it refuses them.
 
@@ -25,3 +27,15 @@ A plain launch pays one comparison of its body's length. The rates, 150 kB/s of 
 
 Each process counts by itself, so a burst that is spread over many sites or workers can still pass the bound. A rebuild's and a launch's metadata count,
 but a small edit of a server that is already large does not.
+
+## What a region stores
+
+Pacing by route left out server sets, credentials, key pairs and networks, and [each could stop a region](../bugs/large-records-failed-others-changes.md).
+We had also guessed wrong that alike images cost the links nothing: the directory's feed is not compressed.
+
+Now the directory's editor waits before it sends a large record, and the record's home refuses a project that is over 5 s behind. Both count plain
+bytes, at 40 kB a second. The home alone would not do, as refused requests would already have filled the link to it. The editor alone would not do, as a
+project can use many endpoints.
+
+A plan's edit is small when it is sent, so only the home knows its price. Refusing it with a time to come back would let ten waiters race, and
+starve some. So the home takes it, and the endpoint delays the reply.

@@ -8,11 +8,11 @@ import pytest
 from experiments.listing.stand_ins import Wan
 from simulation.fleet import COMPUTE
 from simulation.world.network import End
-from skerry.api import bulky_changes
 from skerry.directory.log import PREVIEW_BYTES_A_TENANT
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import READ_LOG
 from skerry.models.directory import EarlyEntry, Image, User
+from skerry.runtime import pace
 
 V3, FLAVORS, BOUND_S = "/identity/v3", f"{COMPUTE}/flavors", 5
 
@@ -48,7 +48,7 @@ def register_images(tenant, number):
 @pytest.fixture
 def unpaced(monkeypatch):
     """Builds the backlog that many projects, or one at many sites, still can."""
-    monkeypatch.setattr(bulky_changes, "UNCOUNTED_BYTES", 1 << 30)
+    monkeypatch.setattr(pace, "UNCOUNTED_BYTES", 1 << 30)
 
 
 def local(fleet, group):

@@ -4,9 +4,8 @@ from unittest.mock import patch
 
 import pytest
 
-from skerry.models.plans import StoredPlan
 from skerry.models.ports import PortRow, Trail
-from skerry.networks import copier, moves
+from skerry.networks import copier, moves, storage
 from skerry.networks.home import DIGESTS_KEPT
 from skerry.networks.shares import share_of
 from tests.compute.sites import Site
@@ -19,6 +18,10 @@ from tests.quota.test_repair import retire
 
 FIRST, NEXT, THIRD = "site-004", "site-002", "site-003"
 KEPT = ("id", "name", "mac_address", "fixed_ips", "security_groups", "allowed_address_pairs")
+
+
+def plan_at(fleet, node):
+    return storage.load(node.program.homes.local, fleet.tenant.project_id).plan
 
 
 @pytest.fixture
@@ -111,7 +114,7 @@ def test_that_use_is_counted_through_every_page(fleet, neutron, network, monkeyp
 def test_no_list_has_a_deleted_port_that_its_old_site_still_holds_frozen(fleet, neutron, network):
     port, region = neutron.port(network), fleet.leader(fleet.regions[0])
     sent = fleet.tenant.begin_launch(site=NEXT, **on(port))
-    fleet.world.run_until(lambda: region.program.homes.local.query(StoredPlan).first().plan.moved)
+    fleet.world.run_until(lambda: plan_at(fleet, region).moved)
     sides = ([node.name for node in fleet.nodes(group)] for group in (FIRST, fleet.regions[0]))
     fleet.world.internet.partition(*sides)
     sent.result()
@@ -201,7 +204,7 @@ def test_a_region_that_loses_its_deposits_during_a_move_loses_no_port(
     neutron.set_limits(port=2).expect(200)
     port, backup = neutron.port(network), back_up(region_of(fleet))
     sent, region = fleet.tenant.begin_launch(site=NEXT, **on(port)), fleet.leader(fleet.regions[0])
-    fleet.world.run_until(lambda: region.program.homes.local.query(StoredPlan).first().plan.moved)
+    fleet.world.run_until(lambda: plan_at(fleet, region).moved)
     for site in deaf:
         fleet.cut(site)
     sent.result()
@@ -235,7 +238,7 @@ def test_nor_does_such_a_region_revive_one(monkeypatch, request, site):
         for number in range(DIGESTS_KEPT + 1):
             neutron.put("network", network, name=str(number)).expect(200)
     go_back(backup)
-    plan = fleet.leader(fleet.regions[0]).program.homes.local.query(StoredPlan).first().plan
+    plan = plan_at(fleet, fleet.leader(fleet.regions[0]))
     assert list(plan.moved) == neutron.ids("port") == [port["id"] for port in kept]
 
 

@@ -4,12 +4,15 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.mapper import decode_record, encode_record, replace
-from skerry.models.plans import StoredPlan
+from skerry.mapper import encode_record, replace
+from skerry.models.plans import PlanPiece, StoredPlan
 from skerry.models.recovery import Deposit, DepositedRow
+from skerry.networks import storage
+from skerry.networks.pieces import Pieces, each_name, head_of
 from skerry.recovery.deposits import trustee
 from skerry.recovery.deposits.seals import Digest, seal
 from skerry.recovery.deposits.sender import Sender
+from skerry.recovery.deposits.taking_back import Found, in_tables
 from skerry.runtime.errors import Conflict, Unavailable
 from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import SSH, Neutron
@@ -40,12 +43,18 @@ def plans_in(tx):
 
 
 def widen(tx, _):
-    for row in plans_in(tx):
-        stored = decode_record(StoredPlan, row.body)
-        items = stored.plan.items
-        (rule,) = (key for key in items if getattr(items[key], "last_port", None) == 22)
-        items[rule] = replace(items[rule], last_port=65535)
-        tx.put(replace(row, body=encode_record(stored)))
+    (row,) = plans_in(tx)
+    tables = in_tables((each.key, each.body) for each in tx.query(DepositedRow))
+    (stored,) = storage.deposited_in(Found(tx.query(Deposit).first(), tables))
+    items = stored.plan.items
+    (rule,) = (key for key in items if getattr(items[key], "last_port", None) == 22)
+    items[rule] = replace(items[rule], last_port=65535)
+    pieces = Pieces(stored.plan)
+    for name in each_name(pieces.names):
+        piece = PlanPiece(project_id=stored.project_id, name=name, packed=pieces.packed(name))
+        tx.put(replace(row, key=PlanPiece.schema.key_of(piece), body=encode_record(piece)))
+    head = replace(stored, plan=head_of(stored.plan), pieces=pieces.names)
+    tx.put(replace(row, body=encode_record(head)))
 
 
 def widen_and_claim_more(tx, network):
@@ -113,17 +122,26 @@ def test_an_older_copy_hides_no_confirmed_rule_during_a_cut(region, monkeypatch,
             raise Unavailable("It was lost.")
         await deliver(sender, batch)
 
+    def whole_copy(tx):
+        return [*tx.query(Deposit), *tx.query(DepositedRow)]
+
+    def show_older(tx, _):
+        for row in whole_copy(tx):
+            tx.delete(row)
+        for row in older:
+            tx.put(row)
+
     fleet, neutron, older = region.fleet, Neutron(region.fleet.tenant), []
     group = neutron.make("security_group", name="web")
     fleet.world.run_for(3)
     backup = back_up(region)
-    write_at(fleet, FIRST, lambda tx, _: older.extend([*tx.query(Deposit), *plans_in(tx)]))
+    write_at(fleet, FIRST, lambda tx, _: older.extend(whole_copy(tx)))
     deliver = Sender._write
     monkeypatch.setattr(Sender, "_write", write)
     answer = neutron.allow(group, **SSH).expect(*([201] if len(unaware) == 1 else [201, 503, 504]))
     each_node(fleet, [region.name], "kill")
     fleet.cut("site-004")
-    write_at(fleet, FIRST, lambda tx, _: [tx.put(row) for row in older])
+    write_at(fleet, FIRST, show_older)
     monkeypatch.setattr(Sender, "_write", deliver)
     restore(region, backup)
     fleet.world.run_for(60)

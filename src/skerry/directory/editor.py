@@ -11,7 +11,7 @@ from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
 
-from skerry.directory import endings
+from skerry.directory import endings, pacing
 from skerry.directory.copied import await_copy, tell_home, tell_keepers
 from skerry.directory.log import Key, key_of, position
 from skerry.directory.nearby import abandon
@@ -94,6 +94,9 @@ class Editor:
         key: Key,
         change: Callable[[R], R],
     ) -> R:
+        # Both the old record and the new cross the WAN, however little changes.
+        known = self._copy and self._homes.local.row(kind, *key)
+        await pacing.await_turn(self._homes, kind, len(known or b""))
         updated = await self.edit(token, kind, key, lambda old: change(_present(old, kind, key)))
         assert updated is not None
         return updated
@@ -291,6 +294,8 @@ class Editor:
     ) -> R | None:
         homes, label = self._homes, kind.schema.name
         body = None if after is None else encode_record(after)
+        had = len(encode_record(before)) if before else 0
+        await pacing.await_turn(homes, kind, len(body or b"") - had)
         name = None if after is None else after.unique_name
         is_renamed = name is not None and (before is None or before.unique_name != name)
         if name is not None and is_renamed:

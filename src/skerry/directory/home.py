@@ -8,7 +8,7 @@ that dies half-way blocks nothing, and a late one cannot take a name that was gi
 
 import msgspec
 
-from skerry.directory import log, rules, sweeping
+from skerry.directory import log, pacing, rules, sweeping
 from skerry.directory.editor import name_taken
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
@@ -98,6 +98,7 @@ class DirectoryHome:
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
         key = log.key_of(after) if after else key  # A revocation may have joined a share.
         body = log.append(tx, self._origin, kind, key, after)
+        pacing.charge_at_home(self._homes, context.caller, kind, body)
         cascades = self._tokens.copy.cascades
         for record in rules.casualties(context, before, after)[: rules.MAX_CASUALTIES]:
             cascades.erase(tx, record)

@@ -16,6 +16,7 @@ from skerry.net.rpc import Allow, Rpc
 from skerry.net.topology import Identity
 from skerry.runtime.errands import TIMEOUT_S, deadline_within, time_left
 from skerry.runtime.errors import Invalid, Unavailable
+from skerry.runtime.pace import Pace
 from skerry.runtime.timing import spent
 from skerry.store.interface import Change, Hold, LocalReplica, Prepare, Store, View, Writes
 
@@ -59,6 +60,8 @@ class Homes:
         self.is_worker = is_worker
         self.rpc, self.runtime, self.topology = rpc, rpc.runtime, rpc.topology
         self.site, self.group = rpc.site, rpc.group
+        # Of projects' large writes: at a site those that it sends, and at a region those it takes.
+        self.pace = Pace(rpc.runtime.clock.monotonic)
         self._store = store
         self._kind = rpc.identity.role
         # Only a worker's. Whether a node is busy enough to prepare a write is its store's to say.

@@ -223,6 +223,15 @@ class StoredPlan(Record, kw_only=True, frozen=True):
     closes_since: int | None = None
     # Once deposits are lost: the moves of the latest copy so far. Nothing is served meanwhile.
     found: Plan | None = None
+    # The names of its pieces. With any, `plan` is only its head: use `networks/storage.py`.
+    pieces: bytes = b""
+
+
+@model("network_plan_piece", home="region", key=("project_id", "name"))
+class PlanPiece(Record, kw_only=True, frozen=True):
+    project_id: str
+    name: bytes
+    packed: bytes
 
 
 @model("plan_loss", home="region", key=("region",))

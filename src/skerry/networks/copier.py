@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from skerry.directory import Tokens, project_region
-from skerry.mapper import Homes, Reader, Record, RecordChange, Transaction
+from skerry.mapper import Homes, Reader, Record, RecordChange, Transaction, replace
 from skerry.mapper.ages import some_of
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
@@ -32,6 +32,7 @@ from skerry.networks.allowances import has_room, idle_in, limit_of, with_more
 from skerry.networks.asking import KEEP_S, PAUSE_S, STEP_S, ask_each, serve_at_leader
 from skerry.networks.blocks.holding import leaving, running_low
 from skerry.networks.blocks.seeking import Seeker
+from skerry.networks.pieces import Pieces
 from skerry.networks.protocol import (
     BlockRecall,
     BlockWant,
@@ -88,6 +89,8 @@ class Copier:
         self._homes, self._tokens, self._holders = homes, tokens, holders
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._batches: dict[str, _Batch] = {}
+        # By project, of a plan that has partly come.
+        self._coming: dict[str, Pieces] = {}
         self._next_rounds: dict[tuple[str, Allowed | Lack | None], _Round] = {}
         # The latest round, until `KEEP_S` after its end.
         self._awaited: dict[tuple[str, Allowed | Lack | None], _Round] = {}
@@ -301,13 +304,26 @@ class Copier:
         )
         region = project_region(homes.topology, project_id)
         try:
-            standing = await homes.write(region, protocol.STATE, statement, STEP_S)
+            standing = await self._state(region, statement, copy)
         except SkerryError as error:
             raise Unavailable(
                 f"{homes.site} cannot ask {region} about the project's networks: {error}"
             ) from None
         await homes.write_now(partial(take, statement, standing, self._holders.settle))
         return standing
+
+    async def _state(self, region: str, statement: Statement, copy: Plan | None) -> Standing:
+        """An answer that leaves its plan incomplete counts as lost, which any answer may be."""
+        project_id = statement.join.project_id
+        pieces = self._coming.get(project_id) or Pieces(copy)
+        while True:
+            asked = replace(statement, held=pieces.names)
+            standing = await self._homes.write(region, protocol.STATE, asked, STEP_S)
+            plan = standing.plan and pieces.take(standing.plan, standing.parcel)
+            if plan or not standing.plan:
+                self._coming.pop(project_id, None)
+                return replace(standing, plan=plan)
+            self._coming[project_id] = pieces
 
     def _low(self, share: Share, copy: Plan | None) -> tuple[str, ...]:
         local, site = self._homes.local, self._homes.site

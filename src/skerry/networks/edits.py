@@ -28,7 +28,7 @@ from skerry.networks import rules, subnets
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 MIN_MTU = 68
-# A plan crosses the WAN whole.
+# Each edit reads and checks the whole plan.
 MAX_PLAN_BYTES = 512 << 10
 _LABELS = ("name", "description", "tags")
 _EDITABLE: dict[type[Item], tuple[str, ...]] = {

@@ -29,10 +29,11 @@ from skerry.models.plans import (
 )
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
-from skerry.networks import edits, ids, moves, protocol, remains
+from skerry.networks import edits, ids, moves, protocol, remains, storage
 from skerry.networks.allowances import allowance_of, highest, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
 from skerry.networks.peers import are_peers
+from skerry.networks.pieces import Parcel, Pieces, head_of
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
 from skerry.networks.recovery import (
     PLANS,
@@ -69,6 +70,7 @@ class PlanHome:
         self._origin = homes.topology.group(homes.group).number
         self._has_news = asyncio.Event()
         homes.rpc.serve(protocol.PLAN, self._read_plan, any_node)
+        homes.rpc.serve(protocol.PIECES, self._read_pieces, any_node)
         homes.serve_read(protocol.JOINS, self._read_joins, any_node)
         homes.serve_read(protocol.PEERS, self._read_peers, lambda peer: peer.role == "site")
         deposits.serve_write(protocol.CHANGE, self._change, any_node)
@@ -89,6 +91,12 @@ class PlanHome:
         if error := await asyncio.shield(failure):
             raise Unavailable(f"{homes.group} cannot confirm the project's networks. {error}")
         return plan
+
+    async def _read_pieces(
+        self, peer: Identity, asked: tuple[str, str, bytes]
+    ) -> tuple[Plan, Parcel]:
+        plan = await self._read_plan(peer, asked[:2])
+        return head_of(plan), Pieces(plan).parcel_for(asked[2])
 
     def _read_joins(self, reader: Reader, asked: tuple[str, str]) -> list[Join]:
         token, project_id = asked
@@ -125,12 +133,23 @@ class PlanHome:
         was_seen = all(0 < before.closing.get(item_id, 0) <= proof.version for item_id in gone)
         if not sites or (is_clear and was_seen):
             closing = {key: at for key, at in before.closing.items() if key not in gone}
-            return Changed(self._store(tx, project_id, replace(after, closing=closing)))
+            return self._make(tx, change, before, replace(after, closing=closing))
         # Not before the sites have been asked once, as the mark would refuse launches for nothing.
         if is_clear and not gone.keys() <= before.closing.keys():
             closing = dict.fromkeys(gone, log.next_sequence(tx, self._origin)) | before.closing
-            before = self._store(tx, project_id, replace(before, closing=closing))
+            before, _ = self._store(tx, project_id, replace(before, closing=closing))
         return Awaited(Clearance(before.version, tx.restored_at, sites), tuple(gone))
+
+    def _make(self, tx: Transaction, change: Change, before: Plan, after: Plan) -> Changed:
+        """Its answer must bring the endpoint to this very version, and yet be small."""
+        if change.held is not None and not Pieces(before).fit_a_parcel(change.held):
+            message = "The project's networks keep changing. Nothing was done. Try again."
+            raise Unavailable(message, needs_version=before.version)
+        plan, size = self._store(tx, change.project_id, after)
+        wait_s = 0.0 if change.edit.limits else self._homes.pace.charge(change.project_id, size)
+        if change.held is None:
+            return Changed(plan)
+        return Changed(head_of(plan), Pieces(plan).parcel_for(change.held, None), wait_s)
 
     def _reopen(self, tx: Transaction, inquiry: Inquiry) -> None:
         self._tokens.check(inquiry.token).require("member", inquiry.project_id)
@@ -196,12 +215,15 @@ class PlanHome:
             has_ports = any(each.has_ports for each in joins.values())
             all_must_ask = has_come_back or has_moves
             if all_must_ask or has_ports != names_in(tx, project_id).has_ports:
-                plan = self._store(tx, project_id, plan)
+                plan, _ = self._store(tx, project_id, plan)
         news = None if plan.version == statement.version else plan
+        parcel = None
+        if news and statement.held is not None:
+            news, parcel = head_of(plan), Pieces(plan).parcel_for(statement.held)
         overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)
         peers = grants.peers_of(site)
         return protocol.Standing(
-            joins[site], news, overdrawn, tuple(rivals), peers, spent, holders, is_level
+            joins[site], news, overdrawn, tuple(rivals), peers, spent, holders, is_level, parcel
         )
 
     def _require_home(self, reader: Reader, project_id: str) -> None:
@@ -218,13 +240,14 @@ class PlanHome:
         find, joins = self._homes.topology.find, reader.query(Join).where(project_id=project_id)
         return [join for join in joins if not ((site := find(join.site)) and site.retired)]
 
-    def _store(self, tx: Transaction, project_id: str, plan: Plan) -> Plan:
+    def _store(self, tx: Transaction, project_id: str, plan: Plan) -> tuple[Plan, int]:
+        """Gives it with its new version, and about how many bytes other sites must be sent."""
         plan = replace(plan, version=log.next_sequence(tx, self._origin))
         since = min(plan.closing.values(), default=None)
-        tx.put(StoredPlan(project_id=project_id, plan=plan, closes_since=since))
+        size = storage.save(tx, StoredPlan(project_id=project_id, plan=plan, closes_since=since))
         names = self._names_of(tx, project_id, plan)
-        log.append(tx, self._origin, NetworkNames, (project_id,), names)
-        return plan
+        logged = log.append(tx, self._origin, NetworkNames, (project_id,), names)
+        return plan, size + len(logged or b"")
 
     def _names_of(self, reader: Reader, project_id: str, plan: Plan) -> NetworkNames:
         digest, old = digest_of(plan), reader.get(NetworkNames, project_id)
@@ -280,8 +303,8 @@ class PlanHome:
         plan, names = self._plan(tx, project_id), tx.get(NetworkNames, project_id)
         closing = {key: at for key, at in plan.closing.items() if at > reopens_through}
         is_named = names and replace(names, revision=0) == self._names_of(tx, project_id, plan)
-        stored = tx.get(StoredPlan, project_id)
-        is_stored = stored and digest_of(stored.plan) == digest_of(plan)
+        stored = tx.row(StoredPlan, project_id)
+        is_stored = stored and digest_of(storage.load(tx, project_id).plan) == digest_of(plan)
         if (stored or names) and (closing != plan.closing or not (is_named and is_stored)):
             self._store(tx, project_id, replace(plan, closing=closing))
         if found := tx.get(FoundPlan, project_id):

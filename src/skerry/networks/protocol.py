@@ -8,6 +8,7 @@ from skerry.mapper import Procedure
 from skerry.models.plans import Allowed, Counts, Join, MovedPort, Plan
 from skerry.net.rpc import Method
 from skerry.networks.edits import Edit
+from skerry.networks.pieces import Parcel
 
 MAX_BLOCK_WANTS = 64
 # A few milliseconds of a region's work.
@@ -28,10 +29,16 @@ class Change(Struct, frozen=True):
     project_id: str
     edit: Edit
     clearance: Clearance = Clearance()
+    # The names of the pieces that its sender has. A node of 0.7.0 gives none, and gets the whole.
+    held: bytes | None = None
 
 
 class Changed(Struct, frozen=True, tag=True):
+    # With a parcel, only its head.
     plan: Plan
+    parcel: Parcel | None = None
+    # The client is to get its answer no sooner, which paces a project without refusing it.
+    wait_s: float = 0.0
 
 
 class Awaited(Struct, frozen=True, tag=True):
@@ -121,6 +128,8 @@ class Statement(Struct, frozen=True):
     leaving: tuple[MovedPort, ...] = ()
     # Moved ports that it has deleted, each with the version that brought it.
     deleted: dict[str, int] = {}
+    # As in a Change.
+    held: bytes | None = None
 
 
 class Standing(Struct, frozen=True):
@@ -137,6 +146,8 @@ class Standing(Struct, frozen=True):
     holders: tuple[tuple[Lack, dict[str, int]], ...]
     # Whether each of `leaving` has now moved, or else stays for good.
     has_decided: bool
+    # With one, `plan` is only the head.
+    parcel: Parcel | None = None
 
 
 class Readiness(Struct, frozen=True, omit_defaults=True):
@@ -158,7 +169,10 @@ class Inquiry(Struct, frozen=True):
 CHANGE = Procedure[Change, Changed | Awaited]("networks.change", Change, Changed | Awaited)
 REOPEN = Procedure[Inquiry, None]("networks.reopen", Inquiry, None)
 STATE = Procedure[Statement, Standing]("networks.state", Statement, Standing)
-# These two take a token and a project.
+# These take a token and a project. The first also takes the names of the pieces that are held.
+PIECES = Method[tuple[str, str, bytes], tuple[Plan, Parcel]](
+    "networks.pieces", tuple[str, str, bytes], tuple[Plan, Parcel]
+)
 PLAN = Method[tuple[str, str], Plan]("networks.plan", tuple[str, str], Plan)
 JOINS = Procedure[tuple[str, str], list[Join]]("networks.joins", tuple[str, str], list[Join])
 # Those of the named sites whose ports the asking site's can reach. A project that the region cannot

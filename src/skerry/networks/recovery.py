@@ -28,7 +28,7 @@ from skerry.models.plans import (
 )
 from skerry.models.ports import PortRow
 from skerry.net.rpc import regions
-from skerry.networks import lost_moves, moves, remains
+from skerry.networks import lost_moves, moves, remains, storage
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import holding
 from skerry.networks.blocks.grants import apart_from, with_blocks
@@ -71,7 +71,7 @@ def digests_in(names: NetworkNames | None) -> tuple[bytes, ...]:
 
 def plan_in(reader: Reader, region: str, project_id: str) -> Plan:
     """As its region has it, once every holder of a copy has answered."""
-    stored = _row(reader, project_id)
+    stored = storage.load(reader, project_id)
     if _found_moves(reader, region, stored):
         raise Unavailable(PLANS.refusal)
     return _vouched(reader, region, stored)
@@ -81,7 +81,7 @@ def with_ports_placed(
     homes: Homes, tx: Transaction, project_id: str, joins: list[Join], version: int
 ) -> Plan | None:
     """The last step of a project's recovery, if that is due. Its caller must store the plan."""
-    stored, names = _row(tx, project_id), names_in(tx, project_id)
+    stored, names = storage.load(tx, project_id), names_in(tx, project_id)
     if (found := _found_moves(tx, homes.group, stored)) is None:
         return None
     found = moves.with_deleted(found, map(moves.packed, remains.deleted_ports(found, names)))
@@ -169,6 +169,7 @@ def recover_plans(homes: Homes, deposits: Deposits) -> None:
         may_have_any = log.is_restoring(reader) or homes.group in own
         return [site.name for site in homes.topology.served_sites() if may_have_any]
 
+    storage.deposit_pieces(deposits)
     deposits.add(StoredPlan, Join, PlanLoss, salvage=_salvage)
     recover(homes, PLANS, every_site, collect, _merge, after=DEPOSITS)
 
@@ -177,11 +178,11 @@ def _salvage(_: Reader, found: Found) -> Iterator[Taking]:
     """By now the directory has been taken back, so it can judge each plan."""
 
     def take(row: StoredPlan, tx: Transaction) -> None:
-        own = _row(tx, row.project_id)
+        own = storage.load(tx, row.project_id)
         if (row.plan, row.found) != (own.plan, own.found):
             _take_copy(tx, row.project_id, row.plan, row.found or row.plan, is_sealed=True)
 
-    return (partial(take, row) for row in found.records(StoredPlan))
+    return (partial(take, row) for row in storage.deposited_in(found))
 
 
 def _merge(tx: Transaction, site: str, held: _Held) -> None:
@@ -209,7 +210,7 @@ def _forget_blocks(tx: Transaction, project_id: str) -> None:
 
 def _take_copy(tx: Transaction, project_id: str, copy: Plan, moved: Plan, is_sealed: bool) -> None:
     """Into the stored plan, which is deposited. So a second loss does not undo this."""
-    row, names = _row(tx, project_id), tx.get(NetworkNames, project_id)
+    row, names = storage.load(tx, project_id), tx.get(NetworkNames, project_id)
     if not names:
         return
     if not (row.found and row.revision > tx.restored_at):
@@ -220,7 +221,7 @@ def _take_copy(tx: Transaction, project_id: str, copy: Plan, moved: Plan, is_sea
         fuller = remains.with_items_of(other, plan, names)
         if fuller.items.keys() - plan.items.keys():
             plan = replace(fuller, version=plan.version)
-    tx.put(replace(row, plan=plan, found=lost_moves.latest(moved, row.found or row.plan)))
+    storage.save(tx, replace(row, plan=plan, found=lost_moves.latest(moved, row.found or row.plan)))
 
 
 def _make_way(tx: Transaction, said: Join, is_sure: bool) -> Blocks:
@@ -241,7 +242,3 @@ def _is_later(copy: Plan, own: Plan, names: NetworkNames, is_sealed: bool) -> bo
     if names.digest in (theirs, ours) or (theirs in known and ours in known):
         return theirs in takewhile(ours.__ne__, known)
     return (is_sealed or theirs in known) and copy.version > own.version
-
-
-def _row(reader: Reader, project_id: str) -> StoredPlan:
-    return reader.get(StoredPlan, project_id) or StoredPlan(project_id=project_id)

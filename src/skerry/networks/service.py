@@ -11,7 +11,7 @@ import msgspec
 from skerry.directory import Caller, Tokens
 from skerry.directory.editor import Editor
 from skerry.directory.placement import UUID_ID, home_of
-from skerry.mapper import Homes
+from skerry.mapper import Homes, replace
 from skerry.mapper.ages import some_of
 from skerry.models.plans import ALLOWED_KINDS, Join, Limits, NetworkNames, Plan
 from skerry.net.channel import PATIENCE_S
@@ -19,7 +19,9 @@ from skerry.networks import ids, protocol, shares
 from skerry.networks.allowances import allowance_of
 from skerry.networks.asking import PAUSE_S, STEP_S, ask_each
 from skerry.networks.edits import Edit
-from skerry.networks.protocol import Awaited, Change, Clearance, Inquiry, Readiness, Recall
+from skerry.networks.fetching import HeldPlans
+from skerry.networks.pieces import Pieces
+from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry, Readiness, Recall
 from skerry.networks.recovery import digest_of, digests_in
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused, SkerryError, Unavailable
@@ -28,7 +30,6 @@ T = TypeVar("T")
 
 # With less time left, a write could only end in doubt.
 LAST_TRY_S = 1.0
-MAX_KEPT_PLANS = 64
 _NEVER_EDITED = (digest_of(Plan()),)
 
 
@@ -36,8 +37,7 @@ class Networks:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._copy, self._clock = homes, tokens.copy, homes.runtime.clock
         self._editor = Editor(homes, tokens.copy)
-        # By project, least recently read first.
-        self._kept: dict[str, Plan] = {}
+        self._held = HeldPlans(homes)
 
     def names(self, project_id: str) -> NetworkNames:
         """Like the rest of this site's directory, they may lack the last few seconds' changes."""
@@ -57,22 +57,12 @@ class Networks:
     async def plan(self, caller: Caller, project_id: str, within_s: float = 2 * STEP_S) -> Plan:
         """As recent as `names`."""
         caller.require("reader", project_id)
-        homes, names = self._homes, self.names(project_id)
+        names = self.names(project_id)
         if not (version := names.sequence) or digests_in(names) == _NEVER_EDITED:
             return Plan(version=version)
-        plan = self._kept.get(project_id)
-        if plan is None or plan.version < version:
-            plan = shares.copy_of(homes.local, project_id)
-        if plan is None or plan.version < version:
-            asked = caller.token, project_id
-            region = self._region(project_id)
-            try:
-                plan = await homes.rpc.call_group(
-                    region, protocol.PLAN, asked, within_s, PATIENCE_S
-                )
-            except OutcomeUnknown as error:
-                raise Unavailable(f"Cannot read the project's networks: {error}") from None
-        return self._keep(project_id, plan)
+        if (held := self._held.newest(project_id)) and held.version >= version:
+            return held
+        return await self._held.fetch(caller.token, project_id, version, within_s)
 
     async def plan_with(self, caller: Caller, item_id: str) -> tuple[str, Plan] | None:
         """The project that has the item, and its plan. None if the caller can see no such item."""
@@ -108,8 +98,7 @@ class Networks:
         clearance, region = Clearance(), self._region(project_id)
         confirm = self._editor.before_change(NetworkNames, (project_id,))
         while True:
-            change = Change(caller.token, project_id, edit, clearance)
-            outcome = await self._homes.write(region, protocol.CHANGE, change)
+            outcome = await self._send(Change(caller.token, project_id, edit, clearance))
             if not isinstance(outcome, Awaited):
                 break
             may_be_closing, clearance = bool(clearance.sites), outcome.clearance
@@ -122,12 +111,33 @@ class Networks:
                     if may_be_closing:
                         await self._homes.write(region, protocol.REOPEN, inquiry, LAST_TRY_S)
                 raise
-        digest = digest_of(outcome.plan)
+        digest, turn_at = digest_of(outcome.plan), self._clock.monotonic() + outcome.wait_s
         await self._in_time(
             confirm(lambda names: names is not None and names.digest == digest),
             OutcomeUnknown(f"{region} has stored the change, but did not confirm it in time."),
         )
-        return self._keep(project_id, outcome.plan)
+        self._held.keep(project_id, outcome.plan)
+        if (wait_s := turn_at - self._clock.monotonic()) > 0:
+            self._homes.runtime.counts["bulky_changes_paced"] += 1
+            await asyncio.sleep(min(wait_s, time_left(self._clock) - 2 * LAST_TRY_S))
+        return outcome.plan
+
+    async def _send(self, change: Change) -> Changed | Awaited:
+        """A Changed has its plan whole."""
+        project_id, held = change.project_id, self._held.newest(change.project_id)
+        while True:
+            pieces = Pieces(held)
+            asked = replace(change, held=pieces.names)
+            try:
+                outcome = await self._homes.write(self._region(project_id), protocol.CHANGE, asked)
+            except Unavailable as refusal:
+                if (version := refusal.details.get("needs_version")) is None:
+                    raise
+            else:
+                if isinstance(outcome, Awaited):
+                    return outcome
+                return replace(outcome, plan=pieces.take(outcome.plan, outcome.parcel))
+            held = await self._held.fetch(change.token, project_id, version, self._require_time())
 
     async def set_limits(self, caller: Caller, project_id: str, limits: Limits) -> Plan:
         """It returns only once no site can pass them."""
@@ -213,13 +223,6 @@ class Networks:
         if (left_s := time_left(self._clock) - LAST_TRY_S) <= 0:
             raise Unavailable("The request ran out of time. Nothing was done. Try again.")
         return left_s
-
-    def _keep(self, project_id: str, plan: Plan) -> Plan:
-        self._kept.pop(project_id, None)
-        self._kept[project_id] = plan
-        if len(self._kept) > MAX_KEPT_PLANS:
-            del self._kept[next(iter(self._kept))]
-        return plan
 
     def _region(self, project_id: str) -> str:
         return home_of(self._homes.topology, project_id).name

@@ -5,6 +5,7 @@ RIGHTS = {
     "networks.change": NODES | USER,
     "networks.reopen": NODES | USER,
     "networks.plan": NODES | USER,
+    "networks.pieces": NODES | USER,
     "networks.joins": NODES | USER,
     "networks.prepare": NODES | USER,
     "networks.find_holder": NODES | USER,

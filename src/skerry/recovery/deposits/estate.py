@@ -59,7 +59,8 @@ class Estate:
             if is_unwanted(tx, owner_of(row)):
                 tx.delete(row)
 
-        for kind in self.kinds:
+        # A row may need those of an earlier table.
+        for kind in reversed(self.kinds):
             for row in resumable(reader.query(kind)):
                 yield partial(clear, row) if is_unwanted(reader, owner_of(row)) else None
 

@@ -2,13 +2,15 @@
 
 from typing import Annotated
 
-from msgspec import UNSET, Meta, Struct, UnsetType
+import zstandard
+from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, msgpack
 
 from skerry.mapper import Procedure
 from skerry.models.directory import Name, Text
 from skerry.models.plans import Counts, Tags
 from skerry.models.ports import FloatingRow, NicOrder, PortRow, Trail
 from skerry.models.servers import Server
+from skerry.runtime.batches import BATCH_BYTES
 
 MAX_PAIRS = 10
 
@@ -144,6 +146,8 @@ class Scan(Struct, frozen=True, omit_defaults=True):
     awaited: Annotated[tuple[str, ...], Meta(max_length=1001)] = ()
     # If there are any, the asker wants only these networks' ports.
     network_ids: tuple[str, ...] = ()
+    # The asker only counts the ports, and needs no names, descriptions or tags.
+    is_bare: bool = False
 
 
 class Found(Struct, frozen=True):
@@ -158,10 +162,33 @@ class Found(Struct, frozen=True):
     versions: dict[str, int] = {}
     # Those of the ports that may have left, and have been changed or deleted elsewhere since.
     frozen: tuple[str, ...] = ()
+    # If set, it stands for all the rest: another Found, compressed.
+    packed: bytes = b""
+
+    def pack(self) -> "Found":
+        return Found(packed=zstandard.compress(msgpack.encode(self), 1))
+
+
+class _Search(Procedure[Scan, Found]):
+    """Its callers get their answers unpacked."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(name, Scan, Found)
+        self._decode, self.decode_reply = self.decode_reply, self._unpack
+
+    def _unpack(self, reply: bytes) -> Found:
+        if not (packed := (found := self._decode(reply)).packed):
+            return found
+        try:
+            if not 0 <= zstandard.frame_content_size(packed) <= 2 * BATCH_BYTES:
+                raise DecodeError("The page is too large.")
+            return self._decode(zstandard.decompress(packed))
+        except zstandard.ZstdError as error:
+            raise DecodeError(str(error)) from None
 
 
 # Each takes a token.
 CHANGE = Procedure[tuple[str, PortOrder], Done]("compute.change_port", tuple[str, PortOrder], Done)
 COUNTS = Procedure[tuple[str, str], Counts]("compute.count_ports", tuple[str, str], Counts)
-PORTS = Procedure[Scan, Found]("compute.ports", Scan, Found)
-FLOATING = Procedure[Scan, Found]("compute.floating_addresses", Scan, Found)
+PORTS = _Search("compute.ports")
+FLOATING = _Search("compute.floating_addresses")

@@ -11,18 +11,23 @@ from skerry.compute.attachments.ports.orders import Bound, Found, Scan
 from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Lagging, Reader, encode_record, replace
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import Counts, PlanCopy
 from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import Server
+from skerry.net.channel import encode
 from skerry.net.rpc import any_node
 from skerry.networks import doubts, ids
 from skerry.networks.asking import PAUSE_S
 from skerry.networks.shares import share_of
+from skerry.runtime.batches import until_full
 
 R = TypeVar("R", PortRow, FloatingRow, Trail)
 
 # About ten milliseconds of work.
 MAX_ROWS_READ = 2000
+# Of an answer to another site. The slowest link carries it in well under the time of a read.
+PAGE_BYTES = 48 << 10
 # A read waits so long for the region's word about a port that may have moved.
 MOVE_WAIT_S = 2.0
 
@@ -61,18 +66,44 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
         rows, reached = scan(reader, PortRow, asked)
         require_settled(reader, partial(_may_any_be_gone, [row.id for row in rows]))
         moved, last_trail = trails(reader, asked)
-        ends = sorted(filter(None, (reached, last_trail)), reverse=asked.is_descending)
-        shown = [(row, is_active(reader, row)) for row in rows]
         copy = reader.get(PlanCopy, asked.project_id or "")
         versions = {copy.project_id: copy.plan.version} if copy else {}
-        reached, frozen = next(iter(ends), None), _frozen(reader, rows)
-        return Found(shown, reached=reached, trails=moved, versions=versions, frozen=frozen)
+
+        def answer(some: list[PortRow], last: str | None) -> Found:
+            ends = sorted(filter(None, (last, reached, last_trail)), reverse=asked.is_descending)
+            shown = [(row, is_active(reader, row)) for row in some]
+            end, frozen = next(iter(ends), None), _frozen(reader, some)
+            return Found(shown, reached=end, trails=moved, versions=versions, frozen=frozen)
+
+        return page(reader, asked, list(map(_bare, rows)) if asked.is_bare else rows, answer)
 
     def floating(reader: Reader, asked: Scan) -> Found:
         rows, reached = scan(reader, FloatingRow, asked)
         require_settled(reader, partial(_may_any_be_gone, [row.port_id for row in rows]))
         moved = trails(reader, replace(asked, ids=asked.port_ids))[0] if asked.port_ids else []
-        return Found(floating=[bound(reader, row) for row in rows], reached=reached, trails=moved)
+
+        def answer(some: list[FloatingRow], last: str | None) -> Found:
+            shown = [bound(reader, row) for row in some]
+            return Found(floating=shown, reached=last or reached, trails=moved)
+
+        return page(reader, asked, rows, answer)
+
+    def page(
+        reader: Reader, asked: Scan, rows: list[R], answer: Callable[[list[R], str | None], Found]
+    ) -> Found:
+        """The first rows that fit. `answer` also gets the last one's id, if any are left out."""
+        rows = sorted(rows, key=lambda row: row.id, reverse=asked.is_descending)
+        if after := asked.after:
+            rows = [r for r in rows if (r.id < after if asked.is_descending else r.id > after)]
+        count = len(list(until_full(rows, lambda row: len(encode_record(row)))))
+        while True:
+            found = answer(rows[:count], rows[count - 1].id if count < len(rows) else None)
+            if homes.rpc.own_group(reader.peer):
+                return found
+            found = found.pack() if fleet_uses(reader, V0_8) else found
+            if count <= 1 or (size := len(encode(found))) <= PAGE_BYTES:
+                return found
+            count = max(1, int(0.9 * count * PAGE_BYTES / size))
 
     def counts(reader: Reader, asked: tuple[str, str]) -> Counts:
         tokens.check(asked[0]).require("reader", asked[1])
@@ -92,6 +123,10 @@ def is_active(reader: Reader, row: PortRow) -> bool:
 def bound(reader: Reader, row: FloatingRow) -> Bound:
     at = reader.get(PortRow, row.port_id)
     return Bound(row, at.port.address, at.server_id) if at else Bound(row, "", "")
+
+
+def _bare(row: PortRow) -> PortRow:
+    return replace(row, port=replace(row.port, name="", description="", tags=()))
 
 
 def _awaits_move(reader: Reader, scan: Scan) -> bool:

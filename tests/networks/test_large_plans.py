@@ -1,0 +1,169 @@
+"""What a project writes costs the links what it has changed, and holds no other project up."""
+
+import base64
+import random
+from itertools import count
+
+import pytest
+
+from simulation.fleet.client import IMAGE_ID
+from skerry.compute.attachments.ports.reads import PAGE_BYTES
+from skerry.mapper import replace
+from skerry.models.plans import Group, MovedPort, Plan, PlanPiece, StoredPlan
+from skerry.models.ports import Port
+from skerry.networks import shares, storage
+from skerry.networks.pieces import Pieces, each_name, head_of
+from skerry.networks.recovery import digest_of
+from skerry.runtime.pace import BURST_BYTES, BYTES_PER_S, MAX_WAIT_S
+from tests.networks.neutron import ROOT, in_groups, path_of
+
+GROUP, RULE, FAR, SETS = (
+    "security_group",
+    "security_group_rule",
+    "site-004",
+    "/fleet/v1/server-sets",
+)
+
+
+def add_rules(neutron, group, hundreds):
+    text, ports = random.Random(1).randbytes, count(1000)
+
+    def rule(port):
+        same = {"security_group_id": group["id"], "direction": "ingress", "protocol": "tcp"}
+        return same | {
+            "port_range_min": port,
+            "port_range_max": port,
+            "description": text(100).hex(),
+        }
+
+    for _ in range(hundreds):
+        rules = [rule(next(ports)) for _ in range(100)]
+        neutron.client.post(path_of(RULE), {f"{RULE}s": rules}).expect(201)
+
+
+def frames_between_sites(fleet):
+    sizes = []
+
+    def note(sender, receiver, frame):
+        if sender.site != receiver.site:
+            sizes.append(len(frame))
+
+    fleet.world.internet.tap = note
+    return sizes
+
+
+def local(fleet, group):
+    return fleet.leader(group).program.homes.local
+
+
+def test_pieces_rebuild_a_plan_from_any_other_in_the_same_order():
+    chance = random.Random(1)
+    groups = [Group(id=f"g{n}", description=chance.randbytes(120).hex()) for n in range(900)]
+    ports = [MovedPort(Port(id=f"p{n}", network_id="n", mac=""), "site") for n in range(50)]
+
+    def draw():
+        return Plan(
+            version=chance.randrange(99),
+            items={each.id: each for each in chance.sample(groups, chance.randrange(900))},
+            moved={each.port.id: each for each in chance.sample(ports, chance.randrange(50))},
+            deleted=tuple(chance.randbytes(16) for _ in range(chance.randrange(40))),
+        )
+
+    held = Pieces()
+    for plan in (*(draw() for _ in range(8)), Plan()):
+        held.take(Plan(), Pieces(draw()).parcel_for(held.names))
+        while (got := held.take(head_of(plan), Pieces(plan).parcel_for(held.names))) is None:
+            pass
+        assert (got, digest_of(got)) == (plan, digest_of(plan))
+
+
+def test_an_edit_sends_little_of_a_large_plan_and_a_new_site_gets_it_in_parcels(fleet, neutron):
+    web, project_id = neutron.make(GROUP, name="web"), fleet.tenant.project_id
+    add_rules(neutron, web, 9)
+    fleet.world.run_for(3)
+    sizes = frames_between_sites(fleet)
+    fleet.tenant.boot(site=FAR, **in_groups("web"))
+    neutron.at("site-003").make("network", name="by an endpoint that has no copy")
+    assert 20_000 < max(sizes) < 64_000
+    fleet.world.run_for(3)
+    sizes.clear()
+    rule = neutron.listed(RULE, "port_range_min=1400")[0]
+    neutron.delete(RULE, rule).expect(204)
+    fleet.world.run_for(3)
+    assert max(sizes) < 48_000
+    copy = shares.copy_of(local(fleet, FAR), project_id)
+    assert len(copy.items) == 903 and rule["id"] not in copy.items
+    home = local(fleet, fleet.regions[0])
+    named = each_name(home.get(StoredPlan, project_id).pieces)
+    assert sorted(named) == [row.name for row in home.query(PlanPiece)]
+
+
+def test_a_plan_that_an_earlier_release_stored_whole_is_read_and_then_cut(fleet, neutron):
+    web, project_id = neutron.make(GROUP, name="web"), fleet.tenant.project_id
+
+    def store_whole(tx):
+        tx.put(replace(storage.load(tx, project_id), pieces=b""))
+        for row in tx.query(PlanPiece).all():
+            tx.delete(row)
+
+    async def write():
+        await leader.program.homes.write_now(store_whole)
+
+    (leader := fleet.leader(fleet.regions[0])).run(write())
+    assert neutron.at(FAR).show(GROUP, web) == web
+    neutron.make(GROUP, name="other")
+    assert neutron.at("site-003").show(GROUP, web) == web
+    assert not local(fleet, fleet.regions[0]).get(StoredPlan, project_id).plan.items
+
+
+def test_edits_of_a_large_plan_are_slowed_and_not_refused(fleet, neutron):
+    web = neutron.make(GROUP, name="web")
+    add_rules(neutron, web, 9)
+    fleet.world.run_for(10)
+    began_at, marks_bytes = fleet.world.now, 8 * 900
+    for _ in range(4):
+        for sent in [neutron.begin("network") for _ in range(10)]:
+            sent.result().expect(201)
+    assert fleet.world.now - began_at > (39 * marks_bytes - BURST_BYTES) / BYTES_PER_S
+
+
+def test_ports_come_from_another_site_in_small_pages(fleet, neutron):
+    network, text = neutron.network(site=FAR), random.Random(1).randbytes
+    made = [neutron.port(network) for _ in range(30)]
+    for port in made:
+        tags = [text(127).hex() for _ in range(50)]
+        fleet.tenant.put(path_of("port", port) + "/tags", {"tags": tags}).expect(200)
+    sizes, ids = frames_between_sites(fleet), sorted(port["id"] for port in made)
+    assert neutron.ids("port", "sort_key=id&sort_dir=asc") == ids
+    assert neutron.ids("port", "&".join(f"id={each}" for each in ids)) == ids[::-1]
+    details = fleet.tenant.get(f"{ROOT}/quotas/{fleet.tenant.project_id}/details")
+    assert details.expect(200).json["quota"]["port"]["used"] == 30
+    assert max(sizes) < PAGE_BYTES + 1000
+
+
+@pytest.mark.parametrize("is_edit", [False, True])
+def test_large_records_are_paced_however_many_endpoints_send_them(fleet, is_edit):
+    data, size = base64.b64encode(bytes(22_500)).decode(), 22_500
+    server = {"flavorRef": "c1", "imageRef": IMAGE_ID, "user_data": data}
+    clients = [fleet.tenant.through(n) for site in fleet.sites for n in fleet.nodes(site)] * 3
+
+    def begin(client, name):
+        wish = {"name": name, "sites": [FAR], "per_site": 0, "server": server}
+        return client.begin("POST", SETS, {"server_set": wish})
+
+    if is_edit:
+        made = [
+            begin(c, f"s{n}").result().expect(201).json for n, c in enumerate([fleet.tenant] * 36)
+        ]
+        fleet.world.run_for(10)
+        urls, small = [f"{SETS}/{m['server_set']['id']}" for m in made], {"min_ready_s": 7}
+        sent = [
+            c.begin("PUT", u, {"server_set": small}) for c, u in zip(clients, urls, strict=True)
+        ]
+    else:
+        sent = [begin(client, f"s{n}") for n, client in enumerate(clients)]
+    statuses = [each.result().status for each in sent]
+    taken = len(statuses) - statuses.count(429)
+    assert set(statuses) == {200 if is_edit else 201, 429}
+    assert taken * size < BURST_BYTES + (MAX_WAIT_S + 1) * BYTES_PER_S
+    begin(fleet.new_tenant("other"), "s").result().expect(201)
