@@ -23,6 +23,8 @@ after a power cut with no such commit. So a site that ever resumes by itself mus
 | Witnesses | Store | Show | Faults | Result |
 |---|---|---|---|---|
 | 4 | 2 | 4 | An emptied disk, and a witness that forgets | It holds in 8.3 million states. |
+| 4 | 2 | 3 | The same | It breaks, as it should. |
+| 2 | 1 | 2 | Old disks, with two entries | It holds in 8.9 million. |
 | 2 | 1 | 2 | Old disks and power cuts | It holds in 10.6 million. |
 | 2 | 1 | 2 | An emptied disk, and a witness that forgets | It breaks, as it should. |
 | 2 | 1 | 1 | An emptied disk | It breaks, as it should. |

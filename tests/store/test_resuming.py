@@ -282,8 +282,22 @@ def test_a_follower_that_loses_power_before_its_leader_stays_evidence(site, gap_
     assert site.add_within(15) == 2
 
 
+@pytest.mark.parametrize("how", ["kill", "power_off"])
+def test_a_leader_with_no_quorum_does_not_give_its_witnesses_up(site, how):
+    leader, follower, dead = site.roles()
+    dead.power_off()
+    site.world.run_for(5)
+    site.shut_down(follower)
+    getattr(site.hosts[0], how)()
+    site.world.run_for(3)
+    leader.power_off()
+    for machine in (leader, follower, site.hosts[0]):
+        machine.start()
+    assert site.add_within(15) == 2
+
+
 @pytest.mark.parametrize("dead", [0, 1])
-def test_so_do_two_followers_that_lose_it_together(site, dead):
+def test_two_followers_that_lose_power_together_stay_evidence(site, dead):
     _, *followers = site.roles()
     for follower in followers:
         follower.power_off()

@@ -149,6 +149,20 @@ class Leadership:
         if not self._others_needed:
             self._count_echoes(now)
 
+    def probe_everybody(self) -> int:
+        """Returns the probe's number."""
+        self._probed += 1
+        self._ask_everybody()
+        self._probe()
+        return self._probed
+
+    def echoed_by_a_quorum(self) -> int:
+        echoed = [self._probed]
+        for follower in self._voters:
+            echoed.append(follower.echoed)
+        echoed.sort()
+        return echoed[-1 - self._others_needed]
+
     def hand_over(self, successor: Follower, cause: str, now: float) -> None:
         self.hand_over_news = successor.name, cause
         self.successor, self._told_successor = successor, False
@@ -344,11 +358,7 @@ class Leadership:
                 stable.outbox.append((follower.name, probe))
 
     def _count_echoes(self, now: float) -> None:
-        echoed = [self._probed]
-        for follower in self._voters:
-            echoed.append(follower.echoed)
-        echoed.sort()
-        confirmed, reads = echoed[-1 - self._others_needed], self._reads
+        confirmed, reads = self.echoed_by_a_quorum(), self._reads
         if not reads or reads[0][0] > confirmed or self._log.commit < self.first_index:
             return
         # While a write waits, a follower that only echoes quickly must not crowd out the rest.

@@ -58,6 +58,8 @@ class Steward:
         self._stable, self._log, self._timing = stable, stable.log, timing
         self._leadership, self._panel = leadership, panel
         self._all_in_sync_at = self._present_since = now
+        # The first probe since it has wanted other witnesses, or 0.
+        self._probe_before_end = 0
         self._present: list[str] = []
         # The latest hosts that seats were spread over, and those seats.
         self._spread: tuple[list[str], tuple[str, ...]] = [], ()
@@ -128,7 +130,8 @@ class Steward:
         is_outdated |= EVERYBODY in self._void or stored_by != witnessing.stored_by
         if witnessing.stage is Stage.ACTIVE:
             if is_outdated:
-                return replace(witnessing, stage=Stage.ENDING)
+                return replace(witnessing, stage=Stage.ENDING) if self._may_end(now) else witnessing
+            self._probe_before_end = 0
             ticket = max([self._log.last, *self._void.values()]) + 1
             awaited = dict.fromkeys(self._fit_to_await(now), ticket) | witnessing.awaited
             if not self._timing.awaits_all and len(awaited) > self._log.config.quorum:
@@ -143,6 +146,17 @@ class Steward:
         if panel.testimony(witnessing) is None:
             return witnessing
         return replace(witnessing, stage=Stage.ACTIVE)
+
+    def _may_end(self, now: float) -> bool:
+        """An end that cannot commit would only spoil the evidence that a recovery needs."""
+        leadership = self._leadership
+        if 0 < self._probe_before_end <= leadership.echoed_by_a_quorum():
+            self._probe_before_end = 0
+            return True
+        probe = leadership.probe_everybody()
+        if not self._probe_before_end:
+            self._probe_before_end, leadership.review_at = probe, now + NEXT_STEP_S
+        return False
 
     def _choose_seats(self, witnessing: Witnessing, now: float) -> tuple[str, ...]:
         # A replica of 0.6.0 would lead without them. If one is away now, it is given no vote.
