@@ -72,14 +72,24 @@ def between(sender, reader):
 
 
 @pytest.mark.slow
-def test_this_release_and_the_last_decode_what_the_other_sends(built_release):
+@pytest.mark.parametrize(
+    ("version", "from_old", "from_new", "not_served"),
+    [
+        ("0.6.0", HARMLESS_FROM_OLD, HARMLESS_FROM_NEW, NO_LONGER_SERVED),
+        ("0.7.0", set(), set(), set()),
+    ],
+    ids=last_release.COMMITS,
+)
+def test_this_release_and_the_last_decode_what_the_other_sends(
+    build_release, version, from_old, from_new, not_served
+):
     if not (find_spec("libvirt") and find_spec("pycdlib")):
         skip_for("Agents' calls are declared beside imports of libvirt and pycdlib.")
-    old, new = shapes_of(built_release), shapes_of(last_release.PRESENT)
-    assert between(old, new) == HARMLESS_FROM_OLD
-    assert between(new, old) == HARMLESS_FROM_NEW
+    old, new = shapes_of(build_release(version)), shapes_of(last_release.PRESENT)
+    assert between(old, new) == from_old
+    assert between(new, old) == from_new
     gone = (name.split() for name in old.keys() - new.keys())
-    assert {name for kind, name, *_ in gone if kind == "request"} == NO_LONGER_SERVED
+    assert {name for kind, name, *_ in gone if kind == "request"} == not_served
 
 
 @pytest.mark.parametrize(
