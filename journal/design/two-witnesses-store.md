@@ -18,6 +18,9 @@ That leaves two outside either of two racks, whether they were filled one after 
 **What no design can have.** Suppose that A and B commit while C and every witness are down. Then A dies, B's disk goes back, and the rest return. They hold just what they would
 after a power cut with no such commit. So a site that ever resumes by itself must stop when it loses a replica and all its witnesses at once. If one witness may forget, all but one is enough.
 
+Only the hosts that have found the leader count. Seed 110 of `resumption` lost a rack 2 s after its nodes had come back from a power cut, when three of seven hosts had yet to, and was held up.
+The scenario now requires that the seats come to be spread over all hosts, and takes the rack after that.
+
 **The model.** Each run has three replicas, two elections and one crash.
 
 | Witnesses | Store | Show | Faults | Result |

@@ -16,6 +16,9 @@ from simulation.world.disk import DiskImage
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.store.witnesses.host import ReplicaWitness
+from skerry.store.witnesses.panel import host_of
+from skerry.store.witnesses.polls import seat_of
+from skerry.store.witnesses.steward import spread
 
 STOP_S = 0.05
 STEADY_S = 90.0
@@ -71,7 +74,10 @@ class ResumptionScenario(StoreScenario):
         def is_steady() -> bool:
             leader = self.group.leader()
             status = leader and leader.program.replica.status()
-            return bool(status and status.witnesses and set(status.in_sync) == set(status.voters))
+            if not status or set(status.in_sync) != set(status.voters):
+                return False
+            seats = spread([seat_of(host.name, "") for host in self._hosts])
+            return status.witnesses == tuple(map(host_of, seats))
 
         deadline, since = self.world.now + STEADY_S, self.world.now
         # For longer than a witness's poll, which may yet bring word of a void ticket.
