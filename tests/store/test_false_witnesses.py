@@ -134,15 +134,14 @@ def test_no_site_loses_a_write_to_one_witness_whose_disk_goes_back(world, hosts)
     site = WitnessedSite(world, hosts=hosts)
     leader, forgetful, behind = site.roles()
     seated = [each for each in site.hosts if each.name in site.account().witnesses]
-    fewest = site.replica(leader).raft.witnessing.must_store
     images = {each: each.drive.image() for each in (forgetful, *seated[:1])}
-    for machine in (behind, *seated[fewest:]):
+    for machine in (behind, *seated[2:]):
         machine.power_off()
     assert site.do("add") == b"2"
     site.lose_power(leader, *images)
     for machine, image in images.items():
         machine.drive.restore(image)
-    for machine in (*images, behind, *seated[fewest:]):
+    for machine in (*images, behind, *seated[2:]):
         machine.start()
     assert site.add_within(20) is None
     leader.start()
