@@ -111,8 +111,8 @@ async def ask_group(homes: Homes, group: str, ask: Ask, timeout_s: float) -> Gro
             report = max(report, second, key=lambda r: (r.has_leader, len(r.heard)))
     if _tells_formats(report):
         return report
-    # A node of an older release drops the others' formats from its report.
-    asked = (call(group, GROUP_REPORT, ask, timeout_s, None, [name]) for name in report.heard)
+    # A node of an older release drops the others' formats from its report, or is refused by them.
+    asked = (call(group, GROUP_REPORT, ask, timeout_s, None, [name]) for name in report.members)
     reports = await asyncio.gather(*asked, return_exceptions=True)
     return next((r for r in reports if isinstance(r, GroupReport) and _tells_formats(r)), report)
 
