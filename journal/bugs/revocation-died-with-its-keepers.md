@@ -19,6 +19,8 @@ The [rules that make the keepers safe](../design/keepers-pass-changes-on.md#what
 | Neighbours are asked whenever the home is silent | Not built. Every slow election would open thousands of links. |
 | **Neighbours are asked once the keepers are silent too, and ever less often** | A silent home makes no new changes, so only the first seconds matter. |
 
+**A fault that it brought out.** A site stored up to a hundred such batches in one transaction, and each could confirm 1,500 rows. A test of the bound on a transaction failed. Each now has its own.
+
 **Cost.** Each batch to a site carries a signature and a certificate, and adds one row to the transaction that stores it. No format changed.
 During such an outage a site of 300 makes 26 more calls a second for each home at first, and 1.3 after 40 s. Those two figures are computed.
 

@@ -142,7 +142,8 @@ class PassingOn:
                 self._unanswered_since.pop(site, None)
                 if not (batches := self._usable(home, rows[:BATCHES_AT_ONCE])):
                     return
-                await self._copy.store(batches)
+                for batch in batches:  # Each may confirm as many changes as fit in a transaction.
+                    await self._copy.store([batch])
                 await homes.sync(STEP_TIMEOUT_S)
                 ends = (batch.settled or 0 for batch in batches)
                 self._followed_to[home.name] = max(self._followed_to[home.name], *ends)
