@@ -11,7 +11,8 @@ The doctor found nothing.
 **Fix.** A group adopts a [format](../design/formats.md), and then ignores older replicas. An upgrade ends only once every group has. The doctor names an old node, and
 `skerry restart` restarts it first, where it would have skipped its group as unwell.
 
-**A failed try.** The doctor first missed the old node whenever that node was the one to report for its group, as it dropped the others' formats too. The doctor now asks again.
+**Failed tries.** Keeping it out of replication was not enough. A real node of 0.7.0 still gave logins on its neighbours' word, and passed on calls for other sites' servers. So each call now states its format.
+The doctor first missed the old node whenever that node was the one to report for its group, as it dropped the others' formats too. The doctor now asks again.
 
 **Cost.** A group with such a node can lose no other until it is upgraded. A group cannot go back to the former release.
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from simulation.fleet.fleet import PASSWORD
 from skerry.directory import ticks
 from skerry.models.formats import fleet_uses, group_uses
 from skerry.runtime.release import FORMAT
@@ -35,3 +36,21 @@ def test_the_fleet_uses_it_only_once_every_group_does(make_office, monkeypatch, 
     releases.upgrade(fleet.world, *fleet.nodes(late))
     fleet.world.run_for(15)
     assert users_of(fleet, fleet_uses) == set(fleet.groups)
+
+
+def test_a_node_that_is_left_behind_serves_nobody_through_others(make_office, monkeypatch):
+    releases = Releases(monkeypatch)
+    monkeypatch.setattr(ticks, "is_new_fleet", lambda _: False)
+    fleet = make_office(sites=2, hosts=1).fleet
+    elsewhere, old = fleet.tenant.boot(site="site-001"), fleet.nodes("site-002")[2]
+    old.kill()
+    releases.upgrade(
+        fleet.world, *(n for g in fleet.groups for n in fleet.nodes(g) if n is not old)
+    )
+    fleet.world.run_for(20)
+    old.start()
+    fleet.world.run_for(5)
+    fleet.tenant.at(old).show(elsewhere).expect(503)
+    fleet.tenant.at(old).begin_login("demo", PASSWORD, "demo").result().expect(503)
+    releases.upgrade(fleet.world, old)
+    fleet.tenant.at(old).show(elsewhere).expect(200)

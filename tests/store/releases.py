@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from skerry.net import channel
 from skerry.net.rpc import Rpc
 from skerry.store import founding, raft
 from skerry.store.formats import OLDER_RAFT, RAFT
@@ -15,6 +16,7 @@ class Releases:
     def __init__(self, monkeypatch):
         self._new = new = set()
         receive, send, status = Rpc.receive, Replica._send, Replica.status
+        call = channel.Channel.call
         receive_older, adopt = Replica._receive_older, raft.adopt_if_due
 
         def receive_if_known(rpc, method, *rest):
@@ -30,12 +32,19 @@ class Releases:
             message = replace(message, format=0) if isinstance(message, Ack) else message
             replica._rpc.send(member, OLDER_RAFT, message)
 
+        def call_as_before(link_end, *rest):
+            with monkeypatch.context() as patch:
+                if link_end.link.owner.identity.name not in new:
+                    patch.setattr(channel, "FORMAT", 0)
+                call(link_end, *rest)
+
         def status_as_before(replica):
             found = status(replica)
             return found if found.name in new else replace(found, own_format=0, group_format=0)
 
         monkeypatch.setattr(founding, "_first_state", lambda term: HardState(term=term))
         monkeypatch.setattr(raft, "adopt_if_due", lambda s, *a: s.name in new and adopt(s, *a))
+        monkeypatch.setattr(channel.Channel, "call", call_as_before)
         monkeypatch.setattr(Rpc, "receive", receive_if_known)
         monkeypatch.setattr(Replica, "_receive_older", receive_as_before)
         monkeypatch.setattr(Replica, "_send", send_as_before)

@@ -11,8 +11,8 @@ from functools import partial
 
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.models.directory import User
-from skerry.models.formats import GroupFormat, group_uses
-from skerry.net.rpc import Method, regions
+from skerry.models.formats import GroupFormat, fleet_uses, group_uses
+from skerry.net.rpc import Method, any_node, regions
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError
 from skerry.runtime.release import FORMAT, V0_8
@@ -56,6 +56,8 @@ def keep_format(homes: Homes) -> None:
     homes.before_leading(record)
     homes.while_leading(record_once_adopted)
     homes.rpc.serve(_USES_FORMAT, answer, regions)
+    # An older node that its own group shuts out would still serve its clients through others.
+    homes.rpc.shuts_out.append(lambda peer: any_node(peer) and fleet_uses(homes.local, FORMAT))
 
 
 def is_new_fleet(reader: Reader) -> bool:

@@ -31,6 +31,7 @@ from skerry.runtime.errors import (
     TooLarge,
     Unavailable,
 )
+from skerry.runtime.release import FORMAT
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")
@@ -94,6 +95,8 @@ class Envelope(msgspec.Struct, array_like=True, gc=False):
     origin: Identity | None = None
     # The project that the call is charged to, and whether it serves a delete.
     payer: Payer | None = None
+    # Of a call: the latest that its sender's release knows.
+    format: int = 0
 
 
 encode = msgspec.msgpack.Encoder().encode
@@ -244,7 +247,9 @@ class Channel:
         now = self._clock.monotonic()
         term = None if call.deadline == math.inf else self._link_clock.term_for(call.deadline, now)
         payer = call.ticket and (call.ticket.project_id, call.ticket.is_delete)
-        frame = encode((CALL, call.id, call.name, call.request, term, twin, call.origin, payer))
+        frame = encode(
+            (CALL, call.id, call.name, call.request, term, twin, call.origin, payer, FORMAT)
+        )
         if len(frame) > MAX_FRAME_BYTES:
             return call.fail(TooLarge(f"A request of {len(frame)} bytes is too large to send."))
         if self.link.backlog_bytes > MAX_BACKLOG_BYTES:

@@ -40,7 +40,9 @@ from skerry.runtime.errors import (
     Overloaded,
     PackedError,
     SkerryError,
+    Unavailable,
 )
+from skerry.runtime.release import FORMAT
 from skerry.runtime.workers import Workers
 
 Request = TypeVar("Request")
@@ -68,6 +70,8 @@ class Server:
         self._group_prefix = self.group + "/"
         # May wrap the work for each call from outside the group, to record it.
         self.witness: Callable[[Identity, str, Any, Awaitable[Any]], Awaitable[Any]] | None = None
+        # A caller of an older release is refused if any of these is true of it.
+        self.shuts_out: list[Allow] = []
         self._calls: dict[str, _Handler] = {}
         self._messages: dict[str, _Handler] = {}
         self._lanes: dict[str, Lane] = {}
@@ -177,7 +181,7 @@ class Server:
         errand.set(Errand(deadline))
         ticket.set(self._ticket_for(envelope))
         try:
-            self._admit(channel, deadline)
+            self._admit(channel, envelope, deadline)
             caller = self._caller(channel.peer, envelope.origin)
             handler = self._calls.get(envelope.method)
             if channel.pages and handler and handler.method.is_page:
@@ -222,7 +226,7 @@ class Server:
         if envelope.payer:
             ticket.set(self._ticket_for(envelope))
         try:
-            self._admit(channel, deadline)
+            self._admit(channel, envelope, deadline)
             handler = self._handler(channel.peer, envelope.method)
             reply = handler.run(channel.peer, _request_in(envelope.body, handler.method))
         except Exception as error:
@@ -245,7 +249,12 @@ class Server:
         frame = answer_frame(envelope.call_id, ERROR, PackedError.of(error))
         self._twins.answer(channel, envelope, frame)
 
-    def _admit(self, channel: Channel, deadline: float) -> None:
+    def _admit(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
+        if envelope.format < FORMAT and any(rule(channel.peer) for rule in self.shuts_out):
+            raise Unavailable(
+                f"{channel.peer.name} runs an older release than {self.group}, and serves nobody"
+                " until it is upgraded. Nothing was done. Use another node."
+            )
         if deadline != math.inf and self.runtime.clock.monotonic() >= deadline:
             # A caller that is still waiting has just been told the time, and tries again.
             self.runtime.counts["calls_expired"] += 1

@@ -3,6 +3,7 @@
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
 from skerry.runtime.disk import BootMemory, Disk
+from skerry.runtime.release import FORMAT
 from skerry.store import timing
 from skerry.store.files import ReplicaFiles
 from skerry.store.founding import init_replica, restore_replica, restored_revision
@@ -30,6 +31,7 @@ async def open_store(
     pace = timing.REGION if rpc.identity.role == "region" else timing.SITE
     pace = pace._replace(awaits_all=awaits_all)
     replica = Replica(runtime, rpc, pace, files, await files.load())
+    rpc.shuts_out.append(lambda peer: rpc.own_group(peer) and replica.format >= FORMAT)
     Operations(rpc, replica)
     if rpc.identity.role == "site":
         Spares(rpc, replica)
