@@ -233,11 +233,6 @@ class RoutingStore:
         """This process's replica, unless the caller would do better to ask another."""
         replica, rpc = self.replica, self._rpc
         assert replica is not None
-        if peer.name in replica.shut_out:
-            raise Unavailable(
-                f"{peer.name} runs an older release than {rpc.group}, and serves nobody until it is"
-                " upgraded. Nothing was done. Use another node."
-            )
         if replica.is_unfit:
             if replica.is_stranded:
                 raise replica.unavailable()
