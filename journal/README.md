@@ -42,6 +42,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A mapper that refuses, against ROME's that pretends](design/mapper.md)
 - [One query engine](design/one-query-engine.md)
 - [Lean transactions](design/lean-transactions.md)
+- [Two witnesses store, and a recovery hears them all](design/two-witnesses-store.md)
 
 ## Restores and lost groups
 
@@ -56,6 +57,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A site acts on a directory change at once, and shows it once it is confirmed](design/shown-once-confirmed.md)
 - [A silent home's keepers pass its changes on, under a region's signature](design/keepers-pass-changes-on.md)
 - [The operator's machine carries the directory to a site that it restores in a cut](design/carried-directory.md)
+- [A copy that proves nothing is still kept, and still used](design/salvage.md)
 
 ## Quota
 
@@ -105,6 +107,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Nearness and kept room](design/nearness-and-room.md)
 - [Pins belong to a claim](design/pins.md)
 - [Where a tenant's image is kept](design/image-data.md)
+- [Storing and sending a plan in pieces](design/plans-in-pieces.md)
+- [A router's subnets win over whatever is outside](design/overlapping-routers.md)
 
 ## Listings
 
@@ -142,6 +146,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Speaking OpenStack without pretending](design/compatibility.md)
 - [Nova's fields that a server's row lacks](design/fields-that-rows-lack.md)
 - [A small answer is given only where it is true](design/small-answers.md)
+- [A change notes what it ends, and the leader erases that in steps](design/cascades-in-steps.md)
 
 ## Speed
 
@@ -182,6 +187,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Why a quiet site costs more than in 0.6.0](design/quiet-sites.md)
 - [Where a plain launch's time goes](design/launch-path.md)
 - [A busy process read one message a turn](design/one-record-a-turn.md)
+- [A node refuses only for a queue that it has now](design/refuse-only-for-a-queue.md)
 
 ## Evidence
 
@@ -216,6 +222,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Watching 300 sites that are idle most of the time](design/monitoring.md)
 - [A console that says only what it knows](design/console.md)
 - [An audit trail that a launch does not wait for](design/audit.md)
+- [A group shuts older releases out](design/formats.md)
 
 ## The lab
 

@@ -6,22 +6,33 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A 409 named a stage of a revert that no read shows](refusal-named-a-reverts-stage.md)
 - [A backup of a revert that had lost its former disk could not be restored](restore-of-a-half-lost-revert.md)
 - [A batch made 4 servers where 72 fitted](batch-in-a-cut.md)
+- [A begun move and its giver's recovery waited for each other](move-and-recovery-waited-for-each-other.md)
 - [A burst of large listings froze its node](listing-burst-froze-its-node.md)
 - [A busy node's listing waited past its deadline for a shared answer](shared-answer-outlasted-a-page.md)
 - [A busy site refused the launches that an election had held up](election-backlog-taken-for-overload.md)
 - [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
 - [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
+- [A clean restart counted as a power cut](clean-restart-counted-as-a-blackout.md)
+- [A confirmation erased the only copy of an ephemeral disk](lost-ephemeral-disk-passed-for-none.md)
+- [A connected site honoured a revoked token while the home and its keepers were down](revocation-died-with-its-keepers.md)
 - [A copy of the directory counted as settled past a change that it had skipped](settled-past-a-skipped-change.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](old-copy-misses-an-agent.md)
 - [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)
+- [A credential from 0.6.0 outlived its user's disabling](parted-credential-survived-a-disabling.md)
 - [A credential or a grant outlived the deletion that should have ended it](cascade-skipped.md)
+- [A credential was deleted for a role that was lost before it was made](credential-deleted-by-an-earlier-removal.md)
+- [A crowded node refused calls that it had time for](crowded-node-refused-with-no-queue.md)
+- [A cut site awaited a dead host after a power cut](cut-site-awaited-a-dead-host.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
+- [A dead region's repair blocks revocations that another region would spread](dead-regions-repair-blocks-revocations.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](deleted-marker.md)
 - [A deleted server's spare copy shared its address with a new server](address-of-a-spare-copy.md)
+- [A deleted user goes on uploading and downloading](transfers-outlast-ended-access.md)
 - [A directory change was confirmed after a restore had lost it](restore-during-a-directory-change.md)
+- [A disabled project was listed as enabled](disabled-project-listed-as-enabled.md)
 - [A down host's server showed its power](down-hosts-server-showed-its-power.md)
 - [A drain ended well while unknown guests ran on its host](drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](drain-counts-unmoved-servers.md)
@@ -30,6 +41,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A failed step hid a grown disk from its site](failed-step-hid-a-grown-disk.md)
 - [A fence freed the quota of a resize that had happened](fence-frees-quota.md)
 - [A fenced host that returned at once started a guest](fenced-host-was-given-a-step.md)
+- [A floating address got 409 with quota free](quota-on-its-way-called-used.md)
 - [A follower failed the reads that met its disk filling up](reads-at-a-filling-disk.md)
 - [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
@@ -45,7 +57,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A hard reboot left a disk smaller than its flavor's](hard-reboot-leaves-disk-small.md)
 - [A healthy disk was called damaged while its guest wrote to it](busy-disk-called-damaged.md)
 - [A healthy site's poll was refused as another site's cut ended](polls-refused-at-a-heal.md)
+- [A host joined two projects' fragments into one packet](fragments-of-two-projects-were-joined.md)
 - [A host named SITE/x could act for every host of its site](slashed-host-name.md)
+- [A host's cache refused an image that could be had](cache-failed-a-sound-image.md)
 - [A host's name was taken as another host's number](host-name-taken-as-a-number.md)
 - [A keyed launch on a host made a twin once that host had moved](keyed-twin-after-a-host-moved.md)
 - [A keyed launch that named no site made a twin through another site](keyed-twin-through-another-site.md)
@@ -57,10 +71,13 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A launch that was shed on its way to a site got 503](shed-launch-got-503.md)
 - [A leader of 0.6.0 passed over sets, room and networks for good](old-leader-passed-sets-over.md)
 - [A leader that alone lost one group stalled quota with it](leader-loses-some-groups.md)
+- [A leader's clock that was ahead for a second goes on failing writes](mended-clock-costs-every-later-write.md)
 - [A ledger gave away a reserve whose site had not said what it holds](unheard-reserve-given-away.md)
 - [A limit that came into force late got 504, which blamed a healthy region](late-limit-blames-its-region.md)
+- [A list of ports got 503 from a site that answered](port-list-failed-on-a-long-link.md)
 - [A listing that waited out a cut gave a quarter of its rows](short-page-at-a-heal.md)
 - [A login that raced a change got a lasting token for a disabled project](token-for-disabled-project.md)
+- [A login with an admin's trust refused the trustee's new password](trustees-new-password-refused.md)
 - [A lost connection to libvirt failed a step](lost-daemon-failed-a-step.md)
 - [A lost disk was replaced by a blank one, and the server read ACTIVE](blank-disk.md)
 - [A lost key pair was dropped if its name had been used again](lost-key-pair-gives-way.md)
@@ -75,7 +92,11 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A moved guest was not announced to its site's switches](moved-guest-not-announced.md)
 - [A named site's servers were missing from a listing](named-sites-rows-missing.md)
 - [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
+- [A new port got its network's settings from before a confirmed edit](new-port-misses-a-confirmed-edit.md)
+- [A node could sign a token that was too long to read](longest-token-was-malformed.md)
 - [A node that could hear but not send swallowed quota notes](mute-node-swallowed-notes.md)
+- [A node that is replaced while its region is down gives out tokens that its site refuses](replaced-nodes-tokens-fail-while-region-is-down.md)
+- [A node that missed an upgrade came to lead](old-release-came-to-lead.md)
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
 - [A page's ages left out the time that it took to render](ages-left-out-the-rendering.md)
@@ -83,20 +104,27 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A plan of networks was lost together with its deposits](plan-lost-with-its-deposits.md)
 - [A planted bug did not always strike](planted-deadline-bug-missed.md)
 - [A poll began again after it had waited for a silent region](poll-began-again-after-a-silent-region.md)
+- [A poll can lack both a server and its deletion](poll-lacks-a-server-and-its-deletion.md)
 - [A poll lost a change for good](polls-lose-changes.md)
+- [A port passed for a member that had its address on another network](port-passed-for-a-member-with-its-address.md)
+- [A power cut that took the leader last needed a vouch](staggered-power-cut-needed-a-vouch.md)
+- [A qcow2 file that was cut inside its last cluster became active](qcow2-cut-in-its-last-cluster.md)
+- [A re-homing dropped networks that three trustees still held](rehoming-ignored-the-copies-that-were-left.md)
 - [A rebooted region waited for a site that its projects never used](rebooted-region-waits-for-a-cut-site.md)
-- [A region that went back in time can still wait for one absent group](region-that-went-back-still-waits.md)
 - [A rebuild accepted a host that a launch would refuse](rebuild-chose-by-other-rules.md)
 - [A refusal blamed sites that were only late](late-sites-were-blamed.md)
 - [A refusal said that its own site did not answer](refusal-blamed-its-own-site.md)
 - [A refused agent kept some of its hosts up](refused-agent-keeps-hosts-up.md)
 - [A refused first port left a note behind](refused-port-left-a-note.md)
-- [A region that forgot everything about a moved port could lose or revive it](forgotten-moves.md)
 - [A refused launch left its key's route or its group's pin behind](refused-launch-binds.md)
 - [A region of an older release looked leaderless to its own sites](old-region-looks-leaderless.md)
 - [A region split its vote five times in a row](region-split-its-vote.md)
+- [A region that forgot everything about a moved port could lose or revive it](forgotten-moves.md)
 - [A region that had missed a revocation spoke for a site that had stored it](region-witness-behind-the-site.md)
+- [A region that took its own slots back could lose their networks](giver-cleared-its-own-rows.md)
 - [A region that was restored without another gave that one's names out again](restore-frees-names.md)
+- [A region that went back in time can still wait for one absent group](region-that-went-back-still-waits.md)
+- [A region with a dead node confirmed changes that no trustee stored](region-confirmed-without-trustees.md)
 - [A region's leader that alone lost another region hid revocations from its sites](region-leader-hides-revocations.md)
 - [A region's restore dropped a limit that had just been confirmed](restore-drops-a-fresh-limit.md)
 - [A region's restore dropped a reserve that had just been confirmed](restore-drops-a-fresh-reserve.md)
@@ -112,6 +140,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore brought back every server that was deleted since its backup](restore-undid-deletes.md)
 - [A restore did not wait for a revoked host](restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](restore-discards-a-group-that-came-back.md)
+- [A restore gave half of all projects back to a retired region](restore-gave-slots-to-a-retired-region.md)
 - [A restore reused the numbers of instructions](restore-reuses-numbers.md)
 - [A restore that asked a lagging site first erased what the other sites held](lagging-site-hid-later-changes.md)
 - [A restore that failed left its disks full](failed-restore-fills-disks.md)
@@ -121,30 +150,41 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restored region undid what only a silent site held](restore-undoes-what-a-silent-site-holds.md)
 - [A restored region undid what other groups still held](restore-undoes-what-others-hold.md)
 - [A restored site blamed a host that had not had time to reconnect](restored-site-blamed-its-hosts.md)
+- [A restored site did not wait for a home that its backup lacked](restored-site-skipped-a-new-home.md)
+- [A restored site goes back to a network that another site now has](restored-site-gives-out-another-sites-addresses.md)
 - [A restored site removed a host that it had not heard](unheard-host-removed.md)
 - [A restored site showed its backup's servers as current](restored-site-showed-old-servers.md)
 - [A restored site showed ports that had left, and denied ports that existed](restored-site-showed-old-ports.md)
 - [A restored site trusted the fences in its backup](restore-trusts-old-fences.md)
+- [A retired site's snapshot stays saving](snapshot-of-a-retired-site-is-saving-for-ever.md)
+- [A retirement waits for a site that has no leader](retire-waits-for-a-leaderless-site.md)
+- [A returning host cost another server of the set its disk](stand-in-ousted-another-server.md)
 - [A revert returned the disk, and then said that it had failed](revert-took-effect-and-denied-it.md)
 - [A revert that crossed a leader of 0.5.0 went on as a migration](revert-lost-its-direction.md)
 - [A revert that had failed erased the good copy, as its guest could not be stopped](failed-revert-taken-for-done.md)
 - [A revert that had failed still cost the server its newer disk](newer-disk-erased-after-a-failed-revert.md)
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](only-copy-erased.md)
+- [A revoked or retired site stayed in tenants' networks](retired-site-stayed-in-tenant-networks.md)
 - [A revoked token could be exchanged for one that was good everywhere](exchange-outlives-revocation.md)
 - [A revoked token worked at other sites if its region failed just afterwards](revocation-stayed-at-its-homes-sites.md)
 - [A rotation of the authority gave up on an agent that it had itself cut off](rotation-gave-up-on-an-agent.md)
 - [A rotation of token keys gave a revoked node its key back](rotation-unrevokes-tokens.md)
 - [A row of the table of waits passed by luck](recount-row-counted-handshakes.md)
+- [A saving image's last good copy was erased](last-seal-was-erased.md)
 - [A search found a name free by rows that were not the last](name-free-by-old-rows.md)
 - [A search found a name free on the word of processes that had restarted](name-free-after-restarts.md)
 - [A search said that a name was free](name-wrongly-free.md)
+- [A second cut stopped the region of a small fleet](second-cut-stopped-a-small-fleet.md)
 - [A second evacuation started a stopped server](evacuation-starts-stopped-server.md)
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
 - [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
+- [A site could resume without acknowledged writes](one-witness-could-spoil-a-resumption.md)
+- [A site keeps no rows for a project whose first launch there was bulky](bulky-first-launch-is-never-kept.md)
 - [A site missed a short loss that its host had seen](short-loss-at-a-site.md)
 - [A site that had missed a change denied it with 404](false-404-from-a-copy.md)
 - [A site that was restored while cut took tokens that had been revoked](restored-site-takes-revoked-token.md)
+- [A site was retired though the other copies of its image had rotted](retired-beside-a-rotten-copy.md)
 - [A site whose addresses were corrected before it was built never started](corrected-site-never-starts.md)
 - [A site whose disks had gone back paid out rights that it had spent](site-pays-before-its-hosts-are-heard.md)
 - [A site whose leader alone lost the WAN never heard of revocations](leader-without-uplink.md)
@@ -153,12 +193,19 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site with no server kept half of the spare quota](empty-site-keeps-half.md)
 - [A site's founders were told different voters](founders-told-different-voters.md)
 - [A site's restore changed its usage reports](restore-changed-usage.md)
-- [A snapshot took a round trip for each piece](snapshot-took-a-round-trip-a-piece.md)
+- [A snapshot at a host that missed an upgrade vanished](snapshot-at-an-old-host.md)
+- [A snapshot copied a bad sector of its guest's image](snapshot-copied-a-damaged-image.md)
 - [A snapshot made a power cut pass for a loss of writes](snapshot-shows-a-false-loss.md)
+- [A snapshot took a round trip for each piece](snapshot-took-a-round-trip-a-piece.md)
+- [A starved follower went on calling its dead leader](late-follower-kept-a-dead-leader.md)
 - [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
+- [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
 - [A survivor's backup lacked its last write](salvage-drops-last-write.md)
+- [A tenant's large records failed other users' changes](large-records-failed-others-changes.md)
+- [A tenant's refused requests hide a node's audit trail](refused-requests-blind-the-audit.md)
 - [A test expected a search to work at the instant of a heal](search-refused-just-after-a-heal.md)
 - [A test's port was taken before its node started](test-lost-its-port.md)
+- [A token could not be revoked while its user's slot was stuck in a move](revocation-refused-in-a-stuck-move.md)
 - [A token that a lost change had ended was good again after the take-back](regiven-role-revived-a-token.md)
 - [A walk by id markers skipped servers once a marker's old place was lost](second-listing-moves-a-page-end.md)
 - [A wrong date brought revoked tokens back](revoked-token-returns-after-clock-jump.md)
@@ -167,18 +214,25 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [After a restore, any action could grow a guest unchecked](restored-guest-grows.md)
 - [After a rotation, a key no longer told two passwords apart](keyed-password-after-rotation.md)
 - [An accepted loss skipped a restore's steps](accepted-loss-skips-restore-steps.md)
+- [An admin's change of its own password is filed as a nameless tenant's](admins-password-change-is-a-tenants-entry.md)
 - [An admin's lists of hosts left unreachable sites out](host-lists-omit-silent-sites.md)
+- [An affinity batch makes too few servers at a site of over 64 hosts](affinity-batch-stops-at-first-window.md)
 - [An affinity batch tried one host, and an empty group ignored where a launch entered](affinity-launches.md)
 - [An affinity group that a restore left on two hosts could not be joined](restore-splits-a-group.md)
 - [An agent that was upgraded before its site put healthy servers in ERROR](agent-ahead-of-its-site.md)
 - [An application credential worked again once its user was enabled or given the role again](credential-comes-back.md)
+- [An edit that changed nothing disabled a project](empty-edit-disabled-a-project.md)
 - [An election in the only region gave an admin a token for one site](local-admin-token-after-election.md)
 - [An empty page ended a stock client's listing](empty-page-with-a-link.md)
+- [An ended token froze every node that saw it](ended-token-froze-its-node.md)
 - [An endpoint acknowledged a tag, and then listed without it](repeated-tag-not-listed.md)
 - [An endpoint did not show its own writes](endpoint-forgets-writes.md)
 - [An endpoint listed only part of a batch that it had forwarded](old-endpoint-lists-one-of-a-batch.md)
 - [An evacuation trusted a fence that came with a backup](evacuation-trusted-the-backups-fence.md)
 - [An id as a marker still skipped rows, whatever a site remembered](markers-with-no-state.md)
+- [An image could be confirmed, or left, with its data at one site](image-with-one-copy.md)
+- [An image's upload leaves no receipt](upload-leaves-no-receipt.md)
+- [An incomplete body removed a gateway, or opened every port](incomplete-bodies-did-something-else.md)
 - [An index dropped a replica's first push, and waited a round for the next](first-push-overtook-its-answer.md)
 - [An index node's troubles named healthy sites](index-troubles-named-healthy-sites.md)
 - [An interrupted restore could not be finished](interrupted-restore.md)
@@ -188,11 +242,16 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An old operator's directory could found a group twice](group-founded-twice.md)
 - [An outdated limit passed for a current one](old-limit-passed-for-current.md)
 - [An upgrade broke the moves of guests whose flavor has no disk](upgrade-breaks-zero-disk-revert.md)
+- [An upload became active with only a part of its file](upload-shorter-than-stated.md)
+- [Another project's guest passed for a member of a group](stranger-passed-for-a-group-member.md)
+- [Ansible left a rule that it was told to remove](filter-misses-another-spelling.md)
 - [Ansible skipped a start after a stop that it had waited for](start-skipped-after-waited-stop.md)
+- [At a cut site, a worker accepts a launch that its node refuses](worker-launches-with-groups-it-cannot-learn.md)
 - [CI took an hour on 32 cores](ci-length.md)
 - [Calls got 503 long after a cut had healed](short-deadlines-after-a-cut.md)
 - [Clients that keep overfilling a subnet get some 503s](overfilled-subnet.md)
 - [Connections that never began TLS locked everybody out of a node](silent-connections.md)
+- [Deleting a project stopped another region's feed](deleted-project-stopped-a-feed.md)
 - [Disks that all went back let launches in before guests were compared](launch-after-rollback.md)
 - [Failures on machines that were short of CPU](starved-fleet.md)
 - [Faults showed tenants their host's paths](faults-showed-host-paths.md)
@@ -200,42 +259,63 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Four refusals of a launch were wrong](wrong-refusals-of-launches.md)
 - [Guards were checked by the command, and not where its change was made](guards-checked-too-early.md)
 - [Healthy index nodes refused polls while most sites were out](polls-refused-while-most-sites-are-out.md)
+- [Hosts stayed with a revoked leader](hosts-stayed-with-a-revoked-leader.md)
 - [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](large-aggregates-and-feeds.md)
+- [Losing one rack of two stopped a site](one-rack-of-two-stopped-a-site.md)
 - [Mixed versions passed quotas, and only the changelog warned](mixed-versions.md)
 - [On a full disk, a stop started the guest again](stop-on-a-full-disk.md)
 - [One broken link, or a deaf leader, refused calls](one-broken-link-refused-calls.md)
+- [One change freezes a node whose disk hangs](hung-disk-freezes-its-node.md)
 - [One host could stop its site for good](false-witness.md)
+- [One index node with a wrong date makes sites list as if they were cut](one-index-clock-stops-listings.md)
+- [One project's many networks stalled another's filters](many-networks-stalled-a-hosts-filters.md)
+- [One project's requests for console URLs filled a leader's core](console-urls-filled-a-leaders-core.md)
+- [One project's rules stopped its region, and never reached a far site](whole-plans-choked-a-region.md)
 - [One site that lost its large packets stopped every listing](narrow-path-stopped-listings.md)
 - [One slow page named a healthy site](slow-page-named-a-site.md)
 - [One tenant's logins got other tenants' logins refused](login-storm.md)
 - [OpenTofu replaced an application credential at every apply](credential-replaced-at-every-apply.md)
 - [Other sites did not list an aggregate that was made during its site's cut](aggregate-made-in-a-cut-not-listed.md)
 - [Pages of images and flavors had no bound in bytes](pages-without-a-bound.md)
+- [Paging through the audit trail skips entries](audit-paging-skips-entries.md)
 - [Parallel edits of one record got 409](parallel-edits.md)
+- [Parallel large batches that are over the quota get 503 for 403](parallel-batches-over-quota-get-503.md)
+- [Part of a wide subnet lost its router](wide-subnet-lost-its-router.md)
 - [Polls got 400 for what was only not known yet](polls-refused-in-doubt.md)
 - [Polls were told to start over for a loss that was older than they were](polls-refused-after-lost-indexes.md)
+- [Ports that a restore brought back were not counted](restored-ports-were-not-counted.md)
 - [Publishing never ended against a region on 0.5.0](publish-loops-beside-old-region.md)
+- [Re-addressing a fleet's only site loses its images](re-addressing-loses-a-lone-sites-images.md)
 - [Real guests took disk that no claim counted](disk-that-no-claim-counted.md)
+- [Removing a role twice ended the tokens of the role that was left](repeated-removal-ended-new-tokens.md)
+- [Retiring a region undid a command that ran meanwhile](retirement-undid-another-command.md)
 - [Revocations arrived late, behind a tenant's images or a silent region](late-revocations.md)
+- [Revoking a node and a host stopped a healthy site](revoke-held-a-site-up.md)
 - [Saved memory and cached images were trusted without a check](stale-memory-and-damaged-images.md)
 - [Small breaks of the API's rules](small-api-rules.md)
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
 - [Some work had no bound](work-without-a-bound.md)
-- [Ports that a restore brought back were not counted](restored-ports-were-not-counted.md)
-- [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
-- [A second cut stopped the region of a small fleet](second-cut-stopped-a-small-fleet.md)
 - [Stolen keys reached far](stolen-keys-reach-far.md)
+- [Taking a region back erases an image that its backup has](undoing-a-region-erases-handed-over-images.md)
+- [The audit trail lacks the ids of batches and snapshots](audit-lacks-ids-of-what-was-made.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
 - [The console said untrue things](console-untruths.md)
+- [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
+- [The network API ignored If-Match](if-match-was-ignored.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)
+- [The same template, spelt another way, replaced every server of a set](reordered-tags-rolled-a-set.md)
 - [The simulator outgrew its machine, and then hung](simulator-outgrew-its-machine.md)
+- [The slowest host to boot after a power cut was switched off](slow-host-switched-off.md)
 - [The test for leaks weighed a cache](leak-test-weighed-a-cache.md)
 - [The workers' chaos test failed on a busy machine](workers-test-needed-an-idle-machine.md)
 - [Three answers misled stock clients](answers-that-mislead-clients.md)
+- [Three mended faults last while 0.6.0 runs](faults-of-0.6.0-last-through-its-upgrade.md)
+- [Trustees that had only rebooted threw the last copy away](rebooted-trustees-dropped-the-last-copy.md)
 - [Two copies of a keyed launch withdrew each other until both were refused](keyed-copies-withdrew-each-other.md)
 - [Two floods took more than their share of a core](floods-pass-their-share.md)
+- [Two messages meant one thing to 0.6.0 and another to 0.7.0](messages-between-releases.md)
 - [Two pulls of one copy ended each other for ever](pulls-end-each-other.md)
 - [Two replaced nodes came back and served as their site](replaced-nodes-return-and-serve.md)
 - [Two sites gave out one address](overlapping-networks.md)
@@ -247,7 +327,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Withdrawing old token keys missed a node that had been replaced](withdrawal-misses-replaced-node.md)
 - [Workers could not read HTTPS files that their node had accepted](workers-misread-https-files.md)
 - [`openstack role remove` exited with 0 though the access stayed](role-remove-hides-refusal.md)
+- [`openstack role remove` exits with 0 at a paused node, and the role stays](paused-node-hides-a-refused-role-removal.md)
 - [openstacksdk could not page role assignments or services](role-assignments-cannot-be-paged.md)
+- [openstacksdk takes a refused upload for done](sdk-takes-a-refused-upload-for-done.md)
 - [openstacksdk took a refused check of a role for its absence](refused-role-check-read-as-absent.md)
-- [Two messages meant one thing to 0.6.0 and another to 0.7.0](messages-between-releases.md)
-- [A floating address got 409 with quota free](quota-on-its-way-called-used.md)

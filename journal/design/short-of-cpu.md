@@ -1,5 +1,7 @@
 # Why a fleet that lacks CPU collapsed
 
+*Making room and its rests were [taken out in 0.8.0](refuse-only-for-a-queue.md).*
+
 **Decision.** A node that spends its time waiting for a core makes room, once it knows of a slow node or is itself falling behind. It rests between its turns,
 gives up dear work first, refuses only where a call enters, and tells clients to stay away for longer.
 
