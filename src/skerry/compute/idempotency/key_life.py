@@ -29,6 +29,8 @@ ROWS_A_STEP, REST_S = 300, 0.03
 
 Row = LaunchKey | LaunchRoute | KeyClaim
 Named = tuple[str, str]
+# By project, key and revision. A repeat gives its key a new revision, and so a new life.
+IdleSince = dict[tuple[str, str, int], float]
 
 # For each project and key, whether this site remembers a launch with it.
 KEYS_HELD: Procedure[list[Named], list[bool]] = Procedure(
@@ -49,24 +51,22 @@ class KeyLife:
         clear_away(homes, KeyReminder)
 
     async def _sweep_for_ever(self, kind: type[Row]) -> None:
-        idle_since: dict[int, float] = {}
+        idle_since: IdleSince = {}
         while True:
             await asyncio.sleep(KEY_LIFE_S / SWEEPS_A_LIFE)
             idle_since = await self._sweep(kind, idle_since)
 
-    async def _sweep(self, kind: type[Row], idle_before: dict[int, float]) -> dict[int, float]:
-        """Returns when each row was first seen with no server here, by its revision.
-
-        A transaction writes one key at most, and a repeat gives it a new revision.
-        """
-        local, idle_since, silent = self._homes.local, dict[int, float](), set[str]()
+    async def _sweep(self, kind: type[Row], idle_before: IdleSince) -> IdleSince:
+        """Returns when each row was first seen with no server here."""
+        local, idle_since, silent = self._homes.local, IdleSince(), set[str]()
         cursor = None
         while True:
             rows, cursor = local.query(kind).page(ROWS_A_STEP, cursor)
             now, expired = self._clock.monotonic(), defaultdict[str, list[Row]](list)
             for row in rows:
-                if row.revision in idle_before or not _has_servers(local, row):
-                    since = idle_since[row.revision] = idle_before.get(row.revision, now)
+                version = row.project_id, row.key, row.revision
+                if version in idle_before or not _has_servers(local, row):
+                    since = idle_since[version] = idle_before.get(version, now)
                     if now - since >= KEY_LIFE_S and row.sent_to not in silent:
                         expired[row.sent_to].append(row)
             await asyncio.gather(*(self._forget(*each, silent) for each in expired.items()))
@@ -116,5 +116,5 @@ def _keys_held(site: str, reader: Reader, named: list[Named]) -> list[bool]:
 
 def _drop_unchanged(rows: Sequence[Row], tx: Transaction) -> None:
     for row in rows:
-        if tx.get(type(row), *row.schema.primary.values(row)) == row:
+        if tx.get(type(row), *row.schema.primary.values(row)) == row and not _has_servers(tx, row):
             tx.delete(row)
