@@ -6,6 +6,7 @@ from simulation.fleet.client import IMAGE_ID
 from skerry.agent import deletes
 from skerry.agent.deletes import DeleteLog
 from skerry.compute.agents.protocol import Deleted
+from skerry.compute.usage import lapses
 from skerry.models.servers import Shape
 from skerry.models.usage import UsedSpan
 from tests.compute.sites import HOST_1, HOST_2, cores_used
@@ -165,3 +166,21 @@ def test_long_deletes_do_not_shorten_what_a_host_remembers(tmp_path, monkeypatch
     for count in range(1, 50):
         log.add([Deleted("a" * 36, count, used=(span,) * 3)])
         assert min(count, 10) <= sum(map(len, log.after(0))) <= 25
+
+
+@pytest.mark.parametrize("is_a_month_later", [False, True])
+def test_a_moves_old_copy_does_not_bring_a_deleted_server_back(site, monkeypatch, is_a_month_later):
+    backup = back_up(site)
+    migrate(site, server_id := boot(site), HOST_2)
+    fence(site, HOST_1)
+    do(site, server_id, "confirmResize")
+    delete(site, server_id)
+
+    go_back(site, backup)
+    if is_a_month_later:
+        monkeypatch.setattr(lapses, "OPEN_FOR_MS", 0)
+        leader = site.fleet.leader(site.name)
+        leader.run(lapses.close_old(leader.program.homes))
+    site.switch_on(HOST_1)
+    site.world.run_for(10)
+    site.admin.show(server_id).expect(404)

@@ -156,3 +156,88 @@ def test_a_server_that_was_still_booting_in_the_backup_counts_from_its_boot(site
     total = core_seconds(site.admin, so_far)
     go_back(site, backup)
     assert core_seconds(site.admin, so_far) == pytest.approx(total, abs=1)
+
+
+def resize(site, server_id, flavor, then="confirmResize"):
+    do(site, server_id, "resize", {"flavorRef": flavor}, "VERIFY_RESIZE")
+    if then:
+        do(site, server_id, then)
+    site.world.run_for(10)
+
+
+@pytest.mark.parametrize("source", [HOST_1, HOST_2])
+@pytest.mark.parametrize("since", ["runs", "resized", "deleted"])
+def test_a_resize_that_was_reverted_since_the_backup_counts_until_then(make_site, source, since):
+    site = make_site(hosts=2)
+    server_id = site.admin.boot(1, f"{site.name}:{source}")
+    filler = (
+        site.admin.boot(8, f"{site.name}:{source}"),
+        site.admin.boot(4, f"{site.name}:{source}"),
+    )
+    resize(site, server_id, "c8", then=None)
+    assert site.host_of(server_id) != site.host_of(filler[0])
+    backup = back_up(site)
+    do(site, server_id, "revertResize")
+    site.world.run_for(20)
+    if since == "resized":
+        resize(site, server_id, "c2")
+    elif since == "deleted":
+        delete(site, server_id)
+    so_far = between(0, now_ms(site.fleet))
+    total = core_seconds(site.admin, so_far)
+    go_back(site, backup)
+    assert core_seconds(site.admin, so_far) == pytest.approx(total, abs=1)
+
+
+@pytest.mark.parametrize("before", ["resized", "deleted"])
+@pytest.mark.parametrize("steps", [["evacuate"], ["delete"], ["evacuate", "resize", "delete"]])
+def test_a_late_host_mends_the_bill_whatever_became_of_its_server(make_site, before, steps):
+    site = make_site(hosts=3)
+    server_id = boot(site)
+    backup = back_up(site)
+    resize(site, server_id, "c8")
+    if before == "deleted":
+        delete(site, server_id)
+        site.world.run_for(20)
+    so_far = between(0, now_ms(site.fleet))
+    total = core_seconds(site.admin, so_far)
+
+    site.switch_off(HOST_1)
+    with pytest.MonkeyPatch.context() as only_host_1_knows:
+        only_host_1_knows.setattr(DeleteLog, "after", lambda *_: ())
+        go_back(site, backup)
+        fence(site, HOST_1)
+        if "evacuate" in steps:
+            do(site, server_id, "evacuate", {})
+        if "resize" in steps:
+            resize(site, server_id, "c2")
+        if "delete" in steps:
+            delete(site, server_id)
+    site.switch_on(HOST_1)
+    site.world.run_for(10)
+    if before == "deleted" and "delete" not in steps:
+        assert b"may lack usage" in report(site.admin, so_far).expect(503).body
+    else:
+        assert core_seconds(site.admin, so_far) == pytest.approx(total, abs=1)
+
+
+def test_a_host_brings_no_usage_from_its_former_site(make_site):
+    site = make_site(sites=2)
+    backup, former = back_up(site), "site-002"
+    for _ in range(20):
+        live(site.admin, 1, site=former)
+    total = core_seconds(site.admin)
+    site.fleet.keepsakes[site.name] = site.fleet.keepsakes[former]
+    go_back(site, backup)
+    assert core_seconds(site.admin) == pytest.approx(total, abs=0.1)
+
+
+def test_a_line_ends_when_its_delete_is_accepted(make_site):
+    server_id = boot(site := make_site())
+    site.switch_off(HOST_1)
+    site.admin.destroy(server_id).expect(204)
+    site.world.run_for(5)
+    waiting = report(site.admin).expect(200).json["tenant_usage"]["server_usages"]
+    site.switch_on(HOST_1)
+    site.admin.wait_for(server_id, "DELETED")
+    assert report(site.admin).expect(200).json["tenant_usage"]["server_usages"] == waiting

@@ -44,7 +44,7 @@ from skerry.compute.usage import lapses
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Parked, Postponed, Transaction, replace
 from skerry.models.hosts import REFUSALS, Claim, Guest, Host, Ratios, Refusal
-from skerry.models.servers import GuestSetup, Server
+from skerry.models.servers import GuestSetup, Server, site_number_of
 from skerry.net.rpc import Allow, Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Elsewhere, Forbidden, SkerryError, Unavailable
@@ -75,6 +75,7 @@ class Sessions:
     ) -> None:
         self._tokens, self._acceptance = tokens, tokens.copy.standing.acceptance
         self._homes, self._books, self._reconciler = homes, books, reconciler
+        self._site_number = homes.topology.group(homes.site).number
         self._sessions: dict[int, Session] = {}
         self._standing, self._now = books.scheduler.standing, homes.runtime.clock.monotonic
         self.boots = Boots(self._standing)
@@ -254,7 +255,7 @@ class Sessions:
         unheard = [name for name in session.unattached if claims.is_unheard(homes.local, name)]
         if not unheard:
             raise Conflict("No host of this session has yet to be heard since a restore.")
-        left = [each for each in told[1] if recalled_deletes.matters(homes.local, each)]
+        left = [d for d in told[1] if recalled_deletes.matters(homes.local, self._site_number, d)]
         while left:
             redo = partial(recalled_deletes.redo, books=self._books, hosts=unheard, told=left)
             left = await homes.write_now(redo)
@@ -271,7 +272,8 @@ class Sessions:
         if host not in session.unattached:
             raise Conflict(f"{host} is not waiting to attach in this session.")
         # Its keepsakes are saved before their guests, and the rest a moment later.
-        seen = max([inventory.seen, *inventory.keepsakes.values()])
+        ours = (r for i, r in inventory.keepsakes.items() if site_number_of(i) == self._site_number)
+        seen = max([inventory.seen, *ours])
         if has_forgotten(self._homes.local, host, seen):
             self._homes.replica.admit_loss(f"{host} has seen revision {seen}")
             raise Unavailable(f"{self._homes.site} has lost writes, and begins as after a restore.")

@@ -23,6 +23,7 @@ from skerry.mapper import Reader, Transaction, replace
 from skerry.models.deletions import Deletion, RecalledDelete
 from skerry.models.hosts import Claim, Guest, Host, SiteSettings
 from skerry.models.servers import GroupRule, GuestSetup, LaunchKey, Server, ServerFlavor
+from skerry.models.usage import EndedUse
 from skerry.runtime.errors import Unavailable
 
 _LABELS = (
@@ -93,6 +94,11 @@ class Adoption:
             built = self._with_setup(built, kept)
         return tx.put(built.stamped(tx.now_ms))
 
+    def amend_usage(self, guest: Guest) -> None:
+        """After it is compared, whether or not it is still the server's guest."""
+        if (kept := self._kept.get(guest.server_id)) and kept.server.task != DELETING:
+            meter.amend(self._tx, kept.server, kept.used)
+
     def goes_on_deleting(self, guest: Guest) -> bool:
         """After it is compared. A delete that its host had yet to carry out is ordered again."""
         tx, kept = self._tx, self._kept.get(guest.server_id)
@@ -112,6 +118,9 @@ class Adoption:
         if tx.row(Claim, self._host, server_id) or self._deleted is None:
             return False
         if tx.row(RecalledDelete, server_id):
+            return False
+        # A host has told of its delete. Only a record that will finish that delete may come back.
+        if tx.row(EndedUse, server_id) and self._kept[server_id].server.task != DELETING:
             return False
         twins = unknown_copies(tx, server_id)
         is_newest = all(not c.is_removal and g.generation < guest.generation for c, g in twins)

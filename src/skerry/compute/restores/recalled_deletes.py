@@ -8,11 +8,11 @@ from skerry.compute.agents.protocol import Deleted
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.steps import delete, engine
 from skerry.compute.steps.books import Books
-from skerry.compute.usage import meter
+from skerry.compute.usage import lapses, meter
 from skerry.mapper import Reader, Transaction
 from skerry.models.deletions import RecalledDelete
 from skerry.models.hosts import Host
-from skerry.models.servers import Server
+from skerry.models.servers import Server, site_number_of
 
 
 def known_to(reader: Reader, hosts: tuple[str, ...]) -> int:
@@ -26,8 +26,10 @@ def was_told(reader: Reader, server: Server) -> bool:
     return host is not None and not host.fenced
 
 
-def matters(reader: Reader, deleted: Deleted) -> bool:
-    """A host also names deletes that the backup has, or that have been told already."""
+def matters(reader: Reader, site_number: int, deleted: Deleted) -> bool:
+    """A host also names deletes that the site knows of, and those of a site that it has left."""
+    if site_number_of(deleted.server_id) != site_number:
+        return False
     if deleted.may_have_copy or reader.row(Server, deleted.server_id):
         return True
     return bool(deleted.used) and meter.is_forgotten(reader, deleted.server_id, deleted.revision)
@@ -40,15 +42,16 @@ def redo(tx: Transaction, books: Books, hosts: list[str], told: list[Deleted]) -
     for deleted in tx.while_room(rest):
         server = tx.get(Server, deleted.server_id)
         if server and _is_wanted_again(tx, server, deleted, is_late):
+            if deleted.at_ms is not None:  # Its one open span runs through the time it was gone.
+                lapses.note_untold(tx, deleted.at_ms, deleted.at_ms + 1)
             continue
         if deleted.may_have_copy:
             tx.put(RecalledDelete(server_id=deleted.server_id))
         if server is None:
             meter.recall(tx, deleted.server_id, deleted.used, deleted.revision)
         elif deleted.at_ms is not None:
-            server = tx.put(
-                meter.as_deleted(tx, server, deleted.used, deleted.at_ms).stamped(tx.now_ms)
-            )
+            server = meter.as_deleted(tx, server, deleted.used, deleted.at_ms, deleted.revision)
+            server = tx.put(server.stamped(tx.now_ms))
         if server and server.task != DELETING:
             engine.save(tx, books, delete.start(tx, server))
     return list(rest)
@@ -57,6 +60,8 @@ def redo(tx: Transaction, books: Books, hosts: list[str], told: list[Deleted]) -
 def _is_wanted_again(reader: Reader, server: Server, deleted: Deleted, is_late: bool) -> bool:
     """It may hold new data if it has had a step since a restore, which numbers it above every
     revision that was lost, or has had a guest while the site did without the host that tells."""
+    if server.task == DELETING:
+        return False
     if server.generation > deleted.revision:
         return True
     is_seen = server.host is not None and not claims.is_unheard(reader, server.host)

@@ -108,8 +108,10 @@ class Reconciler:
             if guest:
                 adoption.recall(guest)
             is_due = self._check(tx, host, server_id, guest, server_id in unfinished, adoption)
-            if guest and adoption.goes_on_deleting(guest):
-                continue
+            if guest:
+                adoption.amend_usage(guest)
+                if adoption.goes_on_deleting(guest):
+                    continue
             if is_due:
                 claim = claims.claim_on(tx, host, server_id)
                 if claim.guest and claim.instructed_at <= up_to:

@@ -12,7 +12,7 @@ from skerry.compute.usage import lapses
 from skerry.compute.usage.meter import span_of
 from skerry.compute.usage.sums import HOUR_MS, NOTHING, Amounts, Tally, plus, size_of, times
 from skerry.directory import Tokens
-from skerry.mapper import Homes, Reader
+from skerry.mapper import Homes, Reader, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.quota import Rights
 from skerry.models.servers import Server
@@ -92,7 +92,10 @@ class _Count:
         if project_id is None or ((rights := reader.get(Rights, project_id)) and rights.used):
             for server in resumable(reader.query(Server)):
                 if project_id in (None, server.project_id) and (so_far := span_of(server, now_ms)):
-                    self._add_span(so_far, server.vm_state)
+                    if server.delete_asked_at is None:
+                        self._add_span(so_far, server.vm_state)
+                    else:
+                        self._add_span(replace(so_far, was_deleted=True), None)
                 yield
 
     def result(self) -> Share:

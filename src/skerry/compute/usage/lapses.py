@@ -5,7 +5,7 @@ One that may lack some is a gap, which no report passes over (journal/design/usa
 
 from skerry.compute.usage.sums import DAY_MS, ROWS_A_TRANSACTION
 from skerry.mapper import Homes, Reader, Transaction
-from skerry.models.deletions import Deletion
+from skerry.models.deletions import Deletion, RecalledDelete
 from skerry.models.hosts import Host
 from skerry.models.servers import Server
 from skerry.models.usage import EndedUse, Lapse
@@ -41,8 +41,12 @@ def note_untold(tx: Transaction, since_ms: int, until_ms: int) -> None:
         tx.put(lapse, is_short=True)
 
 
+def first_after(reader: Reader, revision: int) -> Lapse | None:
+    return reader.query(Lapse).where(restored_at__gt=revision).first()
+
+
 def that_lost(reader: Reader, revision: int) -> Lapse | None:
-    lapse = reader.query(Lapse).where(restored_at__gt=revision).first()
+    lapse = first_after(reader, revision)
     return lapse if lapse and lapse.after < revision else None
 
 
@@ -68,8 +72,11 @@ def _close_some(tx: Transaction) -> bool:
     for lapse in lapses:
         if lapse.is_open:
             tx.put(lapse, is_open=False)
+    is_any_unheard = any(host.reconciled_restore < tx.restored_at for host in tx.query(Host))
     for ended in tx.query(EndedUse).limit(ROWS_A_TRANSACTION).all():
         tx.delete(ended)
+        if is_any_unheard:  # That host may yet show an old copy of its guest.
+            tx.put(RecalledDelete(server_id=ended.server_id))
     return True
 
 

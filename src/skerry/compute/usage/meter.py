@@ -1,4 +1,8 @@
-"""A server's use of its present flavor is read off its record, and stored when that use ends."""
+"""A server's use of its present flavor is read off its record, and stored when that use ends.
+
+A restored site may end a span before a host has told it that the backup's flavor was out of date.
+Such a span is only a guess, and the host's account takes its place.
+"""
 
 from collections.abc import Sequence
 
@@ -63,10 +67,7 @@ def earlier_spans(reader: Reader, server: Server) -> tuple[UsedSpan, ...]:
     spans: tuple[UsedSpan, ...] = ()
     until_ms = server.flavor_since
     while until_ms is not None and len(spans) < SPANS_KEPT:
-        ended = reader.query(UsedSpan).where(
-            project_id=server.project_id, ended_at=until_ms, server_id=server.id
-        )
-        if (span := ended.first()) is None or span.started_at == until_ms:
+        if (span := _ending_at(reader, server.project_id, server.id, until_ms)) is None:
             break
         spans, until_ms = (span, *spans), span.started_at
     return spans
@@ -76,19 +77,61 @@ def as_kept(
     tx: Transaction, stored: Server, kept: Server, spans: Sequence[UsedSpan], flavor: ServerFlavor
 ) -> Server:
     """After a restore: the stored server, dated for the flavor that it is about to be given."""
-    known = stored
-    if kept.flavor_since is not None and kept.flavor_since > (stored.flavor_since or 0):
-        known = replace(_caught_up(tx, stored, spans, kept.flavor_since), flavor=kept.flavor)
+    known, lapse = stored, lapses.first_after(tx, kept.revision)
+    if (since := kept.flavor_since) is not None:
+        if since > (stored.flavor_since or 0):
+            known = replace(_caught_up(tx, stored, spans, since), flavor=kept.flavor)
+        elif lapse and stored.generation <= lapse.restored_at:
+            # It has had no step since the restore, so no span that ended since then is true.
+            guesses = _guesses(tx, stored.project_id, stored.id, stored.flavor_since, lapse)
+            if guesses and guesses[0].started_at <= since:
+                _replace_guesses(tx, guesses, spans)
+                known = replace(stored, flavor_since=since, flavor=kept.flavor)
     known = replace(known, launched_at=stored.launched_at or kept.launched_at)
     if known.flavor != flavor and (span := span_of(known, tx.now_ms)):
         known = replace(known, flavor_since=tx.put(span).ended_at)
     return replace(known, flavor=stored.flavor)
 
 
-def as_deleted(tx: Transaction, stored: Server, spans: Sequence[UsedSpan], at_ms: int) -> Server:
+def amend(tx: Transaction, kept: Server, spans: Sequence[UsedSpan]) -> None:
+    """Take a host's account of the time until the restore, whatever has become of the server."""
+    lapse, since = lapses.first_after(tx, kept.revision), kept.flavor_since
+    if lapse is None or since is None or (last := span_of(kept, lapse.until_ms)) is None:
+        return
+    stored, ended = tx.get(Server, kept.id), tx.get(EndedUse, kept.id)
+    if stored and stored.flavor_since != _ENDED:
+        until_ms = stored.flavor_since or 0
+        if until_ms < since:
+            known = _caught_up(tx, stored, spans, since)
+            if kept.flavor != stored.flavor:
+                known = replace(known, flavor_since=tx.put(last).ended_at)
+            claims.touch(tx, tx.put(known.stamped(tx.now_ms)))
+            return
+    elif ended:
+        until_ms = ended.ended_at
+    else:
+        return None if lapse.is_open else _note_lost(tx, lapse, since)
+    if until_ms < lapse.until_ms or until_ms == since:
+        return  # The site has this account already, or a later one.
+    if not (guesses := _guesses(tx, kept.project_id, kept.id, until_ms, lapse)):
+        _note_lost(tx, lapse, since)
+    elif (guess := guesses[0]).started_at < since:
+        _replace_guesses(tx, [guess], spans)
+        if guess.ended_at > last.ended_at:
+            tx.put(guess, started_at=last.ended_at)
+        tx.put(last, was_deleted=guess.was_deleted and guess.ended_at <= last.ended_at)
+
+
+def as_deleted(
+    tx: Transaction, stored: Server, spans: Sequence[UsedSpan], at_ms: int, deleted_by: int
+) -> Server:
     """After a restore: the stored server, whose use ended with a delete that a host recalls."""
     if stored.flavor_since != _ENDED:
-        _caught_up(tx, stored if spans else replace(stored, status="DELETED"), spans, at_ms)
+        lapse, since = lapses.first_after(tx, deleted_by), stored.flavor_since or 0
+        if spans and lapse and since >= lapse.until_ms:
+            _end_sooner(tx, spans, since, lapse)
+        else:
+            _caught_up(tx, stored if spans else replace(stored, status="DELETED"), spans, at_ms)
         tx.put(EndedUse(server_id=stored.id, ended_at=spans[-1].ended_at if spans else at_ms))
     return replace(stored, flavor_since=_ENDED)
 
@@ -104,14 +147,20 @@ def as_revived(tx: Transaction, kept: Server, spans: Sequence[UsedSpan]) -> Serv
 
 
 def is_forgotten(reader: Reader, server_id: str, deleted_by: int) -> bool:
-    """Whether a restore took the use of a server that has no record, and no host has told it."""
-    return not reader.row(EndedUse, server_id) and lapses.that_lost(reader, deleted_by) is not None
+    """Whether a restore took the delete of a server that has no record, and no host has told it."""
+    lapse, ended = lapses.that_lost(reader, deleted_by), reader.get(EndedUse, server_id)
+    return lapse is not None and (ended is None or ended.ended_at >= lapse.until_ms)
 
 
 def recall(tx: Transaction, server_id: str, spans: Sequence[UsedSpan], deleted_by: int) -> None:
-    """After a restore: store the use of a server that came and went since the backup."""
+    """After a restore: store the use of a server that has no record, and went since the backup."""
     spans, lapse = [s for s in spans if s.server_id == server_id], lapses.that_lost(tx, deleted_by)
-    if not (spans and lapse) or tx.row(EndedUse, server_id):
+    if not (spans and lapse):
+        return
+    if ended := tx.get(EndedUse, server_id):
+        if ended.ended_at >= lapse.until_ms > spans[-1].ended_at:  # It was deleted a second time.
+            _end_sooner(tx, spans, ended.ended_at, lapse)
+            tx.put(ended, ended_at=spans[-1].ended_at)
         return
     # An older backup may have been restored before this one, and the server deleted once more.
     if spans[0].started_at <= lapse.since_ms and _may_be_stored(tx, spans[0]):
@@ -120,6 +169,47 @@ def recall(tx: Transaction, server_id: str, spans: Sequence[UsedSpan], deleted_b
         _store(tx, spans, lapse.since_ms)
         tx.put(EndedUse(server_id=server_id, ended_at=spans[-1].ended_at))
     else:
+        tx.put(lapse, is_short=True)
+
+
+def _guesses(
+    reader: Reader, project_id: str, server_id: str, until_ms: int | None, lapse: Lapse
+) -> list[UsedSpan]:
+    """Its spans from the one that the restore fell in until that time. None once one is summed."""
+    spans: list[UsedSpan] = []
+    while until_ms is not None and until_ms >= lapse.until_ms:
+        if (span := _ending_at(reader, project_id, server_id, until_ms)) is None:
+            return []
+        spans, until_ms = [span, *spans], span.started_at
+    return spans
+
+
+def _ending_at(reader: Reader, project_id: str, server_id: str, at_ms: int) -> UsedSpan | None:
+    ended = reader.query(UsedSpan).where(project_id=project_id, ended_at=at_ms, server_id=server_id)
+    span = ended.first()
+    return span if span and span.started_at != at_ms else None
+
+
+def _replace_guesses(tx: Transaction, guesses: list[UsedSpan], spans: Sequence[UsedSpan]) -> None:
+    for guess in guesses:
+        tx.delete(guess)
+    known_to_ms, server_id = guesses[0].started_at, guesses[0].server_id
+    lost = [s for s in spans if s.server_id == server_id and s.ended_at > known_to_ms]
+    _store(tx, lost, known_to_ms)
+
+
+def _end_sooner(tx: Transaction, spans: Sequence[UsedSpan], until_ms: int, lapse: Lapse) -> None:
+    """For a server that was deleted before the restore, and has been metered until after it."""
+    last = spans[-1]
+    if guesses := _guesses(tx, last.project_id, last.server_id, until_ms, lapse):
+        _replace_guesses(tx, guesses, spans)
+    else:
+        _note_lost(tx, lapse, last.ended_at)
+
+
+def _note_lost(tx: Transaction, lapse: Lapse, changed_at_ms: int) -> None:
+    """A guess that has gone into a sum cannot be taken out again."""
+    if changed_at_ms > lapse.since_ms:
         tx.put(lapse, is_short=True)
 
 
