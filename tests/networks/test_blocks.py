@@ -286,3 +286,12 @@ def test_a_region_without_deposits_asks_the_sites(
     assert_nothing_is_doubled(neutron, network, port_ids)
     joins = fleet.leader(fleet.regions[0]).program.homes.local.query(Join)
     assert sum(spans.size(j.blocks.get(network["id"], ())) for j in joins) == len(ALL_OF_SMALL)
+
+
+def test_each_hinted_site_gets_an_address_of_a_small_subnet(fleet, neutron):
+    network = neutron.make("network", availability_zone_hints=["site-002", "site-003", "site-004"])
+    neutron.make("subnet", network_id=network["id"], cidr="192.168.1.0/29", ip_version=4)
+    neutron.at("site-004").port(neutron.named("network", "site-004"))
+    fleet.world.run_for(3)
+    fleet.cut("site-004")
+    neutron.at("site-004").port(network)

@@ -71,7 +71,7 @@ class Grants:
         held = join.blocks.get(subnet.network_id)
         if join.site in hints and not spans.common(held or (), fitting(self._plan, lack)):
             free = spans.size(self._free(lack))
-            return self._grant(join.site, lack, int(free * HINTED_SHARE / len(hints)), 0)
+            return self._grant(join.site, lack, int(free * HINTED_SHARE / len(hints)) or 1, 0)
         return 0 if held is None else self._grant(join.site, lack, 0, SPARE_SHARE)
 
     def _grant(self, site: str, lack: Lack, count: int, spare_share: float) -> int:
