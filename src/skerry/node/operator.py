@@ -16,7 +16,7 @@ from skerry.node.install.old_register import refuse_old_register
 from skerry.node.install.register import Register
 from skerry.node.process import allow_many_files, open_network
 from skerry.runtime import real_runtime
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
 from skerry.store import client_store
 from skerry.store.interface import Status
 from skerry.store.operations import STATUS
@@ -88,10 +88,20 @@ class Operator:
             # Another command may have moved homes, perhaps to a new region.
             self.topology.put(*self.register.groups())
             self.topology.set_moves(self.register.moves())
-            # Regions first, so that no node hears of a site in a region that it does not know.
-            for kind in ("region", "site"):
-                published += await _all(self._publish(g.name) for g in changed if g.kind == kind)
+            try:
+                published += await _all(self._publish(g.name) for g in changed if g.kind != "site")
+            except (Unavailable, OutcomeUnknown):
+                await self._publish_sites()
+                raise
+            published += await self._publish_sites()
         return published
+
+    async def _publish_sites(self) -> list[Group]:
+        """But no node may hear of a site in a region that it does not know."""
+        changed = self.register.groups(unpublished=True)
+        new = {g.name for g in changed if g.kind != "site" and 0 in self.register.versions(g.name)}
+        sites = (group for group in changed if group.kind == "site" and group.region not in new)
+        return await _all(self._publish(site.name) for site in sites)
 
     async def _publish(self, name: str) -> Group:
         sent: dict[int, Group] = {}
