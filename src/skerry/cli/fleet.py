@@ -13,6 +13,7 @@ from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import publishes_map, with_crew
 from skerry.cli.table import CommandTable
 from skerry.monitoring.health import health_of
+from skerry.node.care.orders import Learn
 from skerry.node.config import parse_address
 from skerry.node.install import enrolment
 from skerry.node.install.inventory import Machine
@@ -30,6 +31,7 @@ MORE_COMMANDS: dict[str, tuple[str, str]] = {
     "admin": ("skerry.cli.admin:admin", "Make an admin with a new password."),
 }
 PUBLISH_EVERY_S = 1.0
+INTRODUCE_EVERY_S = 5.0
 
 fleet_option = click.option(
     "--fleet",
@@ -242,13 +244,19 @@ async def _serve(crew: Crew, address: str) -> None:
 
     tell, said = crew.tell, ""
     stopping = asyncio.Event()
+
+    def note(grant: enrolment.Grant) -> None:
+        tell(f"enrolled {grant.machine.name}")
+        if grant.machine.group and not grant.founders:
+            crew.rpc.runtime.spawn(_introduce(crew, grant.machine), "introduce a node")
+
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stopping.set)
     versions.refuse_too_old(await versions.of_nodes(crew))
     async with enrolment_service(
         crew.register,
         address,
-        lambda grant: tell(f"enrolled {grant.machine.name}"),
+        note,
         may_found=lambda: crew.operator.is_current,
     ):
         tell(f"listening on {address}")
@@ -267,6 +275,17 @@ async def _serve(crew: Crew, address: str) -> None:
                 tell(said := state)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(stopping.wait(), PUBLISH_EVERY_S)
+
+
+async def _introduce(crew: Crew, node: Machine) -> None:
+    """Give its keys to the rest of its group directly, as that may reach no region."""
+    told = {node.name}
+    while True:
+        group = crew.register.group(node.group)
+        if not (others := [m for m in crew.machines([group]) if m.group and m.name not in told]):
+            return
+        told.update((await crew.order_all(others, Learn([group])))[0])
+        await asyncio.sleep(INTRODUCE_EVERY_S)
 
 
 def _count(machines: list[Machine]) -> str:
