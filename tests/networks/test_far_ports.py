@@ -149,6 +149,20 @@ def test_a_site_is_out_of_every_network_while_all_its_nodes_are_revoked(fleet, b
     assert east.reaches() == {north.way, west.way} and east.admits(west)
 
 
+def test_a_revoked_host_is_out_of_every_network_until_it_rejoins(fleet, boot, neutron):
+    network = neutron.network()
+    east, west, other = (boot(site, network) for site in (EAST, WEST, WEST))
+    assert west.host != other.host
+    group = fleet.groups[WEST].revoking(other.host).with_hosts([other.host], are_revoked=True)
+    publish(fleet, group)
+    assert east.reaches() == {west.way} and not east.admits(other)
+    assert not west.filters.networks[west.port.network].peers
+    group = group.with_hosts([other.host], are_revoked=False)
+    publish(fleet, replace(group, version=group.version + 1))
+    assert east.reaches() == {west.way, other.way} and east.admits(other)
+    assert west.filters.networks[west.port.network].peers == (end_of(other.host),)
+
+
 def test_a_port_does_not_pass_for_a_member_that_has_its_address_elsewhere(fleet, boot, neutron):
     front, back = neutron.network(), neutron.network("back", "192.168.2.0/24")
     neutron.router(front, back)

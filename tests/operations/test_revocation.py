@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from simulation.fleet.layout import signing_key
+from skerry.compute.orders import HostSpec
 from skerry.directory import claims
 from skerry.directory.membership import Memberships
 from skerry.directory.sign_in import TOKEN_LIFE_S
@@ -23,6 +24,7 @@ from skerry.node.install.register import Register
 from skerry.node.install.token_keys import CLOCK_MARGIN_S, signing_with
 from skerry.node.private_files import write_private
 from skerry.node.process import open_network
+from skerry.node.repair import removal
 from skerry.node.repair.certificates import renew_operator
 from skerry.node.repair.token_keys import MAX_LAPSING_KEYS, without_room
 from skerry.runtime.errors import Conflict
@@ -55,6 +57,19 @@ def test_enrolling_a_name_again_revokes_its_first_certificate_and_no_other(regis
     assert not current.admits(first)
     # A site that was cut off meanwhile must accept the new one, or it could never learn of it.
     assert all(view.admits(peer) for view in (stale, current) for peer in (second, *others))
+
+
+def test_a_host_counts_as_revoked_until_it_has_rejoined(make_office, register):
+    office, names = make_office(), ("host-1", "host-2")
+    agents = [Machine(n, "agent", "site-002", hosts=(HostSpec(n, 1, 1, 1),)) for n in names]
+    office.run(removal.revoke, agents)
+    assert office.desk.register.group("site-002").revoked_hosts == names
+
+    # A simulated register has no authority, so a real one enrols.
+    register.put_machine(replace(agents[0], site="oslo"))
+    register.put_group(register.group("oslo").with_hosts(names, are_revoked=True))
+    enrol(register, names[0])
+    assert register.group("oslo").revoked_hosts == names[1:]
 
 
 def test_an_older_copy_of_the_map_does_not_undo_a_revocation(register):

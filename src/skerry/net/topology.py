@@ -78,6 +78,8 @@ class Group(msgspec.Struct, frozen=True):
     # Of a region that enrolled in such a fleet, until the operator has seen it run. The register
     # sets it together with `has_enrolled`, and clears it for good.
     awaits_start: bool = False
+    # From `skerry revoke` until each rejoins. `revoked` cannot tell, as it lists renewed keys too.
+    revoked_hosts: tuple[str, ...] = ()
 
     @property
     def housing(self) -> tuple[str, ...]:
@@ -129,6 +131,10 @@ class Group(msgspec.Struct, frozen=True):
         others = tuple(entry for entry in self.revoked if entry[0] != name)
         version = self.version + 1
         return replace(self, revoked=(*others, (name, version)), version=version)
+
+    def with_hosts(self, names: Iterable[str], *, are_revoked: bool) -> "Group":
+        change = set.union if are_revoked else set.difference
+        return replace(self, revoked_hosts=tuple(sorted(change(set(self.revoked_hosts), names))))
 
 
 def group_of(member_name: str) -> str:

@@ -21,7 +21,7 @@ from skerry.models.filters import FarNic, Nic, collapsed
 from skerry.models.plans import Network, Plan, Share
 from skerry.models.ports import PortRow
 from skerry.models.servers import Server
-from skerry.net.topology import Identity
+from skerry.net.topology import Group, Identity
 from skerry.networks import shares
 from skerry.networks.blocks.holding import covers
 from skerry.runtime.batches import until_full
@@ -129,6 +129,7 @@ class Publisher:
         if not self._is_watching:
             self._is_watching = True
             homes.watch(Server, self._note_servers)
+            homes.topology.watch(self._note_groups)
             for kind in (PortRow, Share):
                 homes.watch(kind, self._note_rows)
         if (plan := shares.copy_of(homes.local, project_id)) is None:
@@ -139,7 +140,7 @@ class Publisher:
             ]
             prefix = Server.schema.primary.prefix
             self._owners |= {prefix + pack((row.server_id,)): project_id for row in rows}
-            pages = _pages_of(homes.local, homes.site, project_id, plan, rows)
+            pages = _pages_of(homes.local, homes.topology.group(homes.site), project_id, plan, rows)
             kept = self._editions[project_id] = _Edition(now, pages)
         return kept
 
@@ -159,6 +160,11 @@ class Publisher:
         for far in filter(None, (change.after or change.before for change in changes or ())):
             self._tell(far.project_id)
 
+    def _note_groups(self, groups: list[Group]) -> None:
+        if any(group.name == self._homes.site for group in groups):
+            for project_id in list(self._editions):
+                self._note(project_id)
+
     def _note(self, project_id: str) -> None:
         self._editions.pop(project_id, None)
         self._tell(project_id)
@@ -176,7 +182,7 @@ def _view_of(pages: list[FarPage], network_ids: tuple[str, ...]) -> _View:
 
 
 def _pages_of(
-    reader: Reader, site: str, project_id: str, plan: Plan, rows: list[PortRow]
+    reader: Reader, site: Group, project_id: str, plan: Plan, rows: list[PortRow]
 ) -> list[FarPage]:
     if (block := tunnel_block(reader, project_id, (row.port for row in rows))) is None:
         return []
@@ -185,7 +191,7 @@ def _pages_of(
         port, server = row.port, reader.get(Server, row.server_id)
         network, end = (
             plan.find(Network, row.network_id),
-            server and tunnel_end(reader, server.host),
+            server and tunnel_end(reader, site, server.host),
         )
         if network and end and covers(share, port):
             with suppress(ValueError):  # Its host has an address that no tunnel can end at.
@@ -194,7 +200,9 @@ def _pages_of(
                 listed[f"{network.id} {(row.number or 0) // ADDRESSES_A_PAGE}"].append(far)
     encoded = {name: msgspec.msgpack.encode(ports) for name, ports in listed.items()}
     return [
-        FarPage(project_id=project_id, site=site, name=name, digest=digest_of(ports), ports=ports)
+        FarPage(
+            project_id=project_id, site=site.name, name=name, digest=digest_of(ports), ports=ports
+        )
         for name, ports in encoded.items()
     ]
 

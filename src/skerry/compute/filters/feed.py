@@ -30,7 +30,7 @@ from skerry.models.plans import NetworkNames, Plan, PlanCopy
 from skerry.models.ports import Outlet
 from skerry.models.servers import Server
 from skerry.net.rpc import Method
-from skerry.net.topology import Identity
+from skerry.net.topology import Group, Identity
 from skerry.networks import shares
 from skerry.networks.protocol import JOIN
 from skerry.runtime.errors import SkerryError
@@ -85,6 +85,7 @@ class FilterFeed:
                 homes.watch(kind, self._note_rows)
             for far_kind in (FarSite, FarPage):
                 homes.watch(far_kind, self._note_far)
+            homes.topology.watch(self._note_groups)
         deadline, hosts = now() + HOLD_S, sorted(poll.hosts) or [""]
         while True:
             self._catch_up()
@@ -117,7 +118,7 @@ class FilterFeed:
         site = self._homes.topology.group(self._homes.site)
         network = network_of(settings_of(reader, site.name), site.number)
         machine, barred, projects, is_whole = (
-            MachineFilters(reader, hosts, network),
+            MachineFilters(reader, site, hosts, network),
             [],
             set(),
             True,
@@ -196,6 +197,10 @@ class FilterFeed:
         for row in filter(None, (change.after or change.before for change in changes or ())):
             self._projects.pop(row.project_id, None)
             self._wake(row.project_id)
+
+    def _note_groups(self, groups: list[Group]) -> None:
+        if any(group.name == self._homes.site for group in groups):
+            self._wake(None)
 
     def _wake(self, host_or_project: str | None) -> None:
         for change, interests in self._held.items():

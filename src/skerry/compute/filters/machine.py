@@ -14,19 +14,23 @@ from skerry.models.filters import Filters, Outside, Segment, router_mac
 from skerry.models.hosts import Host
 from skerry.models.plans import Router
 from skerry.models.ports import Port
+from skerry.net.topology import Group
 
 
-def tunnel_end(reader: Reader, name: str | None) -> str | None:
-    host = reader.get(Host, name or "")
+def tunnel_end(reader: Reader, site: Group, name: str | None) -> str | None:
+    """No host, at any site, trades tenants' packets with one that has none."""
+    host = None if name in site.revoked_hosts else reader.get(Host, name or "")
     end = host and ((host.hypervisor and host.hypervisor.tunnel_address) or host.ip)
     return end if end and ":" not in end else None
 
 
 class MachineFilters:
-    def __init__(self, reader: Reader, hosts: list[str], site_network: SiteNetwork) -> None:
+    def __init__(
+        self, reader: Reader, site: Group, hosts: list[str], site_network: SiteNetwork
+    ) -> None:
         """Its first host stands for it."""
         self._reader, self._hosts, self._site_network = reader, hosts, site_network
-        self._filters = Filters()
+        self._site, self._filters = site, Filters()
         self._wirings: defaultdict[ProjectFilters, list[Wiring]] = defaultdict(list)
         self.outlets = outlets_on(reader, hosts[0])
         # By their routers' ids. It is whole once `finish` has run.
@@ -71,7 +75,7 @@ class MachineFilters:
         return found, digest.digest()
 
     def _peers(self, names: set[str]) -> tuple[str, ...]:
-        ends = {tunnel_end(self._reader, name) for name in names - set(self._hosts)}
+        ends = {tunnel_end(self._reader, self._site, name) for name in names - set(self._hosts)}
         return tuple(sorted(filter(None, ends)))
 
     def _outside(self, router: Router, homed: list[Port]) -> Outside | None:

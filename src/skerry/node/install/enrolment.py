@@ -112,7 +112,7 @@ def _grant(register: Register, machine: Machine, keys: Application, *, founds: b
         group = group.changing(machine.name, lambda m: signing_with(m, keys.token_key))
         group = group.certifying(machine.name, keys.tls_key, generation)
     # For an agent too: the new version shows that a copy of the register without it is old.
-    register.put_group(group)
+    register.put_group(group.with_hosts((h.name for h in machine.hosts), are_revoked=False))
     founders = register.founders(group.name) if founds else []
     authorities = register.tls.authorities.read_bytes()
     is_for_fake_lab = (register.path / FAKE_LAB_MARK).exists()

@@ -51,6 +51,7 @@ async def _revoke_at_once(crew: Crew, machines: list[Machine]) -> None:
             _keep_majority(crew, region, found.values(), {machine.name for machine in machines})
         for machine in machines:
             group = crew.group(machine.home).revoking(machine.name)
+            group = group.with_hosts((host.name for host in machine.hosts), are_revoked=True)
             crew.save(group.changing(machine.name, only_signing_with))
             crew.register.put_machine(machine)
     # A group's own nodes first: they trust one another most, and may be cut off from the regions.
