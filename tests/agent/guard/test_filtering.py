@@ -7,9 +7,10 @@ import socket
 import pytest
 from msgspec.structs import replace
 
-from skerry.agent.guard.protocol import tap_of
+from skerry.agent.guard.protocol import Order, tap_of
 from skerry.models.filters import ICMP, TCP, UDP, Filters, Nic, Port, Rule, SecurityGroup, mac_of
 from skerry.runtime.socket_paths import short_path
+from tests.agent.guard.test_many_networks import with_routers
 from tests.agent.guard.wire import (
     EVERYONE,
     GROUP,
@@ -279,6 +280,15 @@ def test_an_address_pair_cannot_take_the_fragments_of_another_projects_guest(wir
     wire.send("wire", last)
     assert not wire.send("blue", frame(BLUE, other_blue.mac, IPV4, first[14:]), last[-16:])
     assert wire.send("wire", first, last[-16:]) == {"open"}
+
+
+def test_a_busy_guards_first_answer_means_that_its_rules_are_in_force(wire):
+    many = with_routers(2)
+    for filters, is_joined in ((FILTERS, True), (with_red_2_in(OUT), False)):
+        both = replace(many, ports=many.ports | filters.ports, groups=filters.groups)
+        ready = wire.ask(Order("site0", both)).ports.keys()
+        assert PORTS.keys() <= ready < both.ports.keys()
+        assert red_is_joined(wire) == is_joined
 
 
 def test_filters_outlive_their_guard_and_return_with_it(wire):
