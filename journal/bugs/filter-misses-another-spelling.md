@@ -9,7 +9,7 @@ gave empty lists too.
 **Failed try.** The first guess was that Ansible searches with a filter. With filters mended, the rule still stayed.
 
 **Fix.** A rule keeps the spelling of its protocol, once every node runs 0.8.0. Refusing capitals would have stopped clients that work today.
-A task that spells a protocol otherwise than the rule's maker did still misses it. No server can help that, as Ansible sends it nothing of the task's rule.
+A task that spells a protocol otherwise than the rule's maker did misses it, and [one such case is new](ansible-misses-a-rule-in-capitals.md).
 
 `api/network/spellings.py` parses both the filter and the row's value, for switches, numbers, times, prefixes and
 protocols. A value that the field cannot have gets 400, even if the list is empty.

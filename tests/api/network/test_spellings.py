@@ -2,6 +2,8 @@
 
 from urllib.parse import quote
 
+import pytest
+
 from simulation.fleet.client import COMPUTE
 from skerry.api.network import security_groups
 from skerry.models.plans import GroupRule
@@ -56,6 +58,24 @@ def test_a_rule_shows_its_protocol_as_it_was_sent_once_every_node_can_read_that(
     assert neutron.allow(group, **loud).json[RULE]["protocol"] == "tcp"
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A rule shows only one spelling.")
+def test_ansible_finds_a_rule_in_capitals_by_its_usual_spelling(make_fleet):
+    neutron = Neutron(make_fleet(sites=1).tenant)
+    group = neutron.make("security_group", name="web")
+    is_made = neutron.allow(group, **SSH | {"protocol": "TCP"}).status == 201
+    shown = neutron.show("security_group", group)["security_group_rules"]
+    assert any(rule["protocol"] == "tcp" for rule in shown) == is_made
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Its query is taken for a filter.")
+def test_a_read_by_id_finds_its_item_whatever_the_query(make_fleet):
+    neutron = Neutron(make_fleet(sites=1).tenant)
+    network = neutron.network()
+    for kind, item in (("network", network), ("port", neutron.port(network))):
+        answer = neutron.client.get(f"{path_of(kind, item)}?name=other&status=BUILD&fields=id")
+        assert (answer.status, answer.json) == (200, {kind: {"id": item["id"]}})
+
+
 def test_only_an_empty_gateway_takes_a_routers_away(make_fleet):
     neutron = Neutron(make_fleet(sites=1).tenant)
     for empty in ({}, None):
@@ -83,6 +103,8 @@ def test_a_rule_of_novas_opens_no_port_to_addresses_unless_it_names_it(make_flee
     assert neutron.show("security_group", group) == group
     post(ip_protocol="icmp", from_port=-1, to_port=-1).expect(200)
     post(group_id=group["id"]).expect(200)
+    loud = post(ip_protocol="TCP", from_port=22, to_port=22).expect(200).json[RULE]
+    assert loud["ip_protocol"] == neutron.show(RULE, loud)["protocol"] == "tcp"
 
 
 def test_a_change_with_a_condition_is_refused(make_fleet):

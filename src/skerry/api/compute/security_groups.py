@@ -95,7 +95,7 @@ async def create_rule(call: Call) -> Response:
     wanted = security_groups.NewRule(
         security_group_id=sent.parent_group_id,
         direction="ingress",
-        protocol=sent.ip_protocol,
+        protocol=rules.protocol_named(sent.ip_protocol),
         port_range_min=_port(sent.from_port),
         port_range_max=_port(sent.to_port),
         remote_ip_prefix=None if sent.group_id else sent.cidr or ANYWHERE,
