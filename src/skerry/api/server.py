@@ -19,6 +19,7 @@ from typing import cast
 from skerry.api import compression
 from skerry.api.errors import HttpRefusal, fault_response
 from skerry.api.holdings import Holdings
+from skerry.api.unread_refusals import made_plain
 from skerry.api.messages import Request, Respond, Response
 from skerry.api.request_reader import (
     CLOSES,
@@ -478,7 +479,7 @@ class _Connection(asyncio.Protocol):
 def _refusal(status: int, message: str, request: Request) -> Response:
     refusal = fault_response(status, message, request.path)
     refusal.headers["X-OpenStack-Request-Id"] = request.id or f"req-{uuid.uuid4()}"
-    return refusal
+    return made_plain(request, refusal)
 
 
 @lru_cache(maxsize=1)

@@ -170,6 +170,10 @@ class Tokens:
                     return self.check(token, shown_at)
                 raise
 
+    def require_not_ended(self, caller: Caller) -> None:
+        """For a transfer under way, which may outlast its token's time but not its access."""
+        self._require_not_ended(caller, "")
+
     def is_local(self, caller: Caller) -> bool:
         """Whether its token is good only at this site, which signed it as no region answered."""
         entry = self._verified.get(caller.token)

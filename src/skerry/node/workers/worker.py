@@ -18,6 +18,7 @@ from skerry.api.compute import serial_consoles
 from skerry.api.compute.ages import states_an_age
 from skerry.api.errors import error_response
 from skerry.api.gateway import GRACE_S, out_of_time
+from skerry.api.unread_refusals import made_plain
 from skerry.api.messages import Request, Respond, Response
 from skerry.api.request_reader import IMAGE_FILE
 from skerry.listing.endpoint.forwarded import Note
@@ -270,4 +271,4 @@ class Worker:
 def _refusal(error: SkerryError, request: Request) -> Response:
     response = error_response(error, request.path)
     response.headers["X-OpenStack-Request-Id"] = request.id
-    return response
+    return made_plain(request, response)
