@@ -19,7 +19,6 @@ from typing import cast
 from skerry.api import compression
 from skerry.api.errors import HttpRefusal, fault_response
 from skerry.api.holdings import Holdings
-from skerry.api.unread_refusals import made_plain
 from skerry.api.messages import Request, Respond, Response
 from skerry.api.request_reader import (
     CLOSES,
@@ -30,6 +29,7 @@ from skerry.api.request_reader import (
     RequestReader,
 )
 from skerry.api.streams import Inflow, Occupant, Outflow, Successor, Switch
+from skerry.api.unread_refusals import made_plain
 from skerry.api.unread_time import UnreadTime
 from skerry.directory import Caller
 from skerry.net.handshakes import HandshakeQueue

@@ -2,7 +2,8 @@
 
 import asyncio
 import re
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import aclosing
 from functools import partial
 from typing import Annotated
 
@@ -36,7 +37,7 @@ class _Quota(Struct, forbid_unknown_fields=True):
 class DataRoutes:
     def __init__(self, services: Services) -> None:
         self._homes, self._data = services.homes, services.image_data
-        self._copy = services.tokens.copy
+        self._tokens, self._copy = services.tokens, services.tokens.copy
         self._images, self._accounts = services.directory.images, services.directory.accounts
 
     def add_to(self, routes: Routes) -> None:
@@ -63,7 +64,14 @@ class DataRoutes:
             raise Forbidden("The image is deactivated, so only an admin may download it.")
         if (file := image.file) is None:
             return Response(204)
-        pieces = self._data.download(request.caller, file)
+
+        async def read() -> AsyncGenerator[bytes, None]:
+            async with aclosing(self._data.download(request.caller, file)) as stored:
+                async for piece in stored:
+                    self._tokens.require_not_ended(request.caller)
+                    yield piece
+
+        pieces = read()
         # As in Glance, this is hexadecimal.
         headers = {"Content-MD5": file.md5}
         return Outflow(200, await anext(pieces), headers, BYTES, length=file.size, rest=pieces)
@@ -83,8 +91,10 @@ class DataRoutes:
             size = len(head)
             yield head
             while inflow and (part := await anext(inflow, b"")):
+                self._tokens.require_not_ended(caller)
                 size += len(part)
                 yield part
+            self._tokens.require_not_ended(caller)
             _require_size(stated, size)
 
         if not head:

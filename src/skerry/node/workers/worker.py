@@ -18,9 +18,9 @@ from skerry.api.compute import serial_consoles
 from skerry.api.compute.ages import states_an_age
 from skerry.api.errors import error_response
 from skerry.api.gateway import GRACE_S, out_of_time
-from skerry.api.unread_refusals import made_plain
 from skerry.api.messages import Request, Respond, Response
 from skerry.api.request_reader import IMAGE_FILE
+from skerry.api.unread_refusals import made_plain
 from skerry.listing.endpoint.forwarded import Note
 from skerry.mapper import Homes
 from skerry.monitoring.audit.entries import Entry
