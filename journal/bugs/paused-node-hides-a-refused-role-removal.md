@@ -1,6 +1,6 @@
 # `openstack role remove` exits with 0 at a paused node, and the role stays
 
-**Open.** Found by a model, testing the clients. Its test in `tests/api/test_client_gaps.py` is expected to fail.
+**Fixed.** Found by a model, testing the clients. Its test is in `tests/api/test_client_gaps.py`.
 
 ## What happened
 
@@ -17,6 +17,7 @@ Only `Gateway._finish` calls `made_plain`. The `_refusal` of `src/skerry/api/ser
 `src/skerry/node/workers/worker.py` pass it by. By reading, so does the 429 for held bytes, and every other call in
 `_UNREAD` is affected too.
 
-## What could mend it
+## Fix
 
-Make a refusal plain in the one place where every reply leaves.
+Both `_refusal`s now call `made_plain`, at no cost. A refusal made while a request is still arriving, as the 429 for held
+bytes is, stays plain, since its client is not known yet. A change of roles has no body to hold.

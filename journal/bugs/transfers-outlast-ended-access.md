@@ -1,6 +1,6 @@
 # A deleted user goes on uploading and downloading
 
-**Open.** Found by a model, testing the clients. Its test in `tests/api/test_client_gaps.py` is expected to fail.
+**Fixed.** Found by a model, testing the clients. Its test is in `tests/api/test_client_gaps.py`.
 
 ## What happened
 
@@ -16,6 +16,8 @@ so nothing bounds this.
 `_take_data` in `src/skerry/api/image/data.py` and `ImageData.download` never check the token again, and `end_upload`
 carries none.
 
-## What could mend it
+## Fix
 
-Check the token for each piece, and before the file is sealed.
+Each piece, and the end of an upload, first asks the local copy whether the token was ended. That costs a few local reads a piece.
+A token that only runs out of time ends no transfer, or a long one over a thin link could never finish.
+A piece that is already being sent still goes. `tests/images/test_ended_downloads.py` covers downloads.

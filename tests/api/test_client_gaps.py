@@ -17,7 +17,6 @@ def open_bug(name):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
-@open_bug("paused-node-hides-a-refused-role-removal")
 def test_a_paused_nodes_worker_makes_the_sdk_fail_to_remove_a_role(make_fleet):
     fleet = make_fleet(sites=1, workers=1)
     (worker,), tenant = fleet.workers(fleet[NODE]), fleet.tenant
@@ -37,7 +36,6 @@ def test_a_refused_upload_makes_the_sdk_fail(fleet):
     assert reply.status == 303
 
 
-@open_bug("transfers-outlast-ended-access")
 def test_a_deleted_user_cannot_finish_its_upload(fleet):
     tenant, node, inflow = fleet.tenant.at(NODE), fleet[NODE], Inflow()
     image_id, headers = new_image(tenant), {"x-auth-token": tenant.token}
