@@ -7,12 +7,13 @@ import pytest
 from simulation.fleet import COMPUTE
 from simulation.world.cores import Core, Meter
 from skerry.directory.standing import TRUST_S
+from skerry.models.servers import Server
 from skerry.runtime import strain
 from tests.overload.loads import refused, share, steadily, took_s
 
 HERE, THERE = "site-001", "site-002"
 CALLBACK_S, OTHER_PROGRAMS = 0.0001, 50
-RECOVERY_S = 5
+RECOVERY_S, STOPS_FOR_S = 5, 0.3
 
 
 @pytest.fixture(params=[1, *(pytest.param(n, marks=pytest.mark.slow) for n in range(2, 14))])
@@ -92,13 +93,15 @@ def starve(fleet, seconds):
 
 
 def test_a_starved_node_finishes_what_it_acknowledged_and_recovers_at_once(fleet):
+    before = [fleet.web.begin_launch(1, HERE) for _ in range(10)]
+    accepted = [call.result().expect(202).id for call in before]
+    assert any(fleet.leader(HERE).program.homes.local.get(Server, id).task for id in accepted)
     launches, _ = starve(fleet, 40)
     fleet.core.runnable -= 4 * OTHER_PROGRAMS
     load(fleet, RECOVERY_S)
-    assert refused(launches) and share(launches, 202)
-    for answer in (call.result() for call in launches):
-        if answer.status == 202:
-            fleet.web.wait_for(answer.id, "ACTIVE", within_s=5)
+    assert refused(launches)
+    for id in accepted + [call.result().id for call in launches if call.result().status == 202]:
+        fleet.web.wait_for(id, "ACTIVE", within_s=5)
     launches, reads = load(fleet, 10)
     assert share(launches, 202) == share(reads, 200) == 1
 
@@ -113,6 +116,15 @@ def test_a_node_with_no_idle_moment_refuses_within_100_ms(fleet):
     reads = steadily(fleet.world, 20, 10, lambda _: fleet.web.begin("GET", fleet.paths[HERE]))
     fleet.world.run_for(10)
     assert refused(reads) and took_s(refused(reads), 99) < 0.1
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="A starved node lets in more than it can finish."
+)
+def test_a_starved_node_accepts_or_refuses_each_launch(fleet):
+    launches, _ = starve(fleet, 40)
+    fleet.core.runnable -= 4 * OTHER_PROGRAMS
+    assert share(launches, 202, 429) == 1
 
 
 def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one(fleet):
@@ -133,7 +145,9 @@ def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_o
 def test_launches_get_half_the_share_that_status_calls_do(fleet):
     fleet.core.runnable -= OTHER_PROGRAMS
     for node in fleet.nodes(HERE):
-        node.stutter(0.3, 0.05)
+        node.stutter(STOPS_FOR_S, 0.05)
     load(fleet, 10)
     launches, reads = load(fleet, 60)
     assert refused(reads) and share(launches, 202) > share(reads, 200) / 2
+    assert share(launches, 202, 429) == 1
+    assert took_s(refused(launches), 50) < STOPS_FOR_S + 0.1
