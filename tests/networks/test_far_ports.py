@@ -143,7 +143,11 @@ def test_a_site_is_out_of_every_network_while_all_its_nodes_are_revoked(fleet, b
         group = group.revoking(member.name).changing(member.name, only_signing_with)
         publish(fleet, group)
     assert east.reaches() == {north.way} and not east.admits(west)
-    publish(fleet, replace(whole, version=group.version + 1))
+    for node in fleet.nodes(WEST):
+        node.kill()
+        node.identity = replace(node.identity, generation=group.version)
+        node.start()
+    publish(fleet, replace(group, members=whole.members, version=group.version + 1))
     fleet.heal()
     fleet.world.run_for(20)
     assert east.reaches() == {north.way, west.way} and east.admits(west)
