@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from skerry.models.images import FILE_NAME, ImageFile
-from skerry.runtime.disk import DirectoryDisk, Disk
+from skerry.runtime.disk import DirectoryDisk, Disk, sync_directory
 from skerry.runtime.errors import Unavailable, cause_of
 
 # About a second of the worst link.
@@ -35,7 +35,7 @@ class Shelf:
     """A failure of its disk is raised as Unavailable."""
 
     def __init__(self, disk: Disk, room_bytes: Callable[[], float] = lambda: math.inf) -> None:
-        self._disk, self.room_bytes = disk, room_bytes
+        self._disk, self._room_bytes = disk, room_bytes
         # Every file, with what its seal says if it has one.
         self.files: dict[str, ImageFile | None] = {}
         # Sealed files in which a block has been found bad.
@@ -45,7 +45,20 @@ class Shelf:
 
     @classmethod
     def at(cls, path: Path) -> "Shelf":
-        return cls(DirectoryDisk(path), lambda: shutil.disk_usage(path).free - KEPT_FREE_BYTES)
+        def room_bytes() -> float:
+            """It is asked before each write. Somebody who needed room may have removed it all."""
+            if not path.is_dir():
+                path.mkdir(mode=0o700)
+                sync_directory(path.parent)
+            return shutil.disk_usage(path).free - KEPT_FREE_BYTES
+
+        return cls(DirectoryDisk(path), room_bytes)
+
+    def room_bytes(self) -> float:
+        try:
+            return self._room_bytes()
+        except OSError as error:
+            raise _failure(error) from None
 
     async def open(self) -> None:
         if self._is_open:

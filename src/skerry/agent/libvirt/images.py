@@ -130,6 +130,7 @@ class ImageCache:
             for source, is_web in self._sources(image):
                 attempt = partial(download, draft, image.sha256, source, admit)
                 try:
+                    self._directory.mkdir(exist_ok=True)  # Somebody may have needed the room.
                     await (patiently(self._runtime, attempt) if is_web else attempt())
                     draft.replace(self.path_of(image.sha256))
                     return
@@ -171,7 +172,7 @@ class ImageCache:
         With no image, it is a guest that needs the room. If it cannot fit, nothing is evicted.
         """
         room, idle = self._bound() if sha256 else self.spare_bytes(), []
-        for path in self._directory.iterdir():
+        for path in self._directory.glob("*"):
             name, stat = path.name.removesuffix(PARTIAL), path.stat()
             if name == sha256:
                 continue
