@@ -10,7 +10,7 @@ import json
 import math
 import os
 import shutil
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from tempfile import mkdtemp
 from typing import Any, NamedTuple
@@ -379,9 +379,16 @@ def _info(path: Path) -> Any:
 
 def _data_end(disk: Path) -> int:
     """Where the last data that its tables name should end in the file."""
-    extents = json.loads(qemu_img("map", "-U", "--output=json", "-f", "qcow2", disk))
-    own = (each for each in extents if each["depth"] == 0 and each["data"] and "offset" in each)
-    return max((each["offset"] + each["length"] for each in own), default=0)
+
+    def last_end(lines: Iterable[str]) -> str:
+        """A guest can make millions of extents, and each has a line."""
+        extents = (json.loads(text) for line in lines if (text := line.strip("[],\n")))
+        own = (each for each in extents if each["data"] and "offset" in each)
+        return str(max((each["offset"] + each["length"] for each in own), default=0))
+
+    alone = {"driver": "qcow2", "backing": None, "file": {"driver": "file", "filename": str(disk)}}
+    command = "map", "-U", "--output=json", f"json:{json.dumps(alone)}"
+    return int(run_qemu_img(*command, passes=(0,), digest=last_end).stdout)
 
 
 def _damage(disk: Path) -> set[str]:

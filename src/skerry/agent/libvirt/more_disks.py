@@ -27,7 +27,7 @@ def _make(disk: Path, size: int, program: str, *options: str) -> None:
     try:
         with raw.open("wb") as file:
             file.truncate(size)
-        done = subprocess.run([found, *options, raw], capture_output=True, text=True)
+        done = subprocess.run([found, *options, raw], capture_output=True, errors="replace")
         if done.returncode:
             raise GuestFailure(done.stderr.strip())
         qemu_img("convert", "-f", "raw", "-O", "qcow2", raw, disk)

@@ -1,11 +1,21 @@
-"""Running qemu-img. Its calls block."""
+"""Running qemu-img, within limits, as every disk rests on a tenant's file. Its calls block."""
 
 import subprocess
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import IO
 
 from skerry.agent.driver import GuestFailure
 
+# Each is far more than a sound file needs.
 TIMEOUT_S = 300
+MOST_OUTPUT = 1 << 20
+QEMU_IMG = "prlimit", f"--data={1 << 30}", "qemu-img"
+
+
+def _beginning(output: IO[str]) -> str:
+    return output.read(MOST_OUTPUT)
 
 
 def qemu_img(*arguments: str | Path) -> str:
@@ -13,13 +23,34 @@ def qemu_img(*arguments: str | Path) -> str:
 
 
 def run_qemu_img(
-    *arguments: str | Path, passes: tuple[int, ...], under: tuple[str, ...] = ()
+    *arguments: str | Path,
+    passes: tuple[int, ...],
+    under: tuple[str, ...] = (),
+    digest: Callable[[IO[str]], str] = _beginning,
 ) -> subprocess.CompletedProcess[str]:
-    command = [*under, "qemu-img", *arguments]
+    """`digest` reads the output as it comes, and returns what is kept of it."""
+    command, pipe = [*under, *QEMU_IMG, *arguments], subprocess.PIPE
+    # It prints names from the file as they are, in any encoding.
+    with (
+        subprocess.Popen(command, stdout=pipe, stderr=pipe, errors="replace") as process,
+        ThreadPoolExecutor(2) as readers,
+    ):
+        assert process.stdout and process.stderr
+        output = readers.submit(_drain, process.stdout, digest)
+        errors = readers.submit(_drain, process.stderr, _beginning)
+        try:
+            code = process.wait(TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            raise GuestFailure(f"qemu-img {arguments[0]} did not end.") from None
+    if code not in passes:
+        raise GuestFailure(errors.result().strip() or f"qemu-img {arguments[0]} was stopped.")
+    return subprocess.CompletedProcess(command, code, output.result(), errors.result())
+
+
+def _drain(output: IO[str], digest: Callable[[IO[str]], str]) -> str:
     try:
-        done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-    except subprocess.TimeoutExpired:
-        raise GuestFailure(f"qemu-img {arguments[0]} did not end.") from None
-    if done.returncode not in passes:
-        raise GuestFailure(done.stderr.strip())
-    return done
+        return digest(output)
+    finally:
+        while output.read(MOST_OUTPUT):
+            pass

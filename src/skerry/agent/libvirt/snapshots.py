@@ -22,7 +22,7 @@ from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.held_images import DAMAGED, has_sound_image
 from skerry.agent.libvirt.power import Key
-from skerry.agent.libvirt.qemu_img import qemu_img
+from skerry.agent.libvirt.qemu_img import QEMU_IMG, qemu_img
 from skerry.agent.libvirt.room import Room
 from skerry.images.protocol import PIECE_BYTES
 
@@ -55,7 +55,7 @@ async def read_copy(
 
 async def _copy_at_rest(files: GuestFiles, copy: Path) -> None:
     """It may take long, so a delete ends it."""
-    command = "qemu-img", "convert", "-f", "qcow2", "-O", "qcow2", files.disk, copy
+    command = *QEMU_IMG, "convert", "-f", "qcow2", "-O", "qcow2", files.disk, copy
     process = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.PIPE)
     try:
         _, errors = await process.communicate()
