@@ -26,6 +26,7 @@ def parse_network(text: str) -> IPv4Network:
         raise Invalid(f"{text[:50]!r} is not an IPv4 network, such as 192.0.2.0/24.") from None
 
 
+@lru_cache(maxsize=4096)
 def parse_cidr(text: str) -> IPv4Network:
     network = parse_network(text)
     if not SHORTEST_PREFIX <= network.prefixlen <= LONGEST_PREFIX:

@@ -80,12 +80,13 @@ class Grants:
         held = join.blocks.get(lack.network_id, ())
         usual = max(FIRST_BLOCK, spans.size(fit) * FIRST_SHARE, spans.size(spans.common(held, fit)))
         more = spans.some(free, count + int(min(usual, spans.size(free) * spare_share)))
-        self._set(join, join.blocks | {lack.network_id: spans.joined(held + more)})
+        self._set(join, join.blocks | {lack.network_id: spans.union(held, more)})
         return spans.size(more)
 
     def _free(self, lack: Lack) -> Spans:
-        fit = {lack.network_id: fitting(self._plan, lack)}
-        return apart_from(fit, self._joins.values())[lack.network_id]
+        fit, key = fitting(self._plan, lack), lack.network_id
+        held = (spans.common(join.blocks.get(key, ()), fit) for join in self._joins.values())
+        return spans.without(fit, spans.joined(run for each in held for run in each))
 
     def _set(self, join: Join, blocks: Blocks) -> None:
         if blocks != join.blocks:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from skerry.mapper import Reader, Transaction
-from skerry.models.plans import Blocks, MovedPort, Network, Plan, Share, Spans, Use
+from skerry.models.plans import Blocks, MovedPort, Network, Plan, Share, Spans, Subnet, Use
 from skerry.models.ports import Port, PortRow
 from skerry.networks import shares, subnets
 from skerry.networks.blocks import spans
@@ -15,7 +15,11 @@ MAX_PORTS_READ = 1024
 
 def fitting(plan: Plan, lack: Lack) -> Spans:
     """The addresses that would do."""
-    choices = [s for s in plan.subnets_of(lack.network_id) if lack.subnet_id in ("", s.id)]
+    if lack.subnet_id:
+        named = plan.find(Subnet, lack.subnet_id)
+        choices = [named] if named and named.network_id == lack.network_id else []
+    else:
+        choices = plan.subnets_of(lack.network_id)
     if lack.address:
         number = int(subnets.parse_address(lack.address))
         return spans.of(number for each in choices if number in subnets.hosts_of(each.cidr))
@@ -59,13 +63,12 @@ def newest_port(reader: Reader, project_id: str, network_id: str, held: Spans) -
 
 def running_low(reader: Reader, share: Share, plan: Plan, site: str) -> Iterator[str]:
     """The subnets of which it has used over half its blocks, or has none in spite of a hint."""
-    for network in plan.all(Network):
-        if network.id in share.blocks or site in network.hints:
-            for subnet in plan.subnets_of(network.id):
-                held = held_for(share, plan, Lack(network.id, subnet.id))
-                is_low = 2 * count_idle(reader, network.id, held) < spans.size(held)
-                if is_low or (site in network.hints and not held):
-                    yield subnet.id
+    hinted = {network.id for network in plan.all(Network) if site in network.hints}
+    for subnet in plan.all(Subnet):
+        if (key := subnet.network_id) in share.blocks or key in hinted:
+            held = held_for(share, plan, Lack(key, subnet.id))
+            if 2 * count_idle(reader, key, held) < spans.size(held) or (key in hinted and not held):
+                yield subnet.id
 
 
 def addresses_of(rows: Iterable[PortRow]) -> Blocks:

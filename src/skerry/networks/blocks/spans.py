@@ -1,6 +1,8 @@
 """Sets of IPv4 addresses, as sorted runs of numbers that do not touch."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
+from operator import itemgetter
 
 from skerry.models.plans import Spans
 
@@ -33,7 +35,22 @@ def without(spans: Spans, holes: Spans) -> Spans:
 
 
 def common(one: Spans, other: Spans) -> Spans:
+    """Quick if `other` is narrow, however many runs `one` has. So is `union`."""
+    one = one[_near(one, other)]
     return without(one, without(one, other))
+
+
+def union(one: Spans, other: Spans) -> Spans:
+    near = _near(one, other)
+    return one[: near.start] + joined(one[near] + other) + one[near.stop :]
+
+
+def _near(spans: Spans, other: Spans) -> slice:
+    """The runs that touch any address from the other's first to its last."""
+    if not other:
+        return slice(0, 0)
+    first = bisect_left(spans, other[0][0], key=itemgetter(1))
+    return slice(first, bisect_right(spans, other[-1][1], key=itemgetter(0)))
 
 
 def size(spans: Spans) -> int:
