@@ -36,7 +36,7 @@ class Acceptance:
         if homes.rpc.identity.role == "site" and not homes.is_worker:
             self._lasts_until = -math.inf
             homes.rpc.serve(_HOST_HEARD_AGO, self._host_heard_ago, homes.rpc.own_group)
-            homes.runtime.spawn(self._keep_asking(), "ask whether this is still the site")
+            homes.runtime.keep("ask whether this is still the site", self._keep_asking)
 
     def is_current(self) -> bool:
         return self._now() < self._lasts_until

@@ -30,7 +30,7 @@ class MissedDeletions:
             self._missed = log.unswept(homes.local)
             homes.watch(LogTrim, self._note)
             homes.watch(LogPosition, lambda _: self._note(None) if self._missed else None)
-            homes.runtime.spawn(self._keep_asking(), "look for a region that missed no deletion")
+            homes.runtime.keep("look for a region that missed no deletion", self._keep_asking)
 
     def are_known_elsewhere(self) -> bool:
         return bool(self._missed) and self._now() < self._heard_at + CUT_AFTER_S

@@ -29,6 +29,7 @@ class NodeReport(Struct, frozen=True, omit_defaults=True):
     cpu_trouble: str | None = None
     # The sites whose pages it has lately refused, as its link to them was full.
     full_links: tuple[str, ...] = ()
+    failed_jobs: tuple[str, ...] = ()
 
 
 class Room(Struct, frozen=True):
@@ -138,6 +139,7 @@ class Reporter:
             index_is_ready is not None and not index_is_ready(),
             runtime.strain.trouble(runtime.clock.monotonic()),
             tuple(self._rpc.sites_behind_full_links()),
+            failed_jobs=runtime.failed_jobs.messages(),
         )
 
     async def _group_report(self, peer: Identity, ask: Ask) -> GroupReport:

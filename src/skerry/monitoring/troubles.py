@@ -31,6 +31,7 @@ ADVICE = {
     "replaced": "If it returns, it is the next spare. If not: `skerry group remove`, and add one.",
     "replica_lag": "Check its disk and its link.",
     "short_of_cpu": "See what else runs on its machine, and whether it swaps. Give it more cores.",
+    "failed_job": "Report it as a bug, with that node's log. If it has stopped, restart the node.",
     "full_link": "Check whether either site is on a backup link. Clients can ask for fewer rows.",
     "certificate": "Renew `api.certificate`: `skerry rotate status` says how.",
     "directory_feed": "It may not know of new users and revocations. Check its link to the region.",
@@ -119,6 +120,8 @@ def group_troubles(group: str, report: GroupReport) -> Iterator[Trouble]:
             yield Trouble("warning", "index", name, "It is rebuilding its listing index.")
         if node.cpu_trouble:
             yield Trouble("warning", "short_of_cpu", name, node.cpu_trouble)
+        for message in node.failed_jobs:
+            yield Trouble("warning", "failed_job", name, message)
         if sites := node.full_links:
             named = ", ".join(sites[:3]) + (f" and {len(sites) - 3} more" if sites[3:] else "")
             message = f"It has refused listings, as its link to {named} is full."

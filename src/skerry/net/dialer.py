@@ -93,7 +93,7 @@ class Dialer:
         self._dials: dict[str, _Dial] = {}
         runtime.gauges["connections"] = lambda: len(self._channels)
         runtime.gauges["lateness_seconds"] = lambda: runtime.strain.late_s
-        runtime.spawn(self._check_channels(), "check connections")
+        runtime.keep("check connections", self._check_channels)
         topology.watch(self._expel)
 
     def call(self, call: Call[Any]) -> None:
@@ -147,7 +147,7 @@ class Dialer:
         dial = self._dials.get(target)
         if dial is None:
             dial = self._dials[target] = _Dial(now)
-            self._runtime.spawn(self._keep_dialling(target, dial), f"dial {target}")
+            self._runtime.keep(f"dial {target}", self._keep_dialling, target, dial)
         dial.wanted_at = now
         return dial
 

@@ -105,7 +105,7 @@ class Posts:
     def _give_up(self, group: str) -> None:
         self._wanted_at[group] = self._runtime.clock.monotonic()
         if group not in self._watches:
-            self._watches[group] = self._runtime.spawn(self._watch(group), f"watch {group}")
+            self._watches[group] = self._runtime.keep(f"watch {group}", self._watch, group)
 
     async def _reaches(self, group: str, letter: Letter, member: str, is_urgent: bool) -> bool:
         try:

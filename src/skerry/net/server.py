@@ -117,7 +117,8 @@ class Server:
         self._messages[method.name] = _Handler(method, handler, allow)
         # Other rules may change their answer while a link is open.
         if allow == self.own_group:
-            lane = Lane(head_of(method), method.decode_request, handler, self.runtime.crash)
+            report = partial(self.runtime.report_bug, doing=method.name)
+            lane = Lane(head_of(method), method.decode_request, handler, report)
             self._lanes[method.name] = lane
 
     def _caller(self, peer: Identity, origin: Identity | None) -> Identity:
@@ -173,7 +174,7 @@ class Server:
             try:
                 handler.run(peer, message)
             except Exception as error:
-                self.runtime.crash(error)
+                self.runtime.report_bug(error, name)
         else:
             self.runtime.counts["messages_dropped"] += 1
 

@@ -309,7 +309,7 @@ def _run(
         loop.add_signal_handler(signal.SIGINT, stopping.set)
         loop.add_signal_handler(signal.SIGHUP, reloading.set)
         async with services(runtime, topology) as caretaker:
-            runtime.spawn(_reload_when_told(reloading, caretaker), "read certificates on SIGHUP")
+            runtime.keep("read certificates on SIGHUP", _reload_when_told, reloading, caretaker)
             gc.freeze()
             log.info("started")
             notify(READY)

@@ -51,7 +51,7 @@ class Forgetting:
             self._ended.remove(project_id)
             return True
         if (region := project_region(homes.topology, project_id)) not in self._unasked:
-            homes.runtime.spawn(self._ask(region), "ask about deleted projects")
+            homes.runtime.keep("ask about deleted projects", self._ask, region)
         self._unasked[region][project_id] = None
         return False
 

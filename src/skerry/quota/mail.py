@@ -90,7 +90,7 @@ class Mail:
             homes.rpc.send(leader, TO_LEADER, (group_of(peer.name), post))
             if not self._is_checking:
                 self._is_checking = True
-                self._runtime.spawn(self._check_way_to_leader(), "check the way to the leader")
+                self._runtime.keep("check the way to the leader", self._check_way_to_leader)
 
     def _can_take_posts(self) -> bool:
         is_heard = self._runtime.clock.monotonic() < self._asked_at + UNHEARD_S

@@ -6,21 +6,28 @@ import os
 import secrets
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from contextlib import contextmanager
 from contextvars import Context
 from dataclasses import dataclass, field
 from functools import cached_property
 from random import Random
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol, TypeVar, TypeVarTuple
 
 from skerry.native import SteadyClock
+from skerry.runtime.backoff import Backoff
 from skerry.runtime.charges import Charges
 from skerry.runtime.commons import Commons
+from skerry.runtime.errors import SkerryError, TooLarge
+from skerry.runtime.failed_jobs import FailedJobs
 from skerry.runtime.long_work import LongWork
 from skerry.runtime.strain import Strain, kernels_core_time
 
 T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
 log = logging.getLogger(__name__)
+
+FIRST_RETRY_S, LAST_RETRY_S = 1.0, 30.0
 
 
 class Clock(Protocol):
@@ -47,7 +54,15 @@ class Runtime:
     strain: Strain = field(default_factory=Strain)
     # Only in an API worker.
     commons: Commons | None = None
-    _tasks: dict[asyncio.Task[Any], None] = field(default_factory=dict)
+    # Set by a replica. Its process must not end for a job, as the next leader would meet the same
+    # data and end too. Any other process costs no vote, and mends its jobs by starting again.
+    outlives_jobs: bool = False
+    # Each with whether it is vital.
+    _tasks: dict[asyncio.Task[Any], bool] = field(default_factory=dict)
+
+    @cached_property
+    def failed_jobs(self) -> FailedJobs:
+        return FailedJobs(self.clock.monotonic)
 
     @cached_property
     def long_work(self) -> LongWork:
@@ -57,12 +72,51 @@ class Runtime:
     def charges(self) -> Charges:
         return Charges(self.clock.monotonic, self.counts)
 
-    def spawn(self, work: Coroutine[Any, Any, T], name: str) -> asyncio.Task[T]:
-        """Run background work. Its failure ends the process, which is safer than going on."""
+    def spawn(
+        self, work: Coroutine[Any, Any, T], name: str, *, is_vital: bool = False
+    ) -> asyncio.Task[T]:
+        """Run background work once. A loop, or anything else that must get done, uses `keep`.
+
+        Only the store's work is vital: its failure ends a node, whose state is then in doubt.
+        """
         task = asyncio.get_running_loop().create_task(work, name=name, context=Context())
-        self._tasks[task] = None
+        self._tasks[task] = is_vital
         task.add_done_callback(self._reap)
         return task
+
+    def keep(
+        self, name: str, work: Callable[[*Ts], Awaitable[T]], *arguments: *Ts
+    ) -> asyncio.Task[T]:
+        """Run background work, and after a failure begin it again, until it returns."""
+
+        async def attempts() -> T:
+            backoff = Backoff(self.random, FIRST_RETRY_S, LAST_RETRY_S)
+            while True:
+                began_at = self.clock.monotonic()
+                try:
+                    return await work(*arguments)
+                except Exception as error:
+                    self._report_job(name, error, is_tried_again=True)
+                if task.cancelling():  # It failed while it was being cancelled.
+                    raise asyncio.CancelledError
+                if self.clock.monotonic() - began_at > LAST_RETRY_S:
+                    backoff.reset()
+                await backoff.pause()
+
+        task = self.spawn(attempts(), name)
+        return task
+
+    @contextmanager
+    def isolated(self, name: str) -> Iterator[None]:
+        """For one item of a job that comes round again: its failure holds up no other item.
+
+        A refusal is to be expected, unless it is for size, which no later round can mend.
+        """
+        try:
+            yield
+        except Exception as error:
+            if isinstance(error, TooLarge) or not isinstance(error, SkerryError):
+                self._report_job(name, error, is_tried_again=True)
 
     async def stop(self) -> None:
         tasks = list(self._tasks)
@@ -75,11 +129,18 @@ class Runtime:
         self.counts["internal_errors"] += 1
         log.error("unexpected failure in %s", doing, exc_info=error)
 
+    def _report_job(self, name: str, error: BaseException, is_tried_again: bool) -> None:
+        self.failed_jobs.note(name, error, is_tried_again)
+        self.report_bug(error, f"background task {name}")
+
     def _reap(self, task: asyncio.Task[Any]) -> None:
-        del self._tasks[task]
-        if not task.cancelled() and (error := task.exception()):
-            error.add_note(f"in background task {task.get_name()}")
-            self.crash(error)
+        is_vital = self._tasks.pop(task)
+        if task.cancelled() or (error := task.exception()) is None:
+            return
+        if self.outlives_jobs and not is_vital:
+            return self._report_job(task.get_name(), error, is_tried_again=False)
+        error.add_note(f"in background task {task.get_name()}")
+        self.crash(error)
 
 
 class SystemClock(SteadyClock):

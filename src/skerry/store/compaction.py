@@ -114,7 +114,7 @@ class Compaction:
 
     def _start(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self._is_busy = True
-        self._runtime.spawn(self._run(work), "snapshot")
+        self._runtime.spawn(self._run(work), "snapshot", is_vital=True)
 
     async def _run(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         try:

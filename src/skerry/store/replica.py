@@ -57,6 +57,8 @@ REVIEW_EVERY_S = 0.2
 HAND_OVER_POLL_S = 0.01
 # In the longest waits for a leader's heartbeat, so that an election is no break in a group's work.
 BREAK_IN_ELECTIONS = 2.5
+# A site first tries to store that a host is silent after 3 s, and must show it within 20.
+STALL_S = 13.0
 HAND_OVER_LINES_PER_S = 0.1
 MAX_HAND_OVER_LINE_BURST = 5
 logger = logging.getLogger(__name__)
@@ -104,8 +106,6 @@ class Replica:
         self._is_woken = self._is_stopped = False
         self._withdrawn: str | None = None
         self._fears_blackouts = False
-        # The members whose latest message was ignored, as it was in an older format.
-        self.shut_out: set[str] = set()
         self.machine.receipts = self._replayed = Replayed()
         self._apply(now)
         self.machine.receipts = None
@@ -114,6 +114,7 @@ class Replica:
         rpc.receive(OLDER_RAFT, self._receive_older, rpc.own_group)
         rpc.carrier_for = lambda member: self.raft.detours.carrier_for(member, self._now())
         rpc.on_disconnect(self._lose_connection)
+        runtime.outlives_jobs = True
         runtime.spawn(asyncio.Event().wait(), "run the replica").add_done_callback(self._stop)
         runtime.gauges["store_keys"] = lambda: self.machine.tables.layers.size
         runtime.gauges["store_log_bytes"] = lambda: files.log_bytes
@@ -183,6 +184,10 @@ class Replica:
     @property
     def working_since(self) -> float:
         return self._resumed_at if self._now() - self._worked_at <= self._break_s else math.inf
+
+    @property
+    def has_stalled(self) -> bool:
+        return self._now() - self._worked_at > STALL_S
 
     def on_resuming(self, notify: Callable[[], None]) -> None:
         self._on_resuming.append(notify)
@@ -300,7 +305,21 @@ class Replica:
     def while_leading(self, work: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self._duties.append(work)
         if self._transactions:
-            self._duty_tasks.append(self._runtime.spawn(work(), "a leader's duty"))
+            self._duty_tasks.append(self._start_duty(work))
+
+    def _start_duty(self, work: Callable[[], Coroutine[Any, Any, None]]) -> asyncio.Task[None]:
+        has_run = False
+
+        async def attempt() -> None:
+            nonlocal has_run
+            if has_run:
+                # As at the start of a term, all that it wrote before has then been applied.
+                await self.write_now(lambda _: None)
+            has_run = True
+            await work()
+
+        function = getattr(work, "func", work)
+        return self._runtime.keep(f"a leader's duty, {function.__qualname__}", attempt)
 
     def watch(self, prefix: bytes, notify: Notify) -> None:
         self.machine.feeds.watch(prefix, notify, self.machine.tables.revision)
@@ -391,16 +410,16 @@ class Replica:
     def _receive(self, peer: Identity, message: Message) -> None:
         if self._withdrawn:
             return
-        if self.shut_out:
-            self.shut_out.discard(peer.name)
         now = self._now()
-        self.raft.receive(peer.name, message, now)
+        try:
+            self.raft.receive(peer.name, message, now)
+        except Exception as error:
+            return self._runtime.crash(error)
         self._advance(now)
 
     def _receive_older(self, peer: Identity, message: Message) -> None:
         if self.format < FORMAT:
             return self._receive(peer, message)
-        self.shut_out.add(peer.name)
         self.raft.tell_format(peer.name)
         self.wake()
 
@@ -553,7 +572,7 @@ class Replica:
             self._transactions = Transactions(
                 self._runtime, raft, leadership, self.machine, self.wake
             )
-            self._duty_tasks = [self._runtime.spawn(d(), "a leader's duty") for d in self._duties]
+            self._duty_tasks = list(map(self._start_duty, self._duties))
         if self.follows_blackout and (
             self._transactions or (not leadership and raft.has_seen_leader_write())
         ):

@@ -30,12 +30,12 @@ class LogWriter:
         if self._files.is_ready:
             self._files.begin_append(write).add_done_callback(self._finish)
         else:
-            self._runtime.spawn(self._persist(), "start the log")
+            self._runtime.spawn(self._persist(), "start the log", is_vital=True)
 
     def _finish(self, written: asyncio.Future[None]) -> None:
         try:
             if written.exception():
-                self._runtime.spawn(self._persist(), "write the log again")
+                self._runtime.spawn(self._persist(), "write the log again", is_vital=True)
             else:
                 self._files.finish_append(self._write)
                 self._on_synced()

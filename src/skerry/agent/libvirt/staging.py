@@ -38,7 +38,7 @@ class Staging:
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._failures: dict[str, Download] = {}
         links.mkdir(exist_ok=True)
-        self._runtime.spawn(self._run(), "staging")
+        self._runtime.keep("staging", self._run)
 
     async def _run(self) -> None:
         rpc, has_changed = self._rpc, self._cache.has_changed
@@ -82,7 +82,7 @@ class Staging:
         self._orders, kept = wanted, set(os.listdir(self._links))
         for sha256, order in wanted.items():
             if order.may_fetch and sha256 not in kept and sha256 not in self._tasks:
-                self._tasks[sha256] = self._runtime.spawn(self._keep(sha256), "stage an image")
+                self._tasks[sha256] = self._runtime.keep("stage an image", self._keep, sha256)
 
     async def _keep(self, sha256: str) -> None:
         backoff = Backoff(self._runtime.random, FIRST_RETRY_S, LAST_RETRY_S)

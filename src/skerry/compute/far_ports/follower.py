@@ -120,7 +120,7 @@ class Follower:
         if site not in self._news and self._homes.is_leader:
             self._news[site] = _News()
             self._has_sites.set()
-            self._homes.runtime.spawn(self._follow(site), "follow a site's ports")
+            self._homes.runtime.keep("follow a site's ports", self._follow, site)
         if news := self._news.get(site):
             news.project_ids.add(project_id)
             news.has_any.set()

@@ -30,7 +30,7 @@ class Breaks:
         self.was_blind = False
         homes.replica.on_resuming(self._note_end)
         homes.before_leading(self._store)
-        homes.runtime.spawn(self._watch(), "time the site's breaks")
+        homes.runtime.keep("time the site's breaks", self._watch)
 
     async def _watch(self) -> None:
         while True:

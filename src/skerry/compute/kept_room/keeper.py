@@ -19,7 +19,7 @@ from skerry.models.kept_room import KeptRoom, RoomReserve, RoomWanted
 from skerry.models.servers import Server
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota.usage import require
-from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.runtime.errors import Unavailable
 
 ROUND_S = 5.0
 
@@ -64,12 +64,15 @@ class RoomKeeper:
             rows = homes.local.query(RoomReserve).where(site=homes.site)
             reserves = {row.project_id: row.wanted for row in rows}
             ids = sorted({*reserves, *(row.project_id for row in homes.local.query(KeptRoom))})
-            with suppress(SkerryError):
+            with homes.runtime.isolated("keep room"):
                 new = {key: each for key, each in reserves.items() if searched.get(key) != each}
                 found = await self._servers_for(new) if new else {}
+                searched = {key: each for key, each in reserves.items() if key not in new}
                 for each in ids:
-                    await homes.write_now(partial(self._settle, each, found.get(each, [])))
-                searched = reserves
+                    with homes.runtime.isolated("keep room"):
+                        await homes.write_now(partial(self._settle, each, found.get(each, [])))
+                        if each in new:
+                            searched[each] = new[each]
             with suppress(TimeoutError):
                 async with asyncio.timeout(ROUND_S if ids else None):
                     await self._has_news.wait()

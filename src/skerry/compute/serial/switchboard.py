@@ -87,7 +87,7 @@ class Switchboard:
             raise Forbidden(NO_SUCH_SECRET)
         line = self._add_line(peer, self._usable(found.about), is_trial=False)
         del self._passes[_hash(secret)]
-        self._runtime.spawn(self._watch(line, found.about), "watch a console")
+        self._runtime.keep("watch a console", self._watch, line, found.about)
         await self._ring(line)
         return Opened(self._homes.rpc.name, line.ask.line, line.project_id)
 

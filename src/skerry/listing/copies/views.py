@@ -91,7 +91,7 @@ class Views:
         self._runtime.counts["listing_views_built"] += 1
         if not self._is_sweeping:
             self._is_sweeping = True
-            self._runtime.spawn(self._sweep(), "close unread listing views")
+            self._runtime.keep("close unread listing views", self._sweep)
         return view
 
     def _worth(self, key: tuple[bytes, str]) -> bool:

@@ -94,7 +94,7 @@ class Kept:
             return True
         if rows.project_id not in self._outdating:
             self._outdating.add(rows.project_id)
-            self._homes.runtime.spawn(self._outdate(rows.project_id), "outdate kept rows")
+            self._homes.runtime.keep("outdate kept rows", self._outdate, rows.project_id)
         return False
 
     async def _outdate(self, project_id: str) -> None:

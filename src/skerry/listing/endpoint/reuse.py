@@ -77,7 +77,7 @@ class Reuse:
         self._pages += 1
         if not self.is_busy and self._has_served(BUSY_PAGES_PER_S):
             self.is_busy = True
-            self._runtime.spawn(self._forget_when_quiet(), "keep listings while busy")
+            self._runtime.keep("keep listings while busy", self._forget_when_quiet)
 
     def _has_served(self, pages: float) -> bool:
         """A process with no room is busy at any rate, which pacing may keep below that count."""

@@ -89,7 +89,7 @@ class Collection:
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
         rpc.serve(CONFIRM, self._serve_confirm, any_node)
         rpc.receive(PUSH, self._receive, any_node)
-        rpc.runtime.spawn(self._run(), "collect and publish listing updates")
+        rpc.runtime.keep("collect and publish listing updates", self._run)
         rpc.runtime.spawn(self._rebuild(disk), "rebuild and archive the listing index")
 
     def _note_map_change(self, _changed: list[Group]) -> None:

@@ -35,7 +35,7 @@ class SecondOpinions:
         for key, peer in self._intake.lateness.stalled().items():
             if key not in self._asking:
                 self._asking.add(key)
-                self._intake.rpc.runtime.spawn(self._ask(key, peer), "ask for a second opinion")
+                self._intake.rpc.runtime.keep("ask for a second opinion", self._ask, key, peer)
 
     async def _ask(self, key: Key, peer: str) -> None:
         rpc, lateness, held = (

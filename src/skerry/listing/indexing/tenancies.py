@@ -91,8 +91,8 @@ class Tenancies:
         """Once the index has all that it can get, and before it answers."""
         await self.file.is_loaded.wait()
         await self._gather()
-        self._rpc.runtime.spawn(self._keep_saving(), "note which projects use each site")
-        self._rpc.runtime.spawn(self._keep_gathering(), "ask which projects used a silent site")
+        self._rpc.runtime.keep("note which projects use each site", self._keep_saving)
+        self._rpc.runtime.keep("ask which projects used a silent site", self._keep_gathering)
 
     async def _keep_saving(self) -> None:
         while True:
@@ -102,7 +102,7 @@ class Tenancies:
             for name in self._rpc.topology.names_in(self._rpc.group):
                 if name != self._rpc.name and name not in self._unsent:
                     self._unsent[name] = {}
-                    self._rpc.runtime.spawn(self._share(name), "share which projects use each site")
+                    self._rpc.runtime.keep("share which projects use each site", self._share, name)
             await self.file.save(EVERY_PROJECT)
             await asyncio.sleep(ROUND_S)
 

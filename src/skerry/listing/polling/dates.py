@@ -92,7 +92,7 @@ class Dates:
             homes.rpc.serve(WALL, self._serve_wall, homes.rpc.own_group)
             homes.rpc.serve(FLOOR, self._serve_floor, homes.rpc.own_group)
             homes.rpc.serve(REACHED_BY, self._serve_reached_by, index_nodes(homes.topology))
-            homes.runtime.spawn(self._keep(disk), "date this site's changes")
+            homes.runtime.keep("date this site's changes", self._keep, disk)
 
     async def floors(self, time: float, since: float) -> Floors:
         # The time may be from another site's clock, and indexes let this one be that far behind.

@@ -42,7 +42,7 @@ class FleetTime:
         # No poll or listing of an earlier process was dated later.
         self.given_before = math.inf if disk else -math.inf
         rpc.serve(FLEET_TIME, self._serve, any_node)
-        rpc.runtime.spawn(self._keep(ask, disk), "learn the fleet's time")
+        rpc.runtime.keep("learn the fleet's time", self._keep, ask, disk)
 
     @classmethod
     def of_site(cls, homes: Homes, indexes: Indexes, disk: Disk | None) -> "FleetTime":

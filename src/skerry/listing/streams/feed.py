@@ -46,7 +46,7 @@ class Feed:
         reply, now = self._publisher.subscribe(peer, request), self._clock.monotonic()
         if request.part not in self._beat_at:
             self._beat_at[request.part] = now
-            self._homes.runtime.spawn(self._run(request.part), "feed the listing index")
+            self._homes.runtime.keep("feed the listing index", self._run, request.part)
         if request.push_in_s is not None and math.isfinite(request.push_in_s):
             self._beat_at[request.part] = now + request.push_in_s
         reply.is_busy = self._homes.is_leader and self._changes > BUSY_CHANGES

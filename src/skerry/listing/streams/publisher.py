@@ -136,7 +136,7 @@ class Publisher:
         lease.pushed_bytes += len(push.updates)
         if lease.pushed_bytes > CONFIRM_EVERY_BYTES and lease.unconfirmed_since > now:
             lease.pushed_bytes, lease.unconfirmed_since = 0, now
-            self._rpc.runtime.spawn(self._confirm(subscriber, lease), "confirm listing pushes")
+            self._rpc.runtime.keep("confirm listing pushes", self._confirm, subscriber, lease)
 
     async def _confirm(self, subscriber: str, lease: _Lease) -> None:
         with suppress(SkerryError):

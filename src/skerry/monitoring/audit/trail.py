@@ -107,7 +107,7 @@ class Trail:
         self.append(series, [entry])
         if self.directory and series not in self._kept_synced:
             self._kept_synced.add(series)
-            self._runtime.spawn(self._keep_synced(series), _SYNCING)
+            self._runtime.keep(_SYNCING, self._keep_synced, series)
 
     async def _keep_synced(self, series: Series) -> None:
         while self._synced.get(series, 0) < self._appends[series]:

@@ -118,7 +118,7 @@ class Pool:
         self.wanted, self._needed_at = count, self._now()
         if count and not self._is_reviewing:
             self._is_reviewing = True
-            self._runtime.spawn(self._review_while_needed(), "review the workers")
+            self._runtime.keep("review the workers", self._review_while_needed)
 
     async def close(self) -> None:
         """Let every worker answer what it has begun, and end."""

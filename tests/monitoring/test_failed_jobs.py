@@ -1,0 +1,129 @@
+"""A background job that fails costs no node and no other item, and the doctor names it."""
+
+import asyncio
+
+import pytest
+
+from skerry.compute.upkeep import ROUND_S, Upkeep
+from skerry.runtime import failed_jobs
+from skerry.runtime.errors import TooLarge
+from skerry.store.compaction import Compaction
+from tests.monitoring.test_doctor import examine
+
+SITE = "site-001"
+ERRORS = pytest.mark.parametrize("kind", [OSError, KeyError, TooLarge])
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(sites=1)
+
+
+def as_in_production(node, monkeypatch):
+    """The simulator stops at any bug. Returns the list that they go to instead."""
+    bugs = []
+    monkeypatch.setattr(node.runtime, "report_bug", lambda error, _: bugs.append(error))
+    return bugs
+
+
+def named(fleet):
+    return [(t.subject, t.message) for t in examine(fleet).troubles if t.kind == "failed_job"]
+
+
+async def fail(*_):
+    raise KeyError("planted")
+
+
+@ERRORS
+def test_a_duty_begins_again_ever_more_slowly_until_it_works(fleet, monkeypatch, kind):
+    monkeypatch.setattr(failed_jobs, "SHOWN_FOR_S", 60)
+    node, faults, done = fleet.leader(SITE), [kind("planted")], []
+    bugs = as_in_production(node, monkeypatch)
+
+    async def duty():
+        if faults:
+            raise faults[0]
+        done.append(True)
+
+    node.call(node.program.homes.while_leading, duty)
+    fleet.world.run_for(20)
+    fleet.tenant.boot(site=SITE)
+    assert fleet.leader(SITE) is node
+    assert 4 <= len(bugs) <= 7
+    ((subject, message),) = named(fleet)
+    assert subject == node.name
+    assert f'duty" failed with {kind.__name__}, and is tried again' in message
+    faults.clear()
+    fleet.world.run_for(61)
+    assert (done, named(fleet)) == ([True], [])
+
+
+@ERRORS
+def test_one_chore_holds_up_no_later_one(fleet, monkeypatch, kind):
+    node, rounds = fleet.leader(SITE), []
+    as_in_production(node, monkeypatch)
+
+    async def first(_):
+        raise kind("planted")
+
+    async def last(_):
+        rounds.append(True)
+
+    monkeypatch.setattr(Upkeep, "_finish_fences", first)
+    monkeypatch.setattr(Upkeep, "_confirm_resizes", last)
+    fleet.world.run_for(3 * ROUND_S)
+    assert len(rounds) == 3
+    assert [subject for subject, message in named(fleet) if "upkeep" in message] == [node.name]
+
+
+def test_a_job_that_cannot_begin_again_is_named_as_stopped(fleet, monkeypatch):
+    monkeypatch.setattr(failed_jobs, "SHOWN_FOR_S", 1)
+    as_in_production(node := fleet.leader(SITE), monkeypatch)
+    node.call(node.runtime.spawn, fail(), "once")
+    fleet.world.run_for(2)
+    assert named(fleet) == [(node.name, 'The job "once" failed with KeyError, and has stopped.')]
+
+
+def test_a_job_that_fails_as_it_is_cancelled_does_not_begin_again(fleet, monkeypatch):
+    as_in_production(node := fleet.leader(SITE), monkeypatch)
+
+    async def job():
+        try:
+            await asyncio.Event().wait()
+        finally:
+            await fail()
+
+    task = node.call(node.runtime.keep, "job", job)
+    fleet.world.run_for(0.1)
+    node.call(task.cancel)
+    fleet.world.run_for(0.1)
+    assert task.cancelled()
+
+
+def test_the_stores_own_failure_still_ends_its_node(fleet, monkeypatch):
+    as_in_production(node := fleet.leader(SITE), monkeypatch)
+    fleet.world.on_crash = lambda *_: None
+    compaction = node.program.homes.replica.compaction
+    node.call(node.loop.call_later, 0.1, Compaction._start, compaction, fail)
+    fleet.world.run_for(1)
+    assert not node.running
+
+
+@pytest.mark.parametrize("way", ["spawn", "keep", "isolated"])
+def test_the_simulator_stops_at_any_such_failure(fleet, way):
+    node, crashes = fleet.leader(SITE), []
+    fleet.world.on_crash = lambda _, error: crashes.append(type(error))
+
+    async def item():
+        with node.runtime.isolated("job"):
+            await fail()
+
+    def begin():
+        if way == "keep":
+            node.runtime.keep("job", fail)
+        else:
+            node.runtime.spawn(fail() if way == "spawn" else item(), "job")
+
+    node.call(node.loop.call_later, 0.1, begin)
+    fleet.world.run_for(1)
+    assert crashes == [KeyError]
