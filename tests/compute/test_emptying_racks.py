@@ -5,6 +5,7 @@ import pytest
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.desk import Desk
 from skerry.agent.driver import GuestFailure
+from skerry.mapper import Transaction
 from skerry.models.group_moves import GroupMove
 from skerry.models.servers import Server
 from skerry.node.repair import emptying
@@ -265,3 +266,13 @@ def test_a_fenced_host_that_returns_at_once_is_given_no_step(site, monkeypatch):
     for _ in range(150):
         site.world.run_for(0.1)
         assert [site.powers_of(each) for each in ids] == [{HOST_1: "stopped"}] * 4
+
+
+def test_a_members_report_does_not_decode_all_the_others(office, site, monkeypatch):
+    flavor = new_flavor(site.fleet, "least")
+    ids, reads = group_on(site, HOST_1, *[flavor] * 16), []
+    get = Transaction.get
+    monkeypatch.setattr(Transaction, "get", lambda tx, *key: reads.append(key[0]) or get(tx, *key))
+    drain_unparted(office, site, ids)
+    assert HOST_1 not in running_on(site, ids)
+    assert len(ids) < reads.count(Server) < 16 * len(ids)

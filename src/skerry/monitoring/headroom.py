@@ -1,6 +1,6 @@
 """What a site could launch if it were cut now, within its idle rights and its hosts' room."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
 from typing import Literal
@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from skerry.compute.agents import images
-from skerry.compute.attachments.addresses.network import count_free, network_of
+from skerry.compute.attachments.addresses.network import free_by_block, network_of
 from skerry.compute.kept_room import places
 from skerry.compute.launching.demands import image_fits, minimum_of, promised
 from skerry.compute.launching.placement import room_for
@@ -17,6 +17,7 @@ from skerry.compute.site.settings import settings_of, unheard_host
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, replace
 from skerry.mapper.large_tables import LocalIndex
+from skerry.mapper.long_reads import serve_long_read
 from skerry.models.directory import Flavor, Image, Project
 from skerry.models.hosts import Host
 from skerry.models.quota import Rights
@@ -30,6 +31,7 @@ from skerry.runtime.errors import Invalid
 
 # A page holds up the site's event loop for a few milliseconds.
 ROWS_A_PAGE = 500
+PAYER = "headroom"
 
 # Of those that a project may use.
 MAX_FLAVORS = 64
@@ -75,17 +77,13 @@ def serve_headroom(homes: Homes, tokens: Tokens) -> None:
     shared = LocalIndex(homes, Image, lambda image: _is_shared(image) or None)
     site, by_data = homes.topology.group(homes.site), images.index_by_data(homes)
 
-    def page(reader: Reader, ask: PageAsk) -> list[Headroom]:
+    def page(reader: Reader, ask: PageAsk) -> Awaitable[list[Headroom]]:
         require(tokens, reader, ask.token, "admin")
-        forecaster = _Forecaster(reader, site, shared, by_data)
-        return [
-            replace(
-                row, could_launch=forecaster.of(row), images=forecaster.images_of(row.project_id)
-            )
-            for row in islice(headrooms(reader, ask.after_project), ROWS_A_PAGE)
-        ]
+        forecaster = _Forecaster(homes, site, shared, by_data)
+        rows = islice(headrooms(reader, ask.after_project), ROWS_A_PAGE)
+        return forecaster.complete([(row, forecaster.minimums_for(row.project_id)) for row in rows])
 
-    homes.serve_read(HEADROOM, page, nodes_and_operators)
+    serve_long_read(homes, HEADROOM, page, nodes_and_operators)
 
 
 async def headroom_at(homes: Homes, token: str | None, site: str) -> list[Headroom]:
@@ -110,15 +108,16 @@ def headrooms(reader: Reader, after: str = "") -> Iterator[Headroom]:
 
 class _Forecaster:
     def __init__(
-        self, reader: Reader, site: Group, shared: LocalIndex[Image], by_data: LocalIndex[Image]
+        self, homes: Homes, site: Group, shared: LocalIndex[Image], by_data: LocalIndex[Image]
     ) -> None:
+        self._homes, reader = homes, homes.local
         self._reader, self._hosts = reader, reader.query(Host).all()
         self._flavors = list(_smallest_first(reader))
         self._room: dict[str, int] = {}
         self._awaits_a_host = unheard_host(reader, site.name) is not None
         self._has_real_guests = any(host.real_guests for host in self._hosts)
-        network = network_of(settings_of(reader, site.name), site.number)
-        self._addresses = count_free(reader, network.cidr)
+        self._network = network_of(settings_of(reader, site.name), site.number)
+        self._addresses = 0
         self._images: list[Image] | None = None
         if any(map(images.as_neighbour, self._hosts)):
             held = (
@@ -128,7 +127,19 @@ class _Forecaster:
         bootable = shared.find_at_once(True) if self._images is None else self._images
         self._shared_minimums = self._minimums(filter(_is_shared, bootable))
 
-    def images_of(self, project_id: str) -> tuple[str, ...] | None:
+    async def complete(self, rows: list[tuple[Headroom, dict[Shape, str]]]) -> list[Headroom]:
+        blocks = free_by_block(self._reader, self._network.cidr)
+        self._addresses = sum(await self._homes.runtime.long_work.collect(PAYER, blocks))
+        return [
+            replace(
+                row,
+                could_launch=await self._of(row, minimums),
+                images=self._images_of(row.project_id),
+            )
+            for row, minimums in rows
+        ]
+
+    def _images_of(self, project_id: str) -> tuple[str, ...] | None:
         if self._images is None:
             return None
         return tuple(
@@ -137,14 +148,14 @@ class _Forecaster:
             if _is_shared(image) or image.owner == project_id
         )
 
-    def of(self, row: Headroom) -> Forecast:
+    async def _of(self, row: Headroom, minimums: dict[Shape, str]) -> Forecast:
         """The smallest flavor that launches at all, or else why the smallest does not."""
         project = self._reader.get(Project, row.project_id)
         if project is None or not project.enabled:
             return Forecast(0, "disabled")
         if self._awaits_a_host:
             return Forecast(0, "hosts")
-        if not (minimums := self._minimums_for(project.id)):
+        if not minimums:
             return Forecast(0, "images")
         usable = (
             flavor
@@ -155,13 +166,13 @@ class _Forecaster:
         )
         smallest = None
         for flavor in islice(usable, MAX_FLAVORS):
-            if (forecast := self._with(flavor, row)).servers:
+            if (forecast := await self._with(flavor, row)).servers:
                 image = next(name for least, name in minimums.items() if image_fits(flavor, least))
                 return replace(forecast, image=image)
             smallest = smallest or forecast
         return smallest or Forecast(0, "flavors")
 
-    def _minimums_for(self, project_id: str) -> dict[Shape, str]:
+    def minimums_for(self, project_id: str) -> dict[Shape, str]:
         if Shape() in self._shared_minimums:
             return self._shared_minimums
         own: Iterable[Image] = self._reader.query(Image).where(owner=project_id)
@@ -179,9 +190,9 @@ class _Forecaster:
                     break
         return found
 
-    def _with(self, flavor: ServerFlavor, row: Headroom) -> Forecast:
+    async def _with(self, flavor: ServerFlavor, row: Headroom) -> Forecast:
         if flavor.id not in self._room:
-            self._room[flavor.id] = room_for(self._reader, self._hosts, flavor)
+            self._room[flavor.id] = await room_for(self._homes, PAYER, flavor)
         room = self._room[flavor.id] + places.empty_for(self._reader, row.project_id, flavor)
         is_serving = room or any(host.takes_guests for host in self._hosts)
         bounds: dict[Bound, int] = {"room" if is_serving else "hosts": room}

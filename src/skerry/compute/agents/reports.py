@@ -28,6 +28,8 @@ UNREHEARSED_PER_S, UNREHEARSED_BURST = 800, 400
 REHEARSING_FOR_S = 0.25
 # So many scripts fit one answer, and the writes of so many one transaction.
 MOST_REHEARSED, MOST_REPLAYED = 1000, 200
+# A report may read far more than it writes, and a leader that is silent for long is deposed.
+LONGEST_BATCH_S = 0.05
 
 
 class _Batch:
@@ -110,6 +112,7 @@ class Reports:
         self._close(batch)
         untaken, live, books = batch.untaken, self._live, self._books
         rehearsed = doubted = 0
+        ends_at = self._now() + LONGEST_BATCH_S
         for _ in tx.while_room(range(len(untaken))):
             session, report, script = untaken.popleft()
             if session not in live:
@@ -117,6 +120,8 @@ class Reports:
             if not (script and finish_report(books, tx, script)):
                 doubted += bool(script)
                 engine.take_report(tx, books, report)
+                if self._now() > ends_at:
+                    break
             elif (rehearsed := rehearsed + 1) == MOST_REPLAYED:
                 break
         if rehearsed or doubted:

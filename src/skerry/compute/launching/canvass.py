@@ -20,7 +20,7 @@ from skerry.compute.launching.drivers import RunsOn
 from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.site.settings import unheard_host
 from skerry.mapper import Homes, Procedure, Reader
-from skerry.models.hosts import Host
+from skerry.mapper.long_reads import serve_long_read
 from skerry.models.servers import GroupRule, ServerFlavor
 from skerry.net.channel import Method, encode
 from skerry.net.rpc import any_node
@@ -65,7 +65,7 @@ def serve_room(homes: Homes) -> None:
     def room_for(reader: Reader, question: Question) -> int:
         own = places.empty_for(reader, question.project_id, question.flavor)
         if question.is_survey:
-            return own + placement.room_for(reader, reader.query(Host), question.flavor)
+            return own
         need = Need(question.flavor, question.group, runs_on=question.runs_on)
         least = question.count
         try:
@@ -74,14 +74,23 @@ def serve_room(homes: Homes) -> None:
             return own if own >= least else 0
         return own + len(shared)
 
-    def answer(reader: Reader, questions: list[Question]) -> list[Room]:
+    async def survey(questions: list[Question], rooms: list[Room]) -> list[Room]:
+        for question, room in zip(questions, rooms, strict=True):
+            if question.is_survey and room:
+                room[homes.site] += await placement.room_for(
+                    homes, question.project_id, question.flavor
+                )
+        return rooms
+
+    def answer(reader: Reader, questions: list[Question]) -> list[Room] | Awaitable[list[Room]]:
         is_unsure = unheard_host(reader, homes.site) is not None
-        return [
+        rooms = [
             {} if question.is_survey and is_unsure else {homes.site: room_for(reader, question)}
             for question in questions
         ]
+        return survey(questions, rooms) if any(each.is_survey for each in questions) else rooms
 
-    homes.serve_read(ROOM, answer, any_node)
+    serve_long_read(homes, ROOM, answer, any_node)
 
 
 def serve_region_room(homes: Homes) -> None:
@@ -127,7 +136,7 @@ class Canvass:
         """It always ends, with no site in it if the group did not answer. Others may share it."""
         if group not in self._waiting:
             self._waiting[group] = {}
-            self._runtime.spawn(self._pace(group), "canvass")
+            self._runtime.keep("canvass", self._pace, group)
         waiting, text = self._waiting[group], encode(question)
         if text not in waiting:
             waiting[text] = question, asyncio.get_running_loop().create_future()
@@ -151,7 +160,10 @@ class Canvass:
                 batch.append(waiting.pop(text))
                 if (size := size + len(text)) > BYTES_PER_CALL:
                     break
-            self._runtime.spawn(self._call(group, batch), "canvass")
+            # No launch waits for the answer to a survey, which may be slow.
+            for is_survey in False, True:
+                if part := [each for each in batch if each[0].is_survey == is_survey]:
+                    self._runtime.spawn(self._call(group, part), "canvass")
             await asyncio.sleep(CALL_GAP_S)
         del self._waiting[group]
 

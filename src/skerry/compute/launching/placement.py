@@ -1,7 +1,7 @@
 """Choosing hosts. It runs inside the transaction that claims them, so its figures are exact."""
 
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from heapq import heappop, heappush
 from itertools import chain, islice, repeat
 from random import Random
@@ -16,7 +16,8 @@ from skerry.compute.launching import drivers
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.groups import Members
 from skerry.compute.site.standing import NO_HANDICAP, Handicap, Standing
-from skerry.mapper import Reader, replace
+from skerry.mapper import Homes, Reader, replace
+from skerry.mapper.large_tables import resumable
 from skerry.models.hosts import Aggregate, Claim, Host
 from skerry.models.layouts import HostLayout
 from skerry.models.servers import GroupRule, ServerFlavor, Shape
@@ -71,12 +72,24 @@ def _takes_guests(host: Host) -> bool:
     return host.takes_guests
 
 
-def room_for(reader: Reader, hosts: Iterable[Host], flavor: ServerFlavor) -> int:
-    """How many guests of that flavor they could take."""
-    shape, suits = flavor.shape, suitable(reader, flavor)
-    if wish_of(flavor):
-        hosts = (_as_far_as_it_pins(reader, host, flavor, MOST_PINNED_COUNTED) for host in hosts)
-    return sum(max(0, _fitting(host.free, shape)) for host in hosts if suits(host))
+async def room_for(homes: Homes, payer: str, flavor: ServerFlavor) -> int:
+    """How many guests of that flavor the site's hosts could take, counted in the payer's turns."""
+    reader, is_pinned = homes.local, wish_of(flavor) is not None
+    shape, suits, counted = flavor.shape, suitable(reader, flavor), dict[object, int]()
+
+    def room_on(host: Host) -> int:
+        if not suits(host):
+            return 0
+        if not is_pinned:
+            return max(0, _fitting(host.free, shape))
+        row = reader.get(HostLayout, host.name)
+        likeness = host.physical, host.capacity, host.used, row and (row.layout, row.taken)
+        if likeness not in counted:
+            counted[likeness] = count_fitting(reader, host, repeat(flavor, MOST_PINNED_COUNTED))
+        return counted[likeness]
+
+    hosts = resumable(reader.query(Host))
+    return sum(await homes.runtime.long_work.collect(payer, map(room_on, hosts)))
 
 
 class Scheduler:

@@ -100,8 +100,8 @@ def _must_wait(reader: Reader, server: Server) -> bool:
     if rule is None or rule.policy != "affinity":
         return False
     beside = reader.query(Claim).where(group_id=rule.id, host=server.failed_hosts[-1])
-    are_new = [is_being_built(other) for _, other in beside.join("server_id", Server)]
-    return bool(are_new) and all(are_new)
+    are_new = (is_being_built(other) for _, other in beside.join("server_id", Server))
+    return next(are_new, False) and all(are_new)
 
 
 def _boot_on_next(tx: Transaction, books: Books, server: Server, error: str) -> Server:

@@ -6,6 +6,9 @@ arrived. So if one fails, the others go back to disks that they have not written
 
 from collections.abc import Generator, Iterator
 from contextlib import suppress
+from typing import Any, Protocol
+
+import msgspec
 
 from skerry.compute import claims
 from skerry.compute.server_groups import groups
@@ -17,7 +20,7 @@ from skerry.compute.steps.stage import Answer, Stage, Table, entering, instructe
 from skerry.mapper import Reader, Transaction
 from skerry.models import operations
 from skerry.models.group_moves import GroupMove
-from skerry.models.servers import PastAction, Server
+from skerry.models.servers import Move, PastAction, Server
 from skerry.runtime.errors import Conflict, Invalid, NoCapacity, Unavailable
 
 LEAVING = Stage("leaving_together", "resize_migrating", operations.RESIZE)
@@ -26,6 +29,24 @@ ARRIVING = Stage("arriving_together", "resize_finish", operations.ARRIVE)
 WAITING = Stage("waiting_together", "resize_finish", operations.ARRIVE)
 
 _ANOTHER_FAILED = "Another member of its affinity group could not move."
+
+
+class _Progress(Protocol):
+    """The part of a server that says how far it has moved."""
+
+    id: str
+    task: str | None
+    move: Move | None
+
+
+# Each member's report looks at all the others, whose metadata alone may take 64 kB each.
+_FIELDS: list[Any] = [
+    (each.name, each.type if each.name in _Progress.__annotations__ else msgspec.Raw, None)
+    for each in msgspec.structs.fields(Server)
+]
+_progress_in: Any = msgspec.msgpack.Decoder(
+    msgspec.defstruct("Progress", _FIELDS, array_like=True)
+).decode
 
 
 def must_move_together(reader: Reader, server: Server) -> bool:
@@ -74,22 +95,24 @@ def carried_on(tx: Transaction, books: Books, group_id: str) -> Iterator[Server]
         return tx.delete(party)  # Each member's move is forgotten, as any other is.
     if party.unstarted and not party.verdict:
         party = yield from _start_some(tx, books, party)
-    stages = [_stage_of(each) for each in _members(tx, party) if each.id not in party.unstarted]
     if not party.verdict:
+        unstarted = set(party.unstarted)
+        stages = [_stage_of(each) for each in _members(tx, party) if each.id not in unstarted]
         if None in stages:
             party = tx.put(party, verdict="back")
         elif not party.unstarted and all(stage is WAITING for stage in stages):
             party = tx.put(party, verdict="on")
         else:
             return
-    for member in tx.while_room(each for each in _members(tx, party) if _stage_of(each) is WAITING):
+    waiting = (each for each in _members(tx, party) if _stage_of(each) is WAITING)
+    for member in tx.while_room(_whole(tx, waiting)):
         if party.verdict == "on":
             yield instructed(tx, member, confirm.CHECKING, party.target)
         else:
             arrived = claims.claim_on(tx, party.target, member.id)
             yield move.not_arrived(tx, books, member, Answer(arrived, "stopped", _ANOTHER_FAILED))
-    members = _members(tx, party)
-    if not any(member.move and member.task for member in members):
+    if not any(each.move and each.task for each in _members(tx, party)):
+        members = list(_whole(tx, _members(tx, party)))
         tx.delete(party)
         if members and _is_worth_another_host(party, members):
             with suppress(Conflict, NoCapacity, Unavailable):
@@ -116,12 +139,16 @@ def _start_some(
     return tx.put(party, unstarted=tuple(left))
 
 
-def _members(reader: Reader, party: GroupMove) -> list[Server]:
-    found = (reader.get(Server, server_id) for server_id in party.members)
-    return [server for server in found if server and server.task != DELETING]
+def _members(reader: Reader, party: GroupMove) -> Iterator[_Progress]:
+    rows = filter(None, (reader.row(Server, server_id) for server_id in party.members))
+    return (each for each in map(_progress_in, rows) if each.task != DELETING)
 
 
-def _stage_of(member: Server) -> Stage | None:
+def _whole(reader: Reader, members: Iterator[_Progress]) -> Iterator[Server]:
+    return filter(None, (reader.get(Server, each.id) for each in members))
+
+
+def _stage_of(member: _Progress) -> Stage | None:
     return next((stage for stage in NEXT if member.move and member.move.stage == stage.name), None)
 
 

@@ -91,11 +91,16 @@ def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
     return gateway
 
 
-def count_free(reader: Reader, network: str) -> int:
+def free_by_block(reader: Reader, network: str) -> Iterator[int]:
+    """How many addresses each /24 has free. The state may change between two."""
     numbers = usable(network)
     special = (numbers.start - 2, numbers.start - 1, numbers.stop)
-    beside = sum(reader.get(Address, _text(number)) is not None for number in special)
-    return len(numbers) - reader.query(Address).count() + beside
+    for first in range(numbers[0] & -BLOCK, numbers.stop, BLOCK):
+        prefix = _text(first).removesuffix("0")
+        taken = reader.query(Address).where(address__gte=prefix, address__lt=prefix + "~").count()
+        beside = (reader.row(Address, _text(n)) for n in special if first <= n < first + BLOCK)
+        size = min(first + BLOCK, numbers.stop) - max(first, numbers.start)
+        yield size - taken + sum(row is not None for row in beside)
 
 
 def find_free(tx: Transaction, network: str, count: int) -> list[str]:

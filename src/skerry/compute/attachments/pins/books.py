@@ -6,8 +6,9 @@ host's capacity, and comes back to it, never overcommitted, as far as guests hav
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 
-from skerry.compute.attachments.pins.fitting import fit
+from skerry.compute.attachments.pins.fitting import Fitter, fit
 from skerry.compute.attachments.pins.wishes import wish_of
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Host, Ratios, SiteSettings
@@ -18,16 +19,19 @@ from skerry.models.servers import ServerFlavor, Shape
 def count_fitting(reader: Reader, host: Host, flavors: Iterable[ServerFlavor]) -> int:
     """How many of those, in their order, it has the room and the pins for."""
     row = reader.get(HostLayout, host.name) or HostLayout(host=host.name, layout=Layout(()))
-    taken, ratios, count = list(row.taken), _ratios(reader, host), 0
-    for flavor in flavors:
-        if wish := wish_of(flavor):
-            if (pins := fit(row.layout, taken, wish)) is None:
-                break
-            taken.append(pins)
-            host = _with_taken(host, row.layout, taken, ratios)
-        if not host.has_room_for(flavor.shape):
-            break
-        host, count = replace(host, used=host.used + flavor.shape), count + 1
+    fitter, ratios, count = Fitter(row.layout, row.taken), _ratios(reader, host), 0
+    (pinned, cpus), least = _sum_of(row.taken), _always_withheld(row.layout)
+    for flavor, alike in groupby(flavors):
+        wish, shape = wish_of(flavor), flavor.shape
+        for _ in alike:
+            if wish:
+                if (pins := fitter.take(wish)) is None:
+                    return count
+                pinned, cpus = pinned + pins.size, cpus + len(pins.cpus)
+                host = _with_pinned(host, pinned, cpus, least, ratios)
+            if not host.has_room_for(shape):
+                return count
+            host, count = replace(host, used=host.used + shape), count + 1
     return count
 
 
@@ -48,7 +52,7 @@ def recount(tx: Transaction, name: str, layout: Layout | None = None) -> Host:
     layout = layout or (row.layout if row else Layout(()))
     taken = tuple(_held(tx, name).values())
     tx.put(HostLayout(host=name, layout=layout, taken=taken))
-    counted = _with_taken(host, layout, taken, _ratios(tx, host))
+    counted = _with_pinned(host, *_sum_of(taken), _always_withheld(layout), _ratios(tx, host))
     return host if counted == host else tx.put(counted)
 
 
@@ -91,11 +95,17 @@ def _held_by(claims: Iterable[Claim]) -> dict[str, Pins]:
     return {claim.server_id: claim.pins for claim in claims if claim.pins and not claim.tombstone}
 
 
-def _with_taken(host: Host, layout: Layout, taken: Sequence[Pins], ratios: Ratios) -> Host:
-    pinned = sum((pins.size for pins in taken), Shape())
-    withheld = replace(pinned, vcpus=sum(len(pins.cpus) for pins in taken))
-    if not layout.lends_idle:
-        withheld = withheld.at_least(layout.size)
+def _sum_of(taken: Sequence[Pins]) -> tuple[Shape, int]:
+    """Their size, and their CPUs with the idle ones."""
+    return sum((pins.size for pins in taken), Shape()), sum(len(pins.cpus) for pins in taken)
+
+
+def _always_withheld(layout: Layout) -> Shape:
+    return Shape() if layout.lends_idle else layout.size
+
+
+def _with_pinned(host: Host, pinned: Shape, cpus: int, least: Shape, ratios: Ratios) -> Host:
+    withheld = replace(pinned, vcpus=cpus).at_least(least)
     host = replace(host, pinned=pinned, withheld=withheld)
     return replace(host, capacity=host.capacity_at(ratios))
 

@@ -1,5 +1,6 @@
 """Choosing pins for a guest from what a host's layout has left."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
@@ -10,9 +11,31 @@ from skerry.models.layouts import Cell, CellPins, Layout, Pins, memory_of
 MAX_WAYS_TRIED = 240
 
 
+class Fitter:
+    """Pins one guest after another, in a time that does not grow with those before it."""
+
+    def __init__(self, layout: Layout, taken: Sequence[Pins]) -> None:
+        self._layout, self._held_mb = layout, memory_of(taken)
+        self._busy = {cpu for pins in taken for cpu in pins.cpus}
+        self._given = {address for pins in taken for address in pins.devices}
+
+    def take(self, wish: Wish) -> Pins | None:
+        if pins := _fit(self._layout, self._busy, self._held_mb, self._given, wish):
+            self._busy.update(pins.cpus)
+            self._given.update(pins.devices)
+            for cell in pins.cells:
+                self._held_mb[cell.host_cell, cell.page_kb] += cell.ram_mb
+        return pins
+
+
 def fit(layout: Layout, taken: Sequence[Pins], wish: Wish) -> Pins | None:
+    return Fitter(layout, taken).take(wish)
+
+
+def _fit(
+    layout: Layout, busy: set[int], held_mb: Counter[tuple[int, int]], given: set[str], wish: Wish
+) -> Pins | None:
     """It fills the fuller cells first, which leaves room for large guests."""
-    busy, held_mb = {cpu for pins in taken for cpu in pins.cpus}, memory_of(taken)
     left = [
         Cell(
             cell.number,
@@ -25,7 +48,6 @@ def fit(layout: Layout, taken: Sequence[Pins], wish: Wish) -> Pins | None:
     ]
     left.sort(key=lambda cell: (len(cell.cores), cell.ram_mb, cell.number))
     choices = [[pins for c in left if (pins := _in_cell(c, own, wish))] for own in wish.cells]
-    given = {address for pins in taken for address in pins.devices}
     for may_be_far in (False, True) if wish.devices_may_be_far else (False,):
         for cells in islice(_ways(choices), MAX_WAYS_TRIED):
             near = None if may_be_far or not cells else {None, *(c.host_cell for c in cells)}
