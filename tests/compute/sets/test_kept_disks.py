@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from simulation.fleet import COMPUTE
 from simulation.fleet.sets import template
 from skerry.mapper import replace
 from skerry.models.server_sets import Template
@@ -64,6 +65,23 @@ def test_a_returning_host_costs_only_the_stand_in(site, action, edit):
     site.switch_on(silent.host)
     site.world.run_for(30)
     assert web.ids() == {other.id, silent.id}
+
+
+@pytest.mark.parametrize("replaces_another", [False, True])
+def test_a_server_that_is_added_beside_a_stand_in_is_not_one(site, replaces_another):
+    web = OwnedSet(site.tenant).whole()
+    other, silent = web.members()
+    stand_in = stand_in_for(site, web, silent)
+    if replaces_another:
+        site.tenant.delete(f"{COMPUTE}/servers/{other.id}").expect(204)
+    else:
+        web.change(per_site=3)
+    site.world.run_for(20)
+    before = web.ids()
+    assert len(before - {other.id, silent.id, stand_in}) == 1
+    site.switch_on(silent.host)
+    site.world.run_for(30)
+    assert web.ids() == before - {stand_in}
 
 
 def test_a_server_whose_guest_comes_back_stopped_is_started_and_keeps_its_place(site):

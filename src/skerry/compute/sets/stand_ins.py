@@ -11,10 +11,13 @@ from skerry.models.servers import Server
 
 
 def place_to_fill(members: list[Server], lost: Collection[str]) -> str:
-    """Of the lost members' places, the one that has waited longest for a stand-in."""
+    """Of the places that only lost members hold, the one that has waited longest for a stand-in.
+
+    Empty if there is none. The launch then meets a higher count, or replaces a deleted member.
+    """
     latest = {_place_of(server): server.id for server in _in_turn(members)}
-    places = (_place_of(server) for server in members if server.id in lost)
-    return min(places, key=lambda place: (latest[place] not in lost, latest[place]))
+    held = {_place_of(server) for server in members if server.id not in lost}
+    return min(latest.keys() - held, key=latest.__getitem__, default="")
 
 
 def spare(living: list[Server]) -> set[str]:
