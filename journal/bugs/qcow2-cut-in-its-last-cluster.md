@@ -10,6 +10,5 @@ Wanting all of that cluster would refuse sound files, since `qemu-img` ends a co
 a compressed cluster ends, so a file that ends there has that cluster inflated.
 
 **Cost.** Each node reads the L2 tables at a seal, and a real host at each launch from a qcow2 image. They take 128 KiB for each GiB of data, with the usual clusters.
-A file that is compressed with zstd must reach the end of its last sector, as those of `qemu-img convert` do.
 
 **Test.** `test_a_qcow2_file_passes_only_if_qemu_reads_its_whole_disk` in `tests/images/test_formats.py` cuts files of eight kinds, and has `qemu-img compare` judge each that passes.

@@ -88,3 +88,13 @@ def test_a_qcow2_file_passes_only_if_qemu_reads_its_whole_disk(tmp_path, options
         if passes(whole[:-lost]):
             path.write_bytes(whole[:-lost])
             assert subprocess.run(["qemu-img", "compare", "-q", raw, path]).returncode == 0, lost
+
+
+@pytest.mark.skipif(not shutil.which("qemu-io"), reason="needs qemu-io")
+@pytest.mark.parametrize("kind", ["zlib", "zstd", "zstd,cluster_size=1M"])
+def test_a_compressed_file_may_end_inside_its_last_sector(tmp_path, kind):
+    path, options = tmp_path / "qcow2", f"compression_type={kind}"
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", "-o", options, path, "4M"], check=True)
+    subprocess.run(["qemu-io", "-c", "write -qc 1M 1M", path], check=True)
+    whole = path.read_bytes()
+    assert len(whole) % 512 and passes(whole) and not passes(whole[:-5])

@@ -13,6 +13,7 @@ from skerry.runtime.errors import Invalid
 
 HEAD_BYTES = 512
 MAX_VIRTUAL_BYTES = 1 << 44
+_ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 # How files begin that are often registered as raw, which is the clients' default.
 _NOT_RAW = {
     b"QFI\xfb": "qcow2",
@@ -23,7 +24,7 @@ _NOT_RAW = {
     b"<<< ": "VDI",
     b"\x1f\x8b\x08": "gzip",
     b"\xfd7zXZ": "xz",
-    b"\x28\xb5\x2f\xfd": "zstd",
+    _ZSTD_MAGIC: "zstd",
     b"BZh": "bzip2",
     b"PK\x03\x04": "zip",
 }
@@ -103,8 +104,10 @@ async def check_qcow2_end(head: bytes, file_size: int, read: Read) -> None:
                 if used > 0 and start + used > file_size:
                     raise Invalid(_CUT_SHORT)
     # No table says where in its last sector a compressed cluster ends.
-    if last_packed and not _inflates(await read(last_packed, file_size - last_packed), cluster):
-        raise Invalid(_CUT_SHORT)
+    if last_packed:
+        data = await read(last_packed, file_size - last_packed)
+        if not (_holds_frame(data) if data.startswith(_ZSTD_MAGIC) else _inflates(data, cluster)):
+            raise Invalid(_CUT_SHORT)
 
 
 async def _last_counted(head: bytes, read: Read) -> int:
@@ -149,11 +152,25 @@ async def _words(read: Read, offset: int, count: int) -> AsyncIterator[tuple[int
 
 
 def _inflates(data: bytes, size: int) -> bool:
-    """Python reads no zstd, so such a file needs all of its last sector. qemu-img writes that."""
     try:
         return len(zlib.decompressobj(-zlib.MAX_WBITS).decompress(data, size)) == size
     except zlib.error:
         return False
+
+
+def _holds_frame(data: bytes) -> bool:
+    """Python reads no zstd, but a frame's headers say where it ends (RFC 8878, 3.1.1)."""
+    flags = int.from_bytes(data[4:5])
+    is_one_segment, has_checksum = flags >> 5 & 1, flags >> 2 & 1
+    # Past the flags, the window's size, the dictionary's id and the content's size.
+    at = 5 + (1 - is_one_segment) + (0, 1, 2, 4)[flags & 3] + (is_one_segment, 2, 4, 8)[flags >> 6]
+    while at + 3 <= len(data):
+        block = int.from_bytes(data[at : at + 3], "little")
+        is_last, repeats_one_byte = block & 1, block >> 1 & 3 == 1
+        at += 3 + (1 if repeats_one_byte else block >> 3)
+        if is_last:
+            return at + 4 * has_checksum <= len(data)
+    return False
 
 
 def blank_qcow2() -> bytes:
