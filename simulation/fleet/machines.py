@@ -57,7 +57,7 @@ def modelled_drivers() -> Iterator[None]:
     roomy = Mock(**{"disk_usage.return_value.total": 1 << 60})
     with (
         patch.multiple(driver, in_thread=_in_time, shutil=roomy, ImageCache=Mock()),
-        patch.object(driver, "HeldImages", lambda *_: AsyncMock()),
+        patch.object(driver, "HeldImages", lambda *_: AsyncMock(would_relink=lambda *_: False)),
         patch("skerry.agent.libvirt.records.in_thread", _in_time),
     ):
         yield

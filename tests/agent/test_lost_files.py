@@ -1,12 +1,16 @@
 """A real guest is never run, copied or confirmed with a disk or an image that is not all there."""
 
+import errno
 import os
 import subprocess
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
+from skerry.agent.libvirt.files import GuestFiles
+from tests.agent.machines import qemus
 from tests.agent.test_libvirt_faults import configure, files_of
 
 pytestmark = pytest.mark.slow
@@ -62,11 +66,27 @@ def test_a_guests_damaged_image_is_mended_or_else_not_used(real_host, tmp_path):
 
     guest = host.apply(start)
     rot()
+    with pytest.raises(GuestFailure, match="image is damaged"):
+        host.do(guest, "start", task="rebooting_hard")
+    assert host.running() == [guest.server_id]  # It could not have started again.
     mend_the_cache()
     with pytest.raises(GuestFailure, match="image is damaged"):
         host.run(snapshot())  # Its QEMU still has the damaged file open.
     host.do(guest, "start", task="rebooting_hard")
     assert (host.running(), base.read_bytes() == whole) == ([guest.server_id], True)
+
+
+def test_a_failed_rebuild_leaves_no_qemu_on_a_damaged_image(real_host):
+    host = real_host
+    guest = host.apply(host.new())
+    (base,) = files_of(host, guest).directory.glob("image-*")
+    with base.open("r+b") as file:
+        os.pwrite(file.fileno(), b"\xff" * 512, base.stat().st_size - 512)
+    before = qemus(host.machine.pid)
+    with pytest.raises(GuestFailure), patch.object(GuestFiles, "_draft_more_disks") as draft:
+        draft.side_effect = OSError(errno.ENOSPC, "No space left on device")
+        host.do(guest, "rebuild", power="running")
+    assert host.running() == [guest.server_id] and qemus(host.machine.pid) != before
 
 
 def test_a_disk_or_a_located_image_that_is_cut_short_is_not_used(real_host, image_server, tmp_path):

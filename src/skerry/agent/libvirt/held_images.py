@@ -5,7 +5,9 @@ another. So it is checked before each use: a start, a snapshot, or giving up the
 """
 
 import logging
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt.daemon import Daemon, in_thread
@@ -43,11 +45,30 @@ class HeldImages:
         # Its QEMU would go on reading the old file, while the new link passed every check.
         if await self._daemon.call(Domains.has_qemu, *key):
             raise GuestFailure(f"{DAMAGED} A reboot fetches it again.", is_guests_fault=True)
+        async with self._sound_copy(key, files) as image:
+            await in_thread(files.link_image, image)
+
+    async def require_mendable(self, key: Key, files: GuestFiles) -> bool:
+        """Before a restart, as the guest could not start again. Returns whether it is sound now."""
+        if await has_sound_image(files):
+            return True
+        async with self._sound_copy(key, files):
+            return False
+
+    def would_relink(self, files: GuestFiles, source: ImageSource) -> bool:
+        """Whether a rebuild from that image replaces a file that the guest lies on."""
+        with suppress(OSError):
+            own = files.directory / (BASE + source.sha256)
+            return not own.samefile(self._cache.path_of(source.sha256))
+        return False
+
+    @asynccontextmanager
+    async def _sound_copy(self, key: Key, files: GuestFiles) -> AsyncIterator[Path]:
         log.warning("the image of %s is damaged or lost, so it is fetched again", key[1])
         source = await self._source(key, await in_thread(files.image_sha256))
         try:
             async with self._cache.holding(source) as image:
-                await in_thread(files.link_image, image)
+                yield image
         except GuestFailure as failure:
             raise GuestFailure(f"{DAMAGED} {failure}", failure.is_guests_fault) from None
 

@@ -315,7 +315,8 @@ class LibvirtHypervisor:
             await self.settle(*key)
             self._room.check(key, wanted.shape)
             self._hold_pins(key, wanted)
-            await self._run(key, wanted.shape, self._carry_out(key, found, wanted, draft))
+            work = self._carry_out(key, found, wanted, draft, blueprint)
+            await self._run(key, wanted.shape, work)
 
     def _hold_pins(self, key: Key, wanted: Guest) -> None:
         self._pinning = {
@@ -431,7 +432,7 @@ class LibvirtHypervisor:
         return partial(self._files(key).draft_arrival, incoming, image, _sizes(wanted, plan))
 
     async def _carry_out(
-        self, key: Key, found: Guest | None, wanted: Guest, draft: Draft | None
+        self, key: Key, found: Guest | None, wanted: Guest, draft: Draft | None, plan: Blueprint
     ) -> None:
         self._unwanted.discard(key)
         self._may_have_run.add(key)
@@ -439,6 +440,9 @@ class LibvirtHypervisor:
             if found is None or not await self._is_repeated_growth(key, wanted):
                 self._may_have_run.discard(key)
             if draft is not None:
+                if plan.image and self._held_images.would_relink(self._files(key), plan.image):
+                    # If the rebuild failed, its QEMU would go on reading the damaged file.
+                    await self._power.cut(key)
                 await in_thread(draft)
                 # A flavor with no disk gets its image's size.
                 disk_gb = (await in_thread(self._files(key).footprint, True)).disk_gb
@@ -479,7 +483,7 @@ class LibvirtHypervisor:
     async def _change(
         self, key: Key, found: Guest | None, wanted: Guest, has_new_disks: bool
     ) -> None:
-        files, operation = self._files(key), wanted.operation
+        files, operation, has_sound_image = self._files(key), wanted.operation, False
         if files.is_going_back and not has_new_disks:
             await self._finish_going_back(files, keeps_size=operation.disk != "undo_growth")
         if found and found.generation != wanted.generation and operation.stops:
@@ -492,6 +496,8 @@ class LibvirtHypervisor:
             grows = operation.disk == "grow" and new_gb > old_gb
             if grows:
                 await self._hold_room_for_snapshot(key)
+            if wanted.power != "stopped" and not has_new_disks:
+                has_sound_image = await self._held_images.require_mendable(key, files)
             if operation.stops == "cleanly":
                 await self._power.shut_down(key, lambda: key not in self._abandoned)
             await self._power.cut(key)
@@ -522,7 +528,7 @@ class LibvirtHypervisor:
                 self._guests[key] = replace(wanted, power="stopped")
                 await self._records.store_step(key, self._guests[key])
                 await in_thread(files.tidy)
-        else:
+        elif not has_sound_image:
             await self._check_image_to_start(key, wanted)
         await self._power.set(key, wanted, files, partial(self._before_step_runs, key))
         await self._records.store_step(key, wanted)
