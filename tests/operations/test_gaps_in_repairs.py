@@ -1,4 +1,4 @@
-"""Open bugs of the operator's tools. Each has an entry in the journal, which its mark names."""
+"""Bugs of the operator's tools. An open one has a mark, which names its entry in the journal."""
 
 from contextlib import suppress
 
@@ -51,7 +51,6 @@ def replace_node(office, node):
     office.desk.enrol(office.crew, node.name).start()
 
 
-@open_bug("re-addressing-loses-a-lone-sites-images")
 def test_replacing_a_lone_sites_nodes_in_turn_keeps_its_images(make_office):
     office = make_office(sites=1)
     fleet, image = office.fleet, uploaded(office.fleet.tenant)
@@ -87,7 +86,6 @@ def test_a_restored_site_gives_out_no_address_of_another_site(make_office):
     assert new_address(SITE) not in taken
 
 
-@open_bug("doctor-makes-good-snapshots-read-as-failed")
 def test_the_doctor_fails_no_snapshot(make_fleet):
     fleet = make_fleet(sites=1)
     tenant, server_id = fleet.tenant, fleet.tenant.boot(site=SITE)
@@ -118,7 +116,6 @@ def test_a_node_that_is_replaced_while_its_region_is_down_signs_good_tokens(make
     assert client.at(desk.fleet.api(SITE)).get(f"{COMPUTE}/flavors").status == 200
 
 
-@open_bug("retire-waits-for-a-leaderless-site", OutcomeUnknown)
 def test_a_site_with_no_leader_is_passed_over_as_the_next_keeper(make_office):
     office = make_office(sites=4, regions=1)
     fleet, lost, topology = office.fleet, site_to_retire(office.fleet), office.crew.rpc.topology
@@ -131,7 +128,6 @@ def test_a_site_with_no_leader_is_passed_over_as_the_next_keeper(make_office):
     office.run(removal.retire, lost)
 
 
-@open_bug("snapshot-of-a-retired-site-is-saving-for-ever")
 def test_a_retired_sites_snapshot_ends(make_office):
     office = make_office(sites=4, regions=1)
     fleet, lost = office.fleet, site_to_retire(office.fleet)
@@ -159,7 +155,6 @@ def test_a_dead_regions_repair_holds_up_no_other_revocation(make_office):
     assert tenant.at(max({*fleet.sites} - {site})).get(f"{COMPUTE}/flavors").status != 200
 
 
-@open_bug("undoing-a-region-erases-handed-over-images")
 def test_taking_a_region_back_keeps_an_image_whose_keepers_have_retired(make_office):
     office = make_office(sites=5, regions=1)
     fleet, housing = office.fleet, office.fleet.groups[REGION].housing

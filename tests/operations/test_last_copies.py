@@ -4,8 +4,10 @@ import pytest
 
 from simulation.fleet.fleet import PASSWORD
 from simulation.fleet.images import staging_url
+from skerry.images.protocol import Range
 from skerry.mapper import replace
-from skerry.node.repair import removal, replicas
+from skerry.net.rpc import Method
+from skerry.node.repair import removal, replicas, site_copies
 from skerry.runtime.errors import Conflict, OutcomeUnknown
 from tests.images.owner import DATA, download, files_on, holders, holding_sites, uploaded
 from tests.images.test_second_site import give_room
@@ -93,6 +95,37 @@ def test_a_keeper_whose_copies_have_rotted_does_not_count(office):
     office.stop(office.first)
     office.run(removal.retire, office.first)
     assert read(office).expect(200).body == DATA
+
+
+def test_a_keeper_that_is_too_old_to_read_its_copy_back_is_not_said_to_lack_it(office, monkeypatch):
+    unknown = Method("images.of_a_later_release", Range, int | None)
+    monkeypatch.setattr(site_copies, "READ_BACK", unknown)
+    office.stop(office.first)
+    with pytest.raises(Conflict, match=f"{office.second} has images.*Upgrade"):
+        office.run(removal.retire, office.first)
+    assert office.run(removal.retire, office.first, give_up_data=True) == []
+
+
+def test_a_staged_copy_stays_until_the_keepers_show_theirs(office):
+    fleet, staged = office.fleet, office.housing[0]
+    tenant = fleet.tenant.at(staged)
+    tenant.put(staging_url(office.image, staged), None).expect(202)
+    office.world.run_until(lambda: len(holders(fleet, office.image)) == 9)
+    office.stop(office.first)
+    tenant.delete(staging_url(office.image, staged)).expect(204)
+    office.world.run_for(60)
+    assert staged in holding_sites(fleet, office.image)
+    office.start(office.first)
+    office.world.run_until(lambda: staged not in holding_sites(fleet, office.image), 60)
+
+
+def test_a_node_is_replaced_only_once_two_others_have_sound_copies(office):
+    leaving, rotten, _ = office.fleet.nodes(office.first)
+    stored = rotten.drive.files[files_on(rotten)[0]]
+    sound = bytes(stored)
+    stored[100_000] ^= 1
+    office.run(replicas.replace_machine, office.crew.register.machine(leaving.name))
+    assert rotten.drive.files[files_on(rotten)[0]] == sound
 
 
 def test_a_silent_site_is_passed_over_as_the_next_keeper(office):

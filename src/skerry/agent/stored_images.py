@@ -25,6 +25,8 @@ async def send_snapshot(rpc: Rpc, driver: Driver, key: tuple[str, str], stem: st
                 await transfer.send(rpc, stem, parts)
             return
         except SkerryError as error:
+            if error.details.get("is_stored"):  # The step is repeated if its report was lost.
+                return
             if not (tries_left and isinstance(error, Unavailable | OutcomeUnknown)):
                 cause = f"Cannot store the snapshot: {error}"
                 raise GuestFailure(cause, is_guests_fault=True) from None

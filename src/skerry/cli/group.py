@@ -1,5 +1,6 @@
 """`skerry group`: the replicas of one site or region."""
 
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -34,6 +35,7 @@ from skerry.node.install.register import Register
 from skerry.node.install.spreadsheet import default_api
 from skerry.node.repair import replicas
 from skerry.node.repair.crew import Crew
+from skerry.node.repair.site_copies import files_lacked
 from skerry.recovery import Wait
 from skerry.runtime.errors import Invalid, SkerryError
 from skerry.store.interface import Status
@@ -73,10 +75,14 @@ def group() -> None:
 @group_argument
 def status(fleet_dir: Path, as_json: bool, name: str) -> None:
     """Show each replica of GROUP, and whom it awaits after a restore. Fails unless all are well."""
+    lacked = Counter[str]()
 
     async def look(crew: Crew) -> tuple[dict[str, Status | SkerryError], tuple[Wait, ...]]:
         statuses = await crew.statuses(crew.group(name).name)
         if any(isinstance(each, Status) and each.can_serve for each in statuses.values()):
+            heard = [member for member, found in statuses.items() if isinstance(found, Status)]
+            with suppress(SkerryError):
+                lacked.update(await files_lacked(crew, name, heard))
             with suppress(SkerryError):
                 report = await ask_group(crew.operator.homes, name, Ask(None), REPORT_TIMEOUT_S)
                 return statuses, report.awaited
@@ -84,6 +90,9 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
 
     statuses, waits = with_crew(fleet_dir, look)
     rows = [{"name": member} | asdict(health_of(found)) for member, found in statuses.items()]
+    for row in rows:
+        if row["health"] == "ok" and (count := lacked[row["name"]]):
+            row.update(health="lacks images", detail=f"it has yet to copy {count}")
     if as_json:
         echo_json(rows)
     else:

@@ -73,7 +73,7 @@ class Intake:
         if not self._awaiting(name):
             await self._copy.catch_up(home_of(homes.topology, image_id_of(name)))
         if (image := self._awaiting(name)) is None:
-            raise Conflict(REPLACED)
+            raise self._refusal(name)
         formats.check_head(head, image.disk_format or "")
         # A host that restarts begins its snapshot again.
         self._drafts = {n: each for n, each in self._live().items() if stem_of(n) != stem_of(name)}
@@ -106,7 +106,7 @@ class Intake:
     def _draft(self, name: str, size: int) -> _Draft:
         """One that has exactly that many bytes, all synced."""
         if not self._awaiting(name):
-            raise Conflict(REPLACED)
+            raise self._refusal(name)
         draft = self._live().get(name)
         if draft is None or not draft.taken == draft.size == size:
             raise Unavailable("It has missed a part of the upload.")
@@ -118,6 +118,13 @@ class Intake:
             if self._drafts[name].heard_at < since or not self._awaiting(name):
                 del self._drafts[name]
         return self._drafts
+
+    def _refusal(self, name: str) -> Conflict:
+        """It tells a host whether an earlier sending of this snapshot has made the image active."""
+        image = self._homes.local.get(Image, image_id_of(name))
+        if image and image.file and stem_of(image.file.name) == stem_of(name):
+            return Conflict("The image has this upload's data already.", is_stored=True)
+        return Conflict(REPLACED)
 
     def _awaiting(self, name: str) -> Image | None:
         image = self._homes.local.get(Image, image_id_of(name))

@@ -3,20 +3,31 @@
 Every node of a site that an image names keeps its file. Only the leader fetches it across the WAN.
 Before an image is active, one node of a second site holds its file for the site that took it.
 A file is removed only on the word of its image's region, once a restore could not undo that word.
+If the image lives on, its keepers must also have the file.
 """
 
 import asyncio
 import hashlib
 import logging
 from contextlib import suppress
+from functools import partial
 
 from skerry.directory import image_rules
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
+from skerry.directory.nearby import first_answer
 from skerry.directory.placement import home_of
 from skerry.images import settling
 from skerry.images.intake import REPLACED
-from skerry.images.protocol import HOLD, PIECE_BLOCKS, POLL_S, Range, site_nodes
+from skerry.images.protocol import (
+    CALL_TIMEOUT_S,
+    HOLD,
+    IS_WHOLE,
+    PIECE_BLOCKS,
+    POLL_S,
+    Range,
+    site_nodes,
+)
 from skerry.images.shelf import Shelf, blocks_in
 from skerry.images.sources import Sources
 from skerry.images.spares import Spares
@@ -159,9 +170,27 @@ class Keeper:
         image_id = image_id_of(name)
         with suppress(SkerryError):
             stands = self._editor.before_refusal(Image, (image_id,))
+            await self._require_kept_elsewhere(name)
             if await stands(not_found(Image, image_id)) and not self._is_wanted(name):
                 await self._shelf.remove(name)
         return name not in self._shelf.files or self._is_wanted(name)
+
+    async def _require_kept_elsewhere(self, name: str) -> None:
+        homes, image = self._homes, self._homes.local.get(Image, image_id_of(name))
+        if not (image and image.file and image.file == self._shelf.files.get(name)):
+            return
+
+        async def ask(node: str) -> str:
+            if not await homes.rpc.call(node, IS_WHOLE, name, CALL_TIMEOUT_S):
+                raise Unavailable(f"{node} lacks it.")
+            return node
+
+        if not settling.living_sites(homes.topology, image):
+            await settling.choose_keepers(homes, image)
+            raise Unavailable("Its keepers have all been retired, so this site takes it over.")
+        for site in settling.keepers_for(homes.topology, image):
+            nodes = homes.topology.names_in(site)
+            await first_answer([partial(ask, node) for node in nodes], CALL_TIMEOUT_S)
 
     async def _choose_keepers(self, image: Image) -> bool:
         if settling.keepers_for(self._homes.topology, image) == image.keepers:

@@ -1,9 +1,11 @@
 """The changes to an image's record that a site makes by itself, with no user's token.
 
 It ends an upload that the record says is at that site, and it replaces a keeper that has retired.
-An operator adds keepers before it retires one.
+An operator adds keepers before it retires one, and the region ends a retired site's uploads.
 """
 
+import asyncio
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -14,15 +16,17 @@ from skerry.directory.placement import home_of
 from skerry.images.intake import REPLACED
 from skerry.images.protocol import site_nodes
 from skerry.mapper import Homes, Procedure, Transaction, replace
+from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile, Ticket, stem_of
 from skerry.net.rpc import operators
 from skerry.net.topology import Topology
 from skerry.recovery import tenure
-from skerry.runtime.errors import Conflict, PackedError, TooLarge, Unavailable
+from skerry.runtime.errors import Conflict, PackedError, SkerryError, TooLarge, Unavailable
 
 # One site may be cut or lost, and the image still boots everywhere else.
 KEEPING_SITES = 2
+SWEEP_EVERY_S = 10.0
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):
@@ -63,9 +67,17 @@ async def choose_keepers(homes: Homes, image: Image) -> None:
     await homes.write(home_of(homes.topology, image.id).name, _KEEP, image.id)
 
 
+def living_sites(topology: Topology, image: Image) -> list[str]:
+    return [name for name in image.sites if not _is_retired(topology, name)]
+
+
+def _is_retired(topology: Topology, name: str) -> bool:
+    return (site := topology.find(name)) is not None and site.retired
+
+
 def keepers_for(topology: Topology, image: Image) -> tuple[str, ...]:
     """Those that it has and that are not retired, and then the nearest to them."""
-    kept = [name for name in image.sites if not ((site := topology.find(name)) and site.retired)]
+    kept = living_sites(topology, image)
     if 0 < len(kept) < KEEPING_SITES and topology.find(kept[0]):
         others = (site for site in topology.served_sites() if site.name not in kept)
         kept += [site.name for site in topology.nearest(kept[0], others)]
@@ -78,6 +90,27 @@ def serve_settling(homes: Homes) -> None:
     homes.serve_write(_END, partial(_end, homes), site_nodes)
     homes.serve_write(_KEEP, partial(_keep, homes), site_nodes)
     homes.serve_write(ADD_KEEPERS, partial(_add_keepers, homes), operators)
+    uploads = LocalIndex(homes, Image, lambda image: image.upload.site if image.upload else None)
+    homes.while_leading(partial(_end_retired_sites_uploads, homes, uploads))
+
+
+async def _end_retired_sites_uploads(homes: Homes, uploads: LocalIndex[Image]) -> None:
+    """Again and again, as a restore or a move of homes can bring one back."""
+    topology = homes.topology
+    while True:
+        await asyncio.sleep(SWEEP_EVERY_S)
+        for site in [group.name for group in topology.groups() if group.retired]:
+            with suppress(SkerryError):
+                for image in list(await uploads.find(site)):
+                    if tenure.holds(homes, homes.local, image.id):
+                        await homes.write_now(partial(_abandon, homes, image.id))
+
+
+def _abandon(homes: Homes, image_id: str, tx: Transaction) -> None:
+    image = _own(homes, tx, image_id)
+    if image and image.upload and _is_retired(homes.topology, image.upload.site):
+        ended = replace(image, upload=None, updated_at=tx.now_ms)
+        _store(homes, tx, image.id, None if image.upload.server_id else ended)
 
 
 def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
@@ -112,8 +145,12 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
 
 
 def _keep(homes: Homes, tx: Transaction, image_id: str) -> None:
-    image = _own(homes, tx, image_id)
-    if image and (keepers := keepers_for(homes.topology, image)) != image.keepers:
+    if (image := _own(homes, tx, image_id)) is None:
+        return
+    # A restore can take the record back to keepers that have since handed the file to this site.
+    is_orphan = image.file is not None and not living_sites(homes.topology, image)
+    held = replace(image, keepers=(tx.peer.site,)) if is_orphan else image
+    if (keepers := keepers_for(homes.topology, held)) != image.keepers:
         _store(homes, tx, image.id, replace(image, keepers=keepers))
 
 

@@ -12,16 +12,15 @@ from msgspec.structs import replace
 
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.placement import home_of
-from skerry.images.protocol import CALL_TIMEOUT_S, Range
 from skerry.images.settling import ADD_KEEPERS, KEEPING_SITES
-from skerry.images.shelf import blocks_in
-from skerry.images.stock import IMAGES_A_PAGE, KEPT_AT, READ_BACK, STOCK, Kept, Stock
+from skerry.images.stock import KEPT_AT, Kept, Stock
 from skerry.models.images import ImageFile
+from skerry.net.topology import group_of
 from skerry.node.operator import CALLS_AT_ONCE, MAP_TIMEOUT_S
 from skerry.node.repair.crew import Crew, listed
+from skerry.node.repair.site_copies import LOOK_AGAIN_S, reads_back, stock_of
 from skerry.runtime.errors import OTHER_VERSION, Conflict, SkerryError
-
-LOOK_AGAIN_S = 1.0
+from skerry.store.interface import Status
 
 
 async def hand_over(crew: Crew, site: str, give_up: bool) -> list[str]:
@@ -38,7 +37,10 @@ async def hand_over(crew: Crew, site: str, give_up: bool) -> list[str]:
         await survey.run()
         alone = [image for image in survey.images.values() if not survey.holders(image)]
         if give_up:
+            alone = [image for image in alone if image.id not in survey.too_old]
             return None
+        short = (image.id for image in survey.short_of_copies())
+        _require_upgrade(site, {old for each in short for old in survey.too_old.get(each, ())})
         _refuse_to_lose(site, alone, survey.unseen_regions())
         if not (copying := await survey.add_keepers()):
             _refuse_one_copy(site, survey.short_of_copies())
@@ -48,6 +50,14 @@ async def hand_over(crew: Crew, site: str, give_up: bool) -> list[str]:
 
     await crew.until(f"other sites to take the images of {site}", obstacle)
     return sorted(image.id for image in alone)
+
+
+def _require_upgrade(site: str, too_old: set[str]) -> None:
+    if too_old:
+        raise Conflict(
+            f"{listed(too_old)} has images that {site} kept, but needs 0.8.0 to check them. {site} "
+            "was not retired. Upgrade those sites with `skerry restart`, and run this again."
+        )
 
 
 def _refuse_to_lose(site: str, alone: list[Kept], unseen: set[str]) -> None:
@@ -74,7 +84,7 @@ def _refuse_one_copy(site: str, short: list[Kept]) -> None:
     if short:
         raise Conflict(
             f"Only one site would have the data of these images: {_named(short)}. No other site "
-            f"that answers has room, or their region is down. {site} was not retired. Mend that, "
+            f"that serves has room, or their region is down. {site} was not retired. Mend that, "
             "and run this again. To go on with one copy, give --give-up-data."
         )
 
@@ -92,10 +102,13 @@ class _Survey:
         self._read_back = read_back
         self._others = [group for group in self._topology.sites() if group.name != site]
         self.images: dict[str, Kept] = {}
+        # By image, the sites that say that they have it, but whose release cannot read it back.
+        self.too_old: dict[str, set[str]] = {}
         # The groups whose whole catalog was read.
         self._heard: set[str] = set()
         # By site, and then by node.
         self._stocks: dict[str, dict[str, Stock]] = {}
+        self._serves: dict[str, bool] = {}
         self._turns = asyncio.Semaphore(CALLS_AT_ONCE)
 
     async def run(self) -> None:
@@ -136,7 +149,6 @@ class _Survey:
         return any((node, file.name) in self._read_back for node in self._claimants(site, file))
 
     async def _check_copies(self, image: Kept) -> None:
-        """A seal says only that a file was once whole."""
         for site in dict.fromkeys(image.keepers + image.staged_at):
             if len(self.holders(image)) >= KEEPING_SITES:
                 return
@@ -145,21 +157,21 @@ class _Survey:
                     await self._have_read_back(node, image)
 
     async def _have_read_back(self, node: str, image: Kept) -> None:
-        call, file = self._crew.rpc.call, image.file
-        first: int | None = 0
         try:
-            while first is not None and first < blocks_in(file.size):
-                async with self._turns:
-                    first = await call(node, READ_BACK, Range(file, first), CALL_TIMEOUT_S)
+            async with self._turns:
+                is_sound = await reads_back(self._crew.rpc, node, image.file)
         except SkerryError as error:
             return self._crew.tell(f"{node} did not check its copy of {image.id}: {error}")
-        if first is None:
-            return self._crew.tell(f"{node} has a damaged copy of {image.id}.")
-        self._read_back.add((node, file.name))
+        if is_sound is None:
+            self.too_old.setdefault(image.id, set()).add(group_of(node))
+        elif is_sound:
+            self._read_back.add((node, image.file.name))
+        else:
+            self._crew.tell(f"{node} has a damaged copy of {image.id}.")
         return None
 
     async def add_keepers(self) -> set[str]:
-        """Returns the keepers that answer and have room, but lack a file."""
+        """Returns the keepers that serve and have room, but lack a file."""
         copying: set[str] = set()
         for image in self.images.values():
             if (home := home_of(self._topology, image.id).name) in self._unread_regions():
@@ -179,13 +191,21 @@ class _Survey:
         candidates = iter(dict.fromkeys([*image.keepers, *image.staged_at, *nearest]))
         while len(chosen) < KEEPING_SITES and (some := list(islice(candidates, CALLS_AT_ONCE))):
             await self._take_stock(some)
-            chosen += [site for site in some if site not in holders and self._has_room(site, image)]
-        return chosen[:KEEPING_SITES]
+            for site in some:
+                is_needed = len(chosen) < KEEPING_SITES and site not in holders
+                if is_needed and await self._can_fetch(site, image):
+                    chosen.append(site)
+        return chosen
 
-    def _has_room(self, site: str, image: Kept) -> bool:
+    async def _can_fetch(self, site: str, image: Kept) -> bool:
         """Its leader fetches the file, and any node may lead."""
         stocks = self._stocks.get(site, {}).values()
-        return bool(stocks and all(stock.room_bytes >= image.file.size for stock in stocks))
+        if not stocks or any(stock.room_bytes < image.file.size for stock in stocks):
+            return False
+        if site not in self._serves:
+            statuses = (await self._crew.statuses(site)).values()
+            self._serves[site] = any(isinstance(s, Status) and s.can_serve for s in statuses)
+        return self._serves[site]
 
     def _unread_regions(self) -> set[str]:
         return {home.name for home in self._topology.possible_homes()} - self._heard
@@ -219,11 +239,8 @@ class _Survey:
         async def ask(site: str, node: str) -> None:
             names = [i.file.name for i in self.images.values() if site in i.keepers + i.staged_at]
             with suppress(SkerryError):
-                for first in range(0, len(names) or 1, IMAGES_A_PAGE):
-                    async with self._turns:
-                        some = names[first : first + IMAGES_A_PAGE]
-                        stock = await self._crew.rpc.call(node, STOCK, some, MAP_TIMEOUT_S)
-                    self._stocks[site].setdefault(node, stock).whole.update(stock.whole)
+                async with self._turns:
+                    self._stocks[site][node] = await stock_of(self._crew.rpc, node, names)
 
         wanted = {*sites} - self._stocks.keys()
         asked = [site for site in self._others if site.name in wanted]

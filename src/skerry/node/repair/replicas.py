@@ -13,7 +13,15 @@ from skerry.node.repair import going_back, logbook
 from skerry.node.repair.crew import Crew, first_unwell, listed
 from skerry.node.repair.going_back import NO_WORD
 from skerry.node.repair.logbook import Leap, Unfinished
-from skerry.runtime.errors import Conflict, Invalid, NotFound, OutcomeUnknown, Unavailable
+from skerry.node.repair.site_copies import await_copies
+from skerry.runtime.errors import (
+    Conflict,
+    Invalid,
+    NotFound,
+    OutcomeUnknown,
+    SkerryError,
+    Unavailable,
+)
 from skerry.store.founding import leap
 from skerry.store.interface import Status
 from skerry.store.operations import (
@@ -194,6 +202,8 @@ async def _take_out(crew: Crew, name: str) -> None:
         raise Conflict(
             f"Only {name} keeps the index of {group.name}. Add and enrol a node with --index first."
         )
+    if isinstance((await crew.operator.statuses([name]))[name], Status):
+        await await_copies(crew, name)
     await _change(crew, removal)
     with crew.register.transaction():
         group = crew.group(group.name).revoking(name)
@@ -205,8 +215,10 @@ async def replace_machine(crew: Crew, machine: Machine) -> None:
     """Give a replica's name and vote to a new machine, which recovers like any empty disk."""
     status = (await crew.operator.statuses([machine.name]))[machine.name]
     has_data = isinstance(status, Status) and not status.is_damaged
-    others = await crew.statuses(machine.group) if has_data else {}
-    others.pop(machine.name, None)
+    others = await _others(crew, machine) if has_data else {}
+    if has_data and machine.role == "site" and not first_unwell(others):
+        await await_copies(crew, machine.name)
+        others = await _others(crew, machine)
     with crew.register.transaction():
         # Another command may have revoked one since it answered.
         for waiting in crew.register.machines(unenrolled=True):
@@ -222,6 +234,11 @@ async def replace_machine(crew: Crew, machine: Machine) -> None:
         keeps_index, awaits = any(m.keeps_index for m in old), any(m.awaits_promotion for m in old)
         _place(crew, group, machine, keeps_index, awaits)
     await _spread_if_possible(crew, group.name)
+
+
+async def _others(crew: Crew, machine: Machine) -> dict[str, Status | SkerryError]:
+    statuses = await crew.statuses(machine.group)
+    return {name: status for name, status in statuses.items() if name != machine.name}
 
 
 def node_named(crew: Crew, name: str) -> Machine:
