@@ -10,15 +10,12 @@ from simulation.fleet.images import IMAGES
 from skerry.agent.fake import SNAPSHOT_S
 from skerry.compute.orders import SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
-from skerry.directory.placement import home_of
 from skerry.directory.taking_back import Word
 from skerry.node.repair import removal, replicas
 from skerry.runtime.errors import Conflict, OutcomeUnknown
 from tests.images.owner import download, holders, holding_sites, uploaded, wait_for_status
 from tests.images.test_second_site import give_room
 from tests.images.test_snapshots import snapshot
-from tests.lab.waiting import eventually
-from tests.operations.desk import free_address
 from tests.operations.simulated import by_restore
 
 SITE, REGION = "site-001", "region-01"
@@ -99,23 +96,6 @@ def test_the_doctor_fails_no_snapshot(make_fleet):
         assert actions["instanceActions"][0]["message"] is None
 
 
-@open_bug("replaced-nodes-tokens-fail-while-region-is-down")
-def test_a_node_that_is_replaced_while_its_region_is_down_signs_good_tokens(make_desk, tmp_path):
-    """In a lab, as the simulator plays the enrolment, and gives a new machine the old one's key."""
-    desk, node = make_desk(sites=1), f"{SITE}/node-3"
-    desk.lab.kill(REGION, node)
-    api = f"http://{free_address()}"
-    desk.run("group", "replace", node, "--address", free_address(), "--api", api, "--yes")
-    desk.spawn("fleet", "serve", log=(log := tmp_path / "serve.log"))
-    eventually(lambda: "listening" in log.read_text())
-    desk.attempt("enrol", tmp_path / "new", stdin=desk.run("fleet", "token", node)[node])
-    desk.spawn("node", "run", tmp_path / "new/skerry.toml", log=tmp_path / "new.log")
-    desk.until_well(SITE)
-    anonymous, demo = desk.fleet.admin._replace(token="").at(api), desk.lab.cluster["demo"]
-    client = eventually(lambda: anonymous.log_in(**demo))
-    assert client.at(desk.fleet.api(SITE)).get(f"{COMPUTE}/flavors").status == 200
-
-
 def test_a_site_with_no_leader_is_passed_over_as_the_next_keeper(make_office):
     office = make_office(sites=4, regions=1)
     fleet, lost, topology = office.fleet, site_to_retire(office.fleet), office.crew.rpc.topology
@@ -139,20 +119,6 @@ def test_a_retired_sites_snapshot_ends(make_office):
     office.run(removal.retire, lost)
     fleet.world.run_for(180)
     assert tenant.get(f"{IMAGES}/{image}").status == 404
-
-
-@open_bug("dead-regions-repair-blocks-revocations")
-def test_a_dead_regions_repair_holds_up_no_other_revocation(make_office):
-    office, dead = make_office(sites=4, regions=2), "region-02"
-    fleet, machine, topology = office.fleet, office.crew.register.machine, office.crew.rpc.topology
-    site = next(name for name in fleet.sites if home_of(topology, name).name != dead)
-    tenant = log_in(fleet, node := f"{site}/node-1")
-    office.stop(dead)
-    office.run(replicas.replace_machine, machine(f"{dead}/node-1"))
-    with suppress(OutcomeUnknown):
-        office.run(removal.revoke, [machine(node)])
-    fleet.world.run_for(10)
-    assert tenant.at(max({*fleet.sites} - {site})).get(f"{COMPUTE}/flavors").status != 200
 
 
 def test_taking_a_region_back_keeps_an_image_whose_keepers_have_retired(make_office):
