@@ -118,6 +118,8 @@ def test_a_guest_that_is_missing_does_not_pass_for_deleted(site):
     go_back(site, backup)
     site.change(HOST_2, fenced=True)
     site.world.run_for(30)
+    site.admin.show(server_id).expect(503)
+    site.run(site.hosts.remove(None, site.host(HOST_2)))
     assert shown(site, server_id)["status"] == "ERROR"
 
 

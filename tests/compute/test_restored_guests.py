@@ -8,7 +8,7 @@ from skerry.compute.restores import region_witness
 from skerry.compute.site.settings import region_doubt, unheard_hosts
 from skerry.mapper import replace
 from skerry.models.hosts import Host
-from skerry.models.servers import Shape
+from skerry.models.servers import Server, Shape
 from skerry.runtime.errors import Conflict, Unavailable
 from skerry.store.operations import VOUCH, Vouch
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, Site, new_flavor
@@ -308,7 +308,8 @@ def test_no_confirmation_erases_the_live_disk_on_an_unheard_host(site, server_id
     else:
         site.configure(confirm_resize_after_s=5)
         site.world.run_for(40)
-        assert site.admin.show(server_id).server["status"] == "VERIFY_RESIZE"
+        site.admin.show(server_id).expect(503)
+        assert site.store.get(Server, server_id).status == "VERIFY_RESIZE"
     bring_back(site, HOST_1)
     assert (site.host_of(server_id), site.guests_of(server_id)[HOST_1]) == (HOST_1, live)
     assert site.powers_of(server_id) == {HOST_1: "running", HOST_2: "stopped"}

@@ -1,9 +1,14 @@
 """A keyed launch has one effect, whichever site is restored before its repeat."""
 
+import pytest
+
+from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.compute.idempotency.key_life import KEY_LIFE_S
+from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
-from tests.compute.test_recalled_deletes import boot, delete
+from tests.compute.test_recalled_deletes import boot, delete, fence
 from tests.compute.test_restore import back_up
+from tests.compute.test_siting import fill
 
 
 def test_a_live_servers_key_outlasts_one_that_came_back_with_it(make_site):
@@ -13,3 +18,35 @@ def test_a_live_servers_key_outlasts_one_that_came_back_with_it(make_site):
     delete(site, gone)
     site.world.run_for(1.5 * KEY_LIFE_S)
     assert boot(site, key="b") == live
+
+
+def test_a_restored_entry_site_does_not_end_an_attempt_that_it_has_forgotten(fleet):
+    site, tenant = Site(fleet, "site-001"), fleet.tenant.at("site-001")
+    fill(fleet, "site-001")
+    filler = fill(fleet, "site-002")
+    backup = back_up(site)
+
+    def launch():
+        server = {"name": "vm", "flavorRef": "c1", "imageRef": IMAGE_ID, "networks": "none"}
+        body = {"server": server, "os:scheduler_hints": {"near": "site-003"}}
+        return tenant.begin("POST", f"{COMPUTE}/servers", body, {"idempotency-key": "a"}).result()
+
+    first = launch().expect(202).id
+    while fleet.admin.launch(1, "site-003").expect(202, 409).status == 202:
+        pass
+    go_back(site, backup)
+    launch().expect(202, 409)
+    delete(site, filler[0])
+    fleet.world.run_for(10)
+    assert launch().expect(202).id == first
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/fence-made-old-rows-current.md")
+def test_a_key_that_only_a_fenced_host_knows_makes_no_second_server(make_site):
+    backup = back_up(site := make_site())
+    first = site.tenant.boot(1, site.name, key="a")
+    site.switch_off(host := site.host_of(first))
+    go_back(site, backup)
+    fence(site, host)
+    again = site.tenant.launch(1, site.name, key="a").expect(202, 503)
+    assert again.status == 503 or again.id == first

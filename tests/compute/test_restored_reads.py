@@ -6,6 +6,7 @@ from simulation.fleet.client import COMPUTE
 from skerry.compute.restores import region_witness
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_adoption import go_back
+from tests.compute.test_recalled_deletes import boot, delete, fence
 from tests.compute.test_restore import back_up, restore
 from tests.compute.test_restored_guests import as_if_cut, do, migrate, power_cycle
 
@@ -82,7 +83,8 @@ def test_a_silent_host_hides_no_server_that_runs_on_another(site):
     site.tenant.show(first).expect(200)
     site.tenant.show(second).expect(503)
     site.change(host, fenced=True)
-    site.tenant.show(second).expect(200)
+    site.tenant.show(first).expect(200)
+    site.tenant.show(second).expect(503)
 
 
 def test_a_fence_in_the_backup_does_not_make_its_row_current(site):
@@ -120,7 +122,36 @@ def test_no_worker_repeats_an_answer_from_before_its_site_learned_of_a_loss(make
     assert name_once_back(site, host, server_id) == "later"
 
 
-def test_no_worker_repeats_an_answer_that_a_lifted_fence_allowed(make_site):
+@pytest.mark.parametrize("fate", ["returns", "given up"])
+def test_a_fence_does_not_say_that_its_host_knew_nothing(make_site, fate):
+    site = make_site(hosts=3, workers=1)
+    old, moved = boot(site), site.admin.boot(1, f"{site.name}:{HOST_2}")
+    backup = back_up(site)
+    migrate(site, moved, HOST_1)
+    do(site, moved, "confirmResize")
+    ids = old, moved, boot(site)
+    for each in ids:
+        site.admin.put(path_of(each), {"server": {"name": "later"}}).expect(200)
+    site.world.run_for(2)
+
+    go_back_without(site, backup, HOST_1)
+    fence(site, HOST_1)
+    for each in ids:
+        assert {site.admin.show(each).status for _ in range(10)} == {503}
+        site.admin.put(path_of(each), {"server": {"name": "blind"}}).expect(503)
+    delete(site, site.admin.boot(1, site.name))
+
+    if fate == "returns":
+        site.switch_on(HOST_1)
+        site.world.run_for(10)
+        assert {site.admin.show(each).expect(200).server["name"] for each in ids} == {"later"}
+    else:
+        do(site, old, "evacuate", {})
+        site.run(site.hosts.remove(None, site.host(HOST_1)))
+        assert [site.admin.show(each).status for each in ids] == [200, 200, 404]
+
+
+def test_no_worker_shows_a_backups_row_under_a_fence_or_after_it(make_site):
     site = make_site(sites=2, hosts=3, workers=1)
     server_id = site.tenant.boot(1, site.name)
     backup, host = back_up(site), site.host_of(server_id)
@@ -128,10 +159,21 @@ def test_no_worker_repeats_an_answer_that_a_lifted_fence_allowed(make_site):
 
     go_back_without(site, backup, host)
     site.world.run_for(40)
-    site.change(host, fenced=True)
-    assert {site.tenant.show(server_id).status for _ in range(30)} == {200}
-    site.change(host, fenced=False)
-    assert {site.tenant.show(server_id).status for _ in range(30)} == {503}
+    for is_fenced in True, False:
+        site.change(host, fenced=is_fenced)
+        assert {site.tenant.show(server_id).status for _ in range(30)} == {503}
+
+
+def test_a_read_just_after_a_power_cut_waits_for_the_hosts(site):
+    absent = site.tenant.boot(1, site.name)[:-12] + "0" * 12
+    site.agent.kill()
+    for node in (nodes := site.fleet.nodes(site.name)):
+        node.power_off()
+    for node in nodes:
+        node.start()
+    site.world.after(4, site.agent.start)
+    site.world.run_for(3)
+    site.tenant.show(absent).expect(404)
 
 
 def test_a_read_just_after_a_restore_waits_for_the_host(site):
@@ -143,3 +185,14 @@ def test_a_read_just_after_a_restore_waits_for_the_host(site):
     restore(site, backup)
     site.world.after(2, site.agent.start)
     assert site.tenant.show(server_id).expect(200).server["name"] == "later"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/fence-made-old-rows-current.md")
+def test_no_listing_gives_a_fenced_hosts_old_row_as_current(site):
+    server_id = site.tenant.boot(1, site.name)
+    backup, host = back_up(site), site.host_of(server_id)
+    rename(site, server_id)
+    go_back_without(site, backup, host)
+    fence(site, host)
+    for row in site.tenant.list().expect(200, 503).json.get("servers", ()):
+        assert row["name"] == "later" or row["status"] == "UNKNOWN"

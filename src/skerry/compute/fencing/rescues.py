@@ -19,6 +19,8 @@ def awaiting_rescue(reader: Reader, name: str) -> list[Server]:
     host = reader.get(Host, name)
     if host is None or host.bmc_state != "off" or host.up or host.trouble:
         return []
+    if claims.is_unheard(reader, name):
+        return []  # A server may have taken its request back since the site's backup.
     servers = claims.servers_on(reader, name) if claims.is_declared_off(reader, host) else []
     here = [server for server in servers if server.host == name]
     # If part of an affinity group left, the host could return only by losing the others' disks.

@@ -65,6 +65,7 @@ class Attempts:
         self._homes, self._claims, self._launch, self._time_left = homes, claims, launch, time_left
         key = launch.order.idempotency_key or ""
         self._route = LaunchRoute(project_id=project_id, key=key, sent_to=homes.site, attempt=0)
+        self._epoch = homes.local.restored_at
 
     @property
     def site(self) -> str:
@@ -135,6 +136,8 @@ class Attempts:
 
     def _claim(self) -> KeyClaim:
         route = self._route
+        if self._homes.local.restored_at != self._epoch:
+            raise Unavailable(f"{self._homes.site} has just lost writes. Nothing was created.")
         return KeyClaim(
             project_id=route.project_id,
             key=route.key,
@@ -142,6 +145,7 @@ class Attempts:
             entry=self._homes.site,
             sent_to=route.sent_to,
             attempt=route.attempt,
+            epoch=self._epoch,
         )
 
     async def _make_way(self) -> Launched | str | None:

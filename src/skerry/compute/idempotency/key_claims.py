@@ -65,9 +65,13 @@ def _held(homes: Homes, reader: Reader, like: KeyClaim) -> KeyClaim | None:
 
 
 def _leads_to(held: KeyClaim, later: KeyClaim) -> bool:
-    """It is the same attempt, or an earlier one of that entry site, which has therefore ended."""
+    """It is the same attempt, or an earlier one of that entry site, which has therefore ended.
+
+    A restored site has forgotten its attempts, so only their own site's word can end those.
+    """
     is_same = (held.attempt, held.sent_to) == (later.attempt, later.sent_to)
-    return held.entry == later.entry and (is_same or held.attempt < later.attempt)
+    is_earlier = held.epoch == later.epoch and held.attempt < later.attempt
+    return held.entry == later.entry and (is_same or is_earlier)
 
 
 def _claim(homes: Homes, tx: Transaction, ask: Claiming) -> KeyClaim | None:

@@ -14,7 +14,12 @@ from skerry.compute.restores.strays import unknown_copies
 from skerry.compute.server_groups import groups
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members
-from skerry.compute.site.settings import SERVERS, require_all_known
+from skerry.compute.site.settings import (
+    SERVERS,
+    holder_of_later_record,
+    only_fenced,
+    require_all_known,
+)
 from skerry.compute.steps import delete, engine
 from skerry.compute.steps.books import Books
 from skerry.compute.usage import meter
@@ -22,8 +27,16 @@ from skerry.listing import deletions
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.deletions import Deletion, RecalledDelete
 from skerry.models.hosts import Claim, Guest, Host, SiteSettings
-from skerry.models.servers import GroupRule, GuestSetup, LaunchKey, Server, ServerFlavor
-from skerry.models.usage import EndedUse
+from skerry.models.servers import (
+    GroupRule,
+    GuestSetup,
+    LaunchKey,
+    Server,
+    ServerFlavor,
+    made_at_ms,
+    site_number_of,
+)
+from skerry.models.usage import EndedUse, Lapse
 from skerry.runtime.errors import Unavailable
 
 _LABELS = (
@@ -43,6 +56,8 @@ _LABELS = (
 )
 # A request for a server that is gone reads this many at most.
 DELETIONS_SEARCHED = 1000
+# The clocks of a site's lost nodes may have been so far ahead of its new ones.
+CLOCK_SLACK_MS = 3_600_000
 
 
 def require_not_forgotten(reader: Reader, server_id: str) -> None:
@@ -50,10 +65,21 @@ def require_not_forgotten(reader: Reader, server_id: str) -> None:
     if settings := reader.last(SiteSettings):
         try:
             require_all_known(reader, settings.site)
+            if _may_be_lost(reader, server_id) and (host := holder_of_later_record(reader, None)):
+                raise only_fenced(settings.site, host)
         except Unavailable:
             latest = reader.query(Deletion).order_by("-number").limit(DELETIONS_SEARCHED)
             if not any(server_id.encode() in deletion.server for deletion in latest):
                 raise
+
+
+def _may_be_lost(reader: Reader, server_id: str) -> bool:
+    """Whether it may have been launched before the site's restore, and is not known to be gone."""
+    lapse = reader.last(Lapse) if reader.restored_at else None
+    if lapse is None or site_number_of(server_id) is None:
+        return False
+    is_gone = reader.row(EndedUse, server_id) or reader.row(RecalledDelete, server_id)
+    return not is_gone and made_at_ms(server_id) <= lapse.until_ms + CLOCK_SLACK_MS
 
 
 class Adoption:

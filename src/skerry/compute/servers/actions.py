@@ -139,7 +139,8 @@ class Actions:
         server = _recorded_server(tx, caller, act.server_id)
         # No later record could refuse these deletes.
         if not (isinstance(action, Delete) and (caller.is_admin or server.task == DELETING)):
-            require_current(tx, server)
+            is_edit = isinstance(action, Edit | Lock | Unlock | ResetState)
+            require_current(tx, server, is_admins_step=caller.is_admin and not is_edit)
         _check_rights(caller, server, action)
         if isinstance(action, Delete):
             server = engine.save(tx, self._books, delete.start(tx, server))

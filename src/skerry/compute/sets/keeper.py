@@ -71,9 +71,10 @@ class _Memory:
 
     def timing(self, found: SetAtSite, now: float) -> Timing:
         ready_s = found.wish.min_ready_s if found.wish else 0
+        silent = (s for s in found.members if s.silent_host or found.is_in_doubt(s))
         return Timing(
             self.active.lasting(filter(is_active, found.members), ready_s, now),
-            self.silent.lasting((s for s in found.members if s.silent_host), LOST_AFTER_S, now),
+            self.silent.lasting(silent, LOST_AFTER_S, now),
             now >= self.after_repair.until,
         )
 

@@ -10,6 +10,7 @@ The rules, of which the first that applies wins:
 6. Members of an older template are deleted, as far as `max_unavailable` allows.
 
 A locked member is never touched. Nor is one whose host is silent, as its guest may be running.
+After a restore, that includes one of which a fenced host may have a later record, with a lock.
 """
 
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from skerry.compute.claims import claim_on, is_declared_off
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members, stand_ins, templates
+from skerry.compute.site.settings import holder_of_later_record
 from skerry.directory import unconfirmed
 from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader
@@ -93,7 +95,7 @@ class SetAtSite:
             return Plan(_WENT_BACK, is_trouble=True)
         staying = [s for s in self.members if s.task != DELETING]
         heard = [s for s in staying if not (self.wanted and self._is_silent(s))]
-        free = sorted(reversed([s for s in heard if not s.locked]), key=self._worth)
+        free = sorted(reversed([s for s in heard if self._is_unlocked(s)]), key=self._worth)
         if self.is_confirmed and (surplus := self._surplus(wish, heard, free)):
             return Plan("It is deleting servers that it no longer needs.", deletes=surplus)
         if self.wanted and (obstacle := templates.obstacle(self._reader, wish)):
@@ -132,7 +134,7 @@ class SetAtSite:
         if any(s.in_set and s.in_set.changed == wish.changed for s in self.members):
             free = sorted(free, key=lambda s: s.status in _AT_REST and not self._is_broken(s))
         first = [s for s in free if self._is_dead(s)]
-        first += [s for s in reversed(heard) if s.id in spare and not s.locked]
+        first += [s for s in reversed(heard) if s.id in spare and self._is_unlocked(s)]
         return (*first, *(s for s in free if s not in first))[:count]
 
     def _next_to_roll(
@@ -189,7 +191,15 @@ class SetAtSite:
         return host is not None and is_declared_off(self._reader, host)
 
     def _is_silent(self, server: Server) -> bool:
-        return bool(server.silent_host) and not self._is_fenced(server)
+        return self.is_in_doubt(server) or (
+            bool(server.silent_host) and not self._is_fenced(server)
+        )
+
+    def is_in_doubt(self, server: Server) -> bool:
+        return holder_of_later_record(self._reader, server) is not None
+
+    def _is_unlocked(self, server: Server) -> bool:
+        return not (server.locked or self.is_in_doubt(server))
 
     def _is_serving(self, server: Server) -> bool:
         return is_active(server) and not self._is_fenced(server)

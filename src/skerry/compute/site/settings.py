@@ -11,6 +11,7 @@ from skerry.compute.orders import SettingsChange
 from skerry.mapper import Lagging, Reader, Transaction, replace
 from skerry.models.hosts import Host, SiteSettings
 from skerry.models.servers import Server
+from skerry.models.usage import Lapse
 from skerry.net.topology import Group
 from skerry.recovery import Resource
 from skerry.runtime import Clock
@@ -109,10 +110,8 @@ def _has_just_returned(now_ms: float, settings: SiteSettings) -> bool:
 
 
 def expects_its_hosts(reader: Reader, site: str, clock: Clock) -> bool:
-    """Whether it was restored so lately that a read, like a change, should wait for its agents."""
-    return bool(reader.restored_at) and _has_just_returned(
-        clock.wall() * 1000, settings_of(reader, site)
-    )
+    """Whether it came back so lately that a read, like a change, should wait for its agents."""
+    return _has_just_returned(clock.wall() * 1000, settings_of(reader, site))
 
 
 def region_doubt(reader: Reader, site: str) -> int:
@@ -127,15 +126,38 @@ def require_heard(tx: Transaction, server: Server, takes_more: bool = False) -> 
     reconciled_settings(tx, server.site, takes_more)
 
 
-def require_current(reader: Reader, server: Server) -> None:
+def require_current(reader: Reader, server: Server, is_admins_step: bool = False) -> None:
     """Before its record is shown, edited or given as a reason. A host may keep a later one.
 
-    One whose guest does not run where it is recorded may have moved to any host.
+    One whose guest does not run where it is recorded may have moved to any host. An admin's step
+    heeds no lock, and so need not wait for a fenced host's record.
     """
     if reader.restored_at:
         _require_own_hosts_heard(reader, server)
         if server.power != "running" and (hosts := unheard_hosts(reader)):
             raise _unless_soon(reader, server.site, _not_heard(server.site, hosts[0]))
+        if not is_admins_step and (host := holder_of_later_record(reader, server)):
+            raise only_fenced(server.site, host)
+
+
+def holder_of_later_record(reader: Reader, server: Server | None) -> str | None:
+    """A host that may know more of that server than the restored site. A fence says only that a
+    host is off. For a server with no record, or whose guest was not found, any host may."""
+    if not reader.restored_at:
+        return None
+    if server is None or _was_not_found(reader, server):
+        names = tuple(host.name for host in reader.query(Host))
+    else:
+        names = claims.hosts_of(server)
+    return next(filter(partial(claims.is_unheard, reader), names), None)
+
+
+def _was_not_found(reader: Reader, server: Server) -> bool:
+    """It is older than the restore, has had no step since, and has no guest where it should."""
+    if server.power != "absent" or server.generation > reader.restored_at:
+        return False
+    lapse = reader.get(Lapse, reader.restored_at)
+    return lapse is None or server.created_at <= lapse.until_ms
 
 
 def stays_current(reader: Reader, server: Server) -> bool:
@@ -198,6 +220,14 @@ def _not_heard(site: str, host: str) -> Unavailable:
     return Unavailable(
         f"{site} was restored from a backup and has yet to hear which guests {host} "
         "runs. Nothing was done. Start that host's agent, or fence the host."
+    )
+
+
+def only_fenced(site: str, host: str) -> Unavailable:
+    return Unavailable(
+        f"{site} was restored from a backup, and {host}, which is fenced, may have a later record "
+        "of this server. Nothing was done. Start that host's agent, or give its records up: "
+        "evacuate the host and remove it."
     )
 
 
