@@ -3,9 +3,11 @@
 import pytest
 
 from simulation.fleet.client import IMAGE_ID
+from simulation.fleet.racks import RackHost
 from skerry.agent import deletes
 from skerry.agent.deletes import DeleteLog
-from skerry.compute.agents.protocol import Deleted
+from skerry.agent.keepsakes import Keepsakes
+from skerry.compute.agents.protocol import Deleted, Keepsake
 from skerry.compute.usage import lapses
 from skerry.models.servers import Shape
 from skerry.models.usage import UsedSpan
@@ -124,7 +126,7 @@ def test_a_guest_that_is_missing_does_not_pass_for_deleted(site):
 
 
 def test_deletes_outlive_their_process_a_torn_line_and_a_full_file(tmp_path, monkeypatch):
-    monkeypatch.setattr(deletes, "FILE_BYTES", 66)
+    monkeypatch.setattr(deletes, "FILE_BYTES", 78)
     path, told = tmp_path / "deletes", [Deleted(f"server-{n}", n) for n in range(1, 5)]
     DeleteLog(path).add(told[:2])
     path.write_bytes(path.read_bytes() + b'["torn \xe5')
@@ -186,3 +188,57 @@ def test_a_moves_old_copy_does_not_bring_a_deleted_server_back(site, monkeypatch
     site.switch_on(HOST_1)
     site.world.run_for(10)
     site.admin.show(server_id).expect(404)
+
+
+@pytest.mark.parametrize("fault", ["off", "full disk", "new leader"])
+def test_other_hosts_keep_a_delete_that_its_own_did_not_save(site, tmp_path, fault):
+    rack = RackHost(site.fleet, site.name, 1, 16)
+    if fault == "full disk":
+        rack._keepsakes = Keepsakes(tmp_path / "missing" / "kept")
+    rack.agent.start()
+    site.world.run_for(5)
+    server_id = site.admin.boot(1, f"{site.name}:{rack.name}")
+    backup = back_up(site)
+    if fault != "full disk":
+        rack.power_off()
+    site.admin.destroy(server_id).expect(204)
+    if fault == "new leader":
+        (leader := site.fleet.leader(site.name)).kill()
+        site.world.run_for(5)
+        leader.start()
+    site.world.run_for(2)
+    rack.power_off()
+    rack._keepsakes.deletes = DeleteLog(None)
+
+    go_back(site, backup)
+    rack.is_on = True
+    rack.agent.start()
+    site.world.run_for(10)
+    site.admin.show(server_id).expect(404)
+    assert not rack.running()
+
+
+def test_refused_saves_are_tried_again_and_a_lost_one_shows(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError("No space left on device")
+
+    def keep_on_a_full_disk(keepsakes, name, revision):
+        with monkeypatch.context() as full:
+            for module in "deletes", "keepsakes":
+                full.setattr(f"skerry.agent.{module}.private_opener", refuse)
+            keepsakes.keep([Keepsake("h", name, revision, b"body", Deleted(name, revision))])
+        assert keepsakes.has_unsaved
+
+    def read():
+        log = Keepsakes(path).deletes
+        return [each.server_id for batch in log.after(0) for each in batch], log.lacks_to
+
+    keep_on_a_full_disk(first := Keepsakes(path := tmp_path / "kept"), "a", 1)
+    first.save_again()
+    assert read() == (["a"], 0)
+    assert Keepsakes(path).on("h") == first.on("h")
+
+    keep_on_a_full_disk(first, "b", 2)
+    assert read() == (["a"], float("inf"))
+    Keepsakes(path).deletes.add([Deleted("c", 3)])
+    assert read() == (["a", "c"], 3)

@@ -4,7 +4,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.compute.idempotency.key_life import KEY_LIFE_S
-from tests.compute.sites import Site
+from tests.compute.sites import HOST_1, Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_recalled_deletes import boot, delete, fence
 from tests.compute.test_restore import back_up
@@ -50,3 +50,14 @@ def test_a_key_that_only_a_fenced_host_knows_makes_no_second_server(make_site):
     fence(site, host)
     again = site.tenant.launch(1, site.name, key="a").expect(202, 503)
     assert again.status == 503 or again.id == first
+
+
+@pytest.mark.parametrize("is_used_again", [False, True])
+def test_the_key_of_a_server_that_came_and_went_since_the_backup_is_kept(make_site, is_used_again):
+    backup = back_up(site := make_site())
+    delete(site, latest := boot(site, key="a"))
+    if is_used_again:
+        site.world.run_for(1.5 * KEY_LIFE_S)
+        latest = boot(site, key="a")
+    go_back(site, backup)
+    assert site.admin.launch(1, f"{site.name}:{HOST_1}", key="a").expect(202).id == latest

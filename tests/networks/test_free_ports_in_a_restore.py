@@ -1,7 +1,10 @@
-"""No host keeps a port or floating address that no server has. Its quota must still add up."""
+"""A restore undoes no change to a free port. If hosts lose their notes, quota still adds up."""
+
+import random
 
 import pytest
 
+from skerry.agent.deletes import DeleteLog
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up
@@ -25,6 +28,53 @@ def fill(neutron, site):
     raise AssertionError("the quota refused nothing")
 
 
+def everything(neutron):
+    return [neutron.listed(kind) for kind in ("port", "floatingip")]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_restore_undoes_no_change_to_a_port_or_floating_ip(
+    site, neutron, monkeypatch, seed
+):
+    chance, network = random.Random(seed), neutron.network(site=FAR)
+    neutron.router(network)
+    places = network, neutron.named("network", FAR)
+    server_id = site.tenant.boot(1, FAR)
+    outside = places[1]["subnets"][0]
+
+    def step():
+        ports, floating = (chance.choice(each or [{"id": "none"}]) for each in everything(neutron))
+        chance.choice(
+            [
+                *[lambda: neutron.port(chance.choice(places), availability_zone_hints=[FAR])] * 2,
+                lambda: neutron.floating(subnet_id=outside).expect(201),
+                lambda: neutron.put("port", ports, name=str(chance.random())),
+                lambda: neutron.put("floatingip", floating, port_id=ports["id"]),
+                lambda: neutron.put("floatingip", floating, port_id=None),
+                lambda: neutron.attach(server_id, port_id=ports["id"]),
+                lambda: neutron.detach(server_id, ports),
+                lambda: neutron.delete("port", ports),
+                lambda: neutron.delete("floatingip", floating),
+            ]
+        )()
+
+    def in_any_order(log, revision, after=DeleteLog.after):
+        notes = [note for batch in after(log, revision) for note in batch]
+        return [chance.sample(notes, len(notes))]
+
+    monkeypatch.setattr(DeleteLog, "after", in_any_order)
+    backups = []
+    for _ in range(3):
+        for count in range(30):
+            backups += [back_up(site)] if count == 10 else []
+            step()
+        site.world.run_for(1)
+        before = everything(neutron)
+        go_back(site, chance.choice(backups))
+        assert any(before) and everything(neutron) == before
+
+
+@pytest.mark.usefixtures("no_deletes_kept")
 @pytest.mark.parametrize("next_at", [FAR, NEAR])
 @pytest.mark.parametrize("older", [0, 1])
 def test_the_quota_of_a_lost_port_is_free_again_exactly_once(site, neutron, older, next_at):
@@ -38,6 +88,7 @@ def test_the_quota_of_a_lost_port_is_free_again_exactly_once(site, neutron, olde
     assert fill(neutron, FAR) == fill(neutron, NEAR) == 0
 
 
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_lost_port_is_gone_for_every_call_and_its_address_gets_one_new_holder(site, neutron):
     flat, backup = neutron.named("network", FAR), back_up(site)
     lost = neutron.port(flat)
@@ -49,6 +100,7 @@ def test_a_lost_port_is_gone_for_every_call_and_its_address_gets_one_new_holder(
     neutron.post("port", network_id=flat["id"], fixed_ips=fixed_ips).expect(409)
 
 
+@pytest.mark.usefixtures("no_deletes_kept")
 @pytest.mark.parametrize("limit", [4, 9])
 def test_ports_that_a_restore_brings_back_count_at_every_site(site, neutron, limit):
     neutron.set_limits(port=limit).expect(200)

@@ -6,6 +6,7 @@ Only a restore reads them, so none is kept in memory (journal/bugs/restore-undid
 import logging
 import math
 from collections.abc import Iterator
+from contextlib import suppress
 from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO
@@ -37,28 +38,45 @@ class DeleteLog:
         # As of the last reading: deletes up to this revision may be missing.
         self.lacks_to: float = 0
         self._dropped_to = 0
+        # An empty file, which a full disk can still make. It is there while some are unsaved.
+        self._mark = path and path.with_name(f"{path.name}.unsaved")
+        # An earlier process ended with such deletes, and the file has yet to show that hole.
+        self._has_lost_some = bool(self._mark and self._mark.exists())
+        self._is_failing = False
+
+    @property
+    def has_unsaved(self) -> bool:
+        return bool(self.paths and self._unsaved)
 
     def add(self, deletes: list[Deleted]) -> None:
-        """What a full disk refuses is saved with the next, as a delete makes room."""
+        """What a full disk refuses is tried again at the next call, even one with none."""
         self._unsaved += deletes
         for dropped in self._unsaved[:-MAX_UNSAVED]:
             self._dropped_to = max(self._dropped_to, dropped.revision)
         del self._unsaved[:-MAX_UNSAVED]
-        if not (self.paths and self._unsaved):
+        if not (self.paths and self._mark and self._unsaved):
             return
         older, path = self.paths
         try:
             with open(path, "ab", opener=private_opener) as file:
+                file.write(b"\nlost" * self._has_lost_some)
                 file.write(b"\n" + _encode(self._unsaved))  # The last line may be torn.
                 size = file.tell()
-            self._unsaved = []
+            if self._has_lost_some or self._is_failing:
+                self._mark.unlink(missing_ok=True)
+            self._unsaved, self._has_lost_some, self._is_failing = [], False, False
             if size >= max(FILE_BYTES, self._count_at):
                 lacking = FILE_BYTES // BYTES_A_DELETE - _count(path)
                 self._count_at = size + FILE_BYTES // 2 if lacking > 0 else 0
                 if lacking <= 0:
                     path.replace(older)
         except OSError as error:
-            log.warning("cannot save which servers were deleted: %s", error)
+            if not self._is_failing:
+                log.warning("cannot save which servers were deleted: %s", error)
+            self._is_failing = True
+            if self._unsaved:
+                with suppress(OSError):
+                    self._mark.touch(0o600)
 
     def after(self, revision: int) -> Iterator[list[Deleted]]:
         """In batches that suit one call. A batch is quick to read, and may be empty."""
@@ -85,6 +103,8 @@ class DeleteLog:
                 pass
             except OSError:
                 yield [None]
+        if self._has_lost_some:
+            yield [None]
         yield from _batches(BytesIO(lines))
 
 

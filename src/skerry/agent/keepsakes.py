@@ -38,7 +38,7 @@ class Keepsakes:
         self._kept: defaultdict[str, dict[str, Keepsake]] = defaultdict(dict)
         self.deletes = DeleteLog(path and path.with_name(f"{path.name}.deletes"))
         self._room_bytes = 0
-        self._is_synced = True
+        self._is_synced, self._is_saved = True, True
         self._syncing = asyncio.Lock()
         with suppress(OSError):
             for line in path.read_bytes().splitlines() if path else ():
@@ -58,6 +58,16 @@ class Keepsakes:
             self._kept[keepsake.host][keepsake.server_id] = keepsake
         if self._path:
             self._save(self._path, _encode(keepsakes))
+
+    @property
+    def has_unsaved(self) -> bool:
+        return self.deletes.has_unsaved or not self._is_saved
+
+    def save_again(self) -> None:
+        """What the disk has refused."""
+        self.deletes.add([])
+        if self._path:
+            self._save(self._path, b"")
 
     def drop(self, host: str, server_id: str, erases: bool) -> None:
         """A real guest's user data is erased with its disk, and not when the file is next full."""
@@ -85,9 +95,11 @@ class Keepsakes:
             else:
                 with open(path, "ab", opener=private_opener) as file:
                     file.write(lines)
+            self._is_saved = True
         except OSError as error:
-            self._room_bytes = 0  # Its last line may be torn.
-            log.warning("cannot save what the site keeps of its servers here: %s", error)
+            if self._is_saved:
+                log.warning("cannot save what the site keeps of its servers here: %s", error)
+            self._room_bytes, self._is_saved = -1, False  # Its last line may be torn.
 
     def _rewrite(self, path: Path) -> None:
         lines = _encode([each for kept in self._kept.values() for each in kept.values()])

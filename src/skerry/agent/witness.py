@@ -65,4 +65,5 @@ class Witness:
                 self.saved_step = step
             except OSError as error:
                 log.debug("cannot save the revision that %s last showed: %s", self._site, error)
+                self._has_news.set()
             await asyncio.sleep(SAVE_GAP_S)

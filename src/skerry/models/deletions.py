@@ -16,6 +16,9 @@ class Deletion(Record, kw_only=True, frozen=True):
 
 @model("recalled_delete", home="site", key=("server_id",))
 class RecalledDelete(Record, kw_only=True, frozen=True):
-    """A host has told a restored site of this delete. A guest that is found later is no server."""
+    """A host has told a restored site of this delete. A guest that is found later is no server.
+
+    It also stands for a port or floating address, which no older account may then bring back.
+    """
 
     server_id: str

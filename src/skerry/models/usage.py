@@ -52,6 +52,8 @@ class Lapse(Record, kw_only=True, frozen=True):
     is_short: bool = False
     # The site still has the `EndedUse` rows, without which it might count a server twice.
     is_open: bool = True
+    # The backup had every change to a port or floating address up to this revision, and no other.
+    ports_after: int | None = None
 
 
 @model("ended_use", home="site", key=("server_id",))

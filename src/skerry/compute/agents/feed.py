@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable, Mapping
-from itertools import islice
+from functools import partial
 
 from skerry.compute.agents.boots import Boots
 from skerry.compute.agents.protocol import (
@@ -12,6 +12,7 @@ from skerry.compute.agents.protocol import (
     News,
     SerialAsk,
 )
+from skerry.compute.agents.safekeeping import Safekeeping
 from skerry.compute.agents.session import Session, has_ended
 from skerry.compute.restores import keepsakes, recalled_deletes
 from skerry.compute.site.settings import settings_of
@@ -28,8 +29,6 @@ HOLD_SLACK_S = 0.2
 # An answer with news and the next exchange cost the leader about as much as a launch. Past this
 # many, agents wait their turn, and each answer carries more (journal/design/request-path.md).
 NEWS_PER_S, NEWS_BURST, NEWS_STEP_S = 1000, 500, 0.01
-# So many agents are told of a delete that no host carried out.
-STAND_INS = 3
 
 
 class Feed:
@@ -55,6 +54,8 @@ class Feed:
         self._held: dict[asyncio.Future[News], tuple[Session, float]] = {}
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
+        self._is_waking = False
+        self.safekeeping = Safekeeping(homes, sessions, self._wake)
 
     def start(self) -> None:
         """Called on leading, so that a replica that has never led keeps no feed of claims."""
@@ -62,6 +63,8 @@ class Feed:
             self._is_watching = True
             self._homes.watch(Deletion, self._pass_on_deletes)
             self._homes.watch(Claim, self._pass_on)
+            self.safekeeping.watch_ports()
+        self.safekeeping.begin_term()
 
     def answer(self, session: Session, after: int | None) -> asyncio.Future[News]:
         reply: asyncio.Future[News] = self._loop.create_future()
@@ -120,6 +123,7 @@ class Feed:
                 taken.append(keepsake)
                 if (room := room - len(keepsake.body)) <= 0:
                     break
+        session.unconfirmed += [keepsake.deleted for keepsake in taken if keepsake.deleted]
         return taken
 
     def _release(self, reply: asyncio.Future[News], found: list[tuple[str, Guest]]) -> None:
@@ -144,6 +148,8 @@ class Feed:
             claim = (after := change.after) or change.before
             assert claim is not None
             self._boots.note_change(change, claim)
+            if after and after.is_removal and keepsakes.is_kept(after):
+                self.safekeeping.expect(after.host, after.server_id)
             if session := self._of_host.get(claim.host):
                 if after is None:
                     session.changed.pop((claim.host, claim.server_id), None)
@@ -158,26 +164,33 @@ class Feed:
     def _pass_on_deletes(self, changes: list[RecordChange[Deletion]] | None) -> None:
         """Those that have ended before any host had them in a keepsake."""
         local = self._homes.local
-        for change in changes if changes and self._sessions else ():
+        for change in changes if changes and self._homes.is_leader else ():
             if (deletion := change.after) is None:
                 continue
             server = deletions.server_of(deletion)
             key, own = (server.host or "", server.id), self._of_host.get(server.host or "")
             was_told = recalled_deletes.was_told(local, server)
-            if own and was_told:
-                keepers = [own] if key in own.unkept else []
-            else:
-                listening = (each for each in self._sessions.values() if each.run and each.polls)
-                keepers = list(islice(listening, STAND_INS))
-            for session in keepers:
-                may_have_copy = bool(server.evacuated_from or (server.host and not was_told))
-                session.unkept[key] = keepsakes.delete_of(
-                    local, server, deletion.revision, may_have_copy
-                )
-                self._due[session.number] = session
-        if self._due and not self._is_pacing:
-            # Not yet. The reply's revision would pass over the claims that changed with these.
-            self._loop.call_soon(self._pass_on, [])
+            may_have_copy = bool(server.evacuated_from or (server.host and not was_told))
+            note = partial(keepsakes.delete_of, local, server, deletion.revision, may_have_copy)
+            if not (own and was_told):
+                self.safekeeping.spread(note())
+                continue
+            self.safekeeping.note_ended(server.id, note)
+            if key in own.unkept:
+                own.unkept[key] = note()
+                self._wake(own)
+
+    def _wake(self, session: Session) -> None:
+        """Not at once. The reply's revision would pass over claims that have just changed."""
+
+        def release() -> None:
+            self._is_waking = False
+            self._pass_on([])
+
+        self._due[session.number] = session
+        if not self._is_waking:
+            self._is_waking = True
+            self._loop.call_soon(release)
 
     def _release_due(self) -> None:
         # A nearly full leader lets guests start later, rather than make launches queue.

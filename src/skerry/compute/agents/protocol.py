@@ -54,7 +54,11 @@ class Welcome(msgspec.Struct, frozen=True):
 
 
 class Deleted(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A server whose delete was acknowledged, by that revision at the latest."""
+    """A server whose delete was acknowledged, by that revision at the latest.
+
+    With `port` it is a change to the free port or floating address of that id. Hosts keep those
+    alike, and a leader of 0.7.0 takes one for the delete of a server that it never had.
+    """
 
     server_id: Annotated[str, msgspec.Meta(max_length=36)]
     revision: int
@@ -64,6 +68,9 @@ class Deleted(msgspec.Struct, frozen=True, array_like=True, gc=False):
     at_ms: int | None = None
     # Its use of each flavor.
     used: tuple[UsedSpan, ...] = ()
+    # Only the site reads these: see `recalled_keys.py` and `free_ports.py` in `restores/`.
+    key: bytes = b""
+    port: bytes = b""
 
 
 class Keepsake(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -120,6 +127,8 @@ class Exchange(msgspec.Struct, frozen=True, array_like=True):
     after: int | None
     # For `Host.stepped_at`.
     stepped_at: int = 0
+    # Its disk has refused a `Deleted`.
+    has_unsaved: bool = False
 
 
 class SerialAsk(msgspec.Struct, frozen=True):

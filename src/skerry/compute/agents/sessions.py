@@ -255,7 +255,8 @@ class Sessions:
         unheard = [name for name in session.unattached if claims.is_unheard(homes.local, name)]
         if not unheard:
             raise Conflict("No host of this session has yet to be heard since a restore.")
-        left = [d for d in told[1] if recalled_deletes.matters(homes.local, self._site_number, d)]
+        site = homes.topology.group(homes.site)
+        left = [each for each in told[1] if recalled_deletes.matters(homes.local, site, each)]
         while left:
             redo = partial(recalled_deletes.redo, books=self._books, hosts=unheard, told=left)
             left = await homes.write_now(redo)
@@ -328,7 +329,9 @@ class Sessions:
                     raise Forbidden(f"{peer.name} may report only on its own hosts.")
             self._reports.add(session.number, exchange.reports)
             self.boots.note_reports(exchange.reports)
-        session.polls += after is not None
+        if after is not None:
+            session.polls += 1
+            self._feed.safekeeping.note_poll(session, exchange.has_unsaved)
         if exchange.stepped_at > session.stepped_at:
             session.stepped_at = exchange.stepped_at
             self._steps |= dict.fromkeys(sorted(session.hosts), exchange.stepped_at)

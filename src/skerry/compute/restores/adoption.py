@@ -9,6 +9,7 @@ from functools import cached_property
 
 from skerry.compute import attachments, claims
 from skerry.compute.attachments.ports.recovery import take_back
+from skerry.compute.restores import recalled_keys
 from skerry.compute.restores.keepsakes import Kept
 from skerry.compute.restores.strays import unknown_copies
 from skerry.compute.server_groups import groups
@@ -30,7 +31,6 @@ from skerry.models.hosts import Claim, Guest, Host, SiteSettings
 from skerry.models.servers import (
     GroupRule,
     GuestSetup,
-    LaunchKey,
     Server,
     ServerFlavor,
     made_at_ms,
@@ -172,11 +172,7 @@ class Adoption:
         self._books.quota.charge(tx, server.project_id, bare.charge)
         members.note(tx, server)
         if kept.key:
-            held = tx.get(LaunchKey, server.project_id, kept.key.key)
-            key = held if held and held.reservation_id == kept.key.reservation_id else kept.key
-            # A key that has been used again since the restore stays with its new servers.
-            if key is held or not (held and held.server_ids and held.revision > tx.restored_at):
-                tx.put(key, server_ids=tuple(sorted({*key.server_ids, server.id})))
+            recalled_keys.take_back(tx, kept.key, server.id, is_live=True)
 
     def _group_of(self, server: Server) -> GroupRule | None:
         """A host that was fenced may return after the site has let an affinity group go."""

@@ -10,6 +10,7 @@ import msgspec
 
 from skerry.compute import claims
 from skerry.compute.agents.protocol import Deleted, Keepsake
+from skerry.compute.restores import recalled_keys
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.usage import meter
 from skerry.listing import rows
@@ -41,11 +42,7 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
         return None
     key = setup = None
     if not claim.is_removal:
-        if server.launch_key and (
-            key := reader.get(LaunchKey, server.project_id, server.launch_key)
-        ):
-            first = () if server.launch_index == 0 else key.server_ids[:1]
-            key = replace(key, server_ids=first)
+        key = recalled_keys.key_of(reader, server)
         if server.has_setup and (setup := reader.get(GuestSetup, server_id)):
             setup = replace(setup, sealed_password=None)
     deleted = None
@@ -58,8 +55,8 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
 
 
 def delete_of(reader: Reader, server: Server, revision: int, may_have_copy: bool) -> Deleted:
-    used = meter.final_spans(reader, server)
-    return Deleted(server.id, revision, may_have_copy, server.updated_at, used)
+    used, key = meter.final_spans(reader, server), recalled_keys.for_delete(reader, server)
+    return Deleted(server.id, revision, may_have_copy, server.updated_at, used, key)
 
 
 def is_kept(claim: Claim) -> bool:

@@ -5,6 +5,7 @@ A guest that is missing proves nothing, as its disk may have been lost.
 
 from skerry.compute import claims
 from skerry.compute.agents.protocol import Deleted
+from skerry.compute.restores import free_ports, recalled_keys
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.steps import delete, engine
 from skerry.compute.steps.books import Books
@@ -13,6 +14,7 @@ from skerry.mapper import Reader, Transaction
 from skerry.models.deletions import RecalledDelete
 from skerry.models.hosts import Host
 from skerry.models.servers import Server, site_number_of
+from skerry.net.topology import Group
 
 
 def known_to(reader: Reader, hosts: tuple[str, ...]) -> int:
@@ -26,13 +28,16 @@ def was_told(reader: Reader, server: Server) -> bool:
     return host is not None and not host.fenced
 
 
-def matters(reader: Reader, site_number: int, deleted: Deleted) -> bool:
+def matters(reader: Reader, site: Group, deleted: Deleted) -> bool:
     """A host also names deletes that the site knows of, and those of a site that it has left."""
-    if site_number_of(deleted.server_id) != site_number:
+    if deleted.port:
+        return free_ports.was_lost(reader, site.name, deleted)
+    if site_number_of(deleted.server_id) != site.number:
         return False
     if deleted.may_have_copy or reader.row(Server, deleted.server_id):
         return True
-    return bool(deleted.used) and meter.is_forgotten(reader, deleted.server_id, deleted.revision)
+    has_more = bool(deleted.used or deleted.key)
+    return has_more and meter.is_forgotten(reader, deleted.server_id, deleted.revision)
 
 
 def redo(tx: Transaction, books: Books, hosts: list[str], told: list[Deleted]) -> list[Deleted]:
@@ -40,6 +45,9 @@ def redo(tx: Transaction, books: Books, hosts: list[str], told: list[Deleted]) -
     rest = iter(told)
     is_late = all(claims.is_declared_off(tx, claims.host_named(tx, name)) for name in hosts)
     for deleted in tx.while_room(rest):
+        if deleted.port:
+            free_ports.redo(tx, deleted)
+            continue
         server = tx.get(Server, deleted.server_id)
         if server and _is_wanted_again(tx, server, deleted, is_late):
             if deleted.at_ms is not None:  # Its one open span runs through the time it was gone.
@@ -48,6 +56,8 @@ def redo(tx: Transaction, books: Books, hosts: list[str], told: list[Deleted]) -
         if deleted.may_have_copy:
             tx.put(RecalledDelete(server_id=deleted.server_id))
         if server is None:
+            if deleted.key and lapses.that_lost(tx, deleted.revision):
+                recalled_keys.take_back_deleted(tx, deleted.key, deleted.server_id)
             meter.recall(tx, deleted.server_id, deleted.used, deleted.revision)
         elif deleted.at_ms is not None:
             server = meter.as_deleted(tx, server, deleted.used, deleted.at_ms, deleted.revision)

@@ -3,10 +3,14 @@
 One that may lack some is a gap, which no report passes over (journal/design/usage-gaps.md).
 """
 
+from itertools import chain
+
 from skerry.compute.usage.sums import DAY_MS, ROWS_A_TRANSACTION
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.models.deletions import Deletion, RecalledDelete
 from skerry.models.hosts import Host
+from skerry.models.plans import Share
+from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import Server
 from skerry.models.usage import EndedUse, Lapse
 
@@ -25,7 +29,10 @@ def note_restore(tx: Transaction) -> None:
         known.append((earlier.restored_at, earlier.until_ms))
     after, since_ms = map(max, zip((0, 0), *known, strict=True))
     since_ms, until_ms = sorted((since_ms, tx.now_ms))
-    tx.put(Lapse(restored_at=tx.restored_at, after=after, since_ms=since_ms, until_ms=until_ms))
+    lapse = Lapse(restored_at=tx.restored_at, after=after, since_ms=since_ms, until_ms=until_ms)
+    # A deletion leaves no row of its own, but changes its project's count.
+    rows = chain(tx.query(Share), tx.query(PortRow), tx.query(FloatingRow))
+    tx.put(lapse, ports_after=max((row.revision for row in rows), default=0))
 
 
 def note_short(tx: Transaction, host: Host) -> None:

@@ -1,6 +1,7 @@
 """Ports and floating addresses at a restored site.
 
-A port comes back with its server's keepsake. Of two accounts of one port, the later change counts.
+A port comes back with its server's keepsake, or else from a note (`restores/free_ports.py`).
+Of two accounts of one port, the later change counts.
 Of two things with one address, the younger got it after the older had gone, and ids sort by age.
 """
 
@@ -10,8 +11,9 @@ from skerry.compute.attachments.interface import Evict
 from skerry.compute.attachments.ports import rows
 from skerry.compute.attachments.ports.making import port_at
 from skerry.mapper import Transaction, replace
+from skerry.models.deletions import RecalledDelete
 from skerry.models.hosts import Address, Guest
-from skerry.models.ports import FloatingRow, Outlet, Port, PortRow
+from skerry.models.ports import Floating, FloatingRow, Outlet, Port, PortRow
 from skerry.models.servers import Server
 from skerry.networks import shares
 from skerry.networks.blocks.holding import covers, surely_held
@@ -37,7 +39,7 @@ def take_back(tx: Transaction, server: Server, kept: Server) -> Server:
             if not row.port.is_lasting:
                 rows.delete_port(tx, row)
     for port in kept.ports:
-        _take_back_port(tx, server, port)
+        _take_back_port(tx, project_id, port, server.id)
     held = (tx.get(PortRow, port.id) for port in kept.ports)
     ports = tuple(row.port for row in held if row and row.server_id == server.id)
     shares.hold(tx, project_id, server.id, dict(server.own_groups).keys(), own)
@@ -47,14 +49,38 @@ def take_back(tx: Transaction, server: Server, kept: Server) -> Server:
     return replace(server, ports=ports, own_groups=kept.own_groups)
 
 
-def _take_back_port(tx: Transaction, server: Server, port: Port) -> None:
-    if _has_left_the_site(tx, server.project_id, port):
+def take_back_free_port(tx: Transaction, noted: PortRow) -> None:
+    if (row := tx.get(PortRow, noted.id)) and row.port.changed_at >= noted.port.changed_at:
+        return
+    _take_back_port(tx, noted.project_id, noted.port, "")
+    shares.join(tx, noted.project_id, for_ports=True)
+    for item_id in sorted(rows.uses_of(noted.port)):
+        shares.look_again(tx, noted.project_id, item_id)
+
+
+def take_back_free_floating(tx: Transaction, noted: FloatingRow) -> None:
+    row = tx.get(FloatingRow, noted.id)
+    if row is None or row.floating.changed_at < noted.floating.changed_at:
+        _takes_floating(tx, noted.project_id, noted.floating, "")
+        shares.join(tx, noted.project_id, for_ports=True)
+
+
+def drop_by_id(tx: Transaction, row_id: str) -> None:
+    if row := tx.get(PortRow, row_id):
+        drop(tx, row)
+    elif floating := tx.get(FloatingRow, row_id):
+        _unbind(tx, floating)
+        rows.delete_floating(tx, replace(floating, port_id=""))
+
+
+def _take_back_port(tx: Transaction, project_id: str, port: Port, server_id: str) -> None:
+    if tx.row(RecalledDelete, port.id) or _has_left_the_site(tx, project_id, port):
         return
     if row := tx.get(PortRow, port.id):
-        is_same = (row.project_id, row.port.address) == (server.project_id, port.address)
+        is_same = (row.project_id, row.port.address) == (project_id, port.address)
         if not is_same or row.port.changed_at > port.changed_at:
             return
-        if row.server_id != server.id:
+        if row.server_id != server_id:
             _unlist(tx, row, None)
         if row.port.floating and (bound := tx.get(FloatingRow, row.port.floating.id)):
             tx.put(bound, port_id="")
@@ -65,10 +91,10 @@ def _take_back_port(tx: Transaction, server: Server, port: Port) -> None:
         if rival.id > port.id:
             return
         drop(tx, rival)
-    holds_mac_block(tx, server.project_id, port.mac_step)
-    if port.floating and not _takes_floating(tx, server.project_id, port):
+    holds_mac_block(tx, project_id, port.mac_step)
+    if port.floating and not _takes_floating(tx, project_id, port.floating, port.id):
         port = replace(port, floating=None)
-    rows.put_port(tx, server.project_id, port, server.id)
+    rows.put_port(tx, project_id, port, server_id)
 
 
 def _has_left_the_site(tx: Transaction, project_id: str, port: Port) -> bool:
@@ -78,16 +104,16 @@ def _has_left_the_site(tx: Transaction, project_id: str, port: Port) -> bool:
     return shares.is_confirmed(tx, share) and not covers(held, port)
 
 
-def _takes_floating(tx: Transaction, project_id: str, port: Port) -> bool:
-    floating = port.floating
-    assert floating is not None
+def _takes_floating(tx: Transaction, project_id: str, floating: Floating, port_id: str) -> bool:
+    if tx.row(RecalledDelete, floating.id):
+        return False
     if row := tx.get(FloatingRow, floating.id):
         if row.project_id != project_id or row.floating.changed_at > floating.changed_at:
             return False
         _unbind(tx, row)
     elif not _makes_way(tx, floating.address, floating.id):
         return False
-    row = FloatingRow(id=floating.id, project_id=project_id, floating=floating, port_id=port.id)
+    row = FloatingRow(id=floating.id, project_id=project_id, floating=floating, port_id=port_id)
     rows.put_floating(tx, row)
     return True
 
@@ -99,11 +125,8 @@ def _makes_way(tx: Transaction, address: str, claimant_id: str) -> bool:
     if not held.server_id or held.server_id > claimant_id:
         return False
     match other_holder(tx, held.server_id) or tx.get(Server, held.server_id):
-        case PortRow() as row:
-            drop(tx, row)
-        case FloatingRow() as floating:
-            _unbind(tx, floating)
-            rows.delete_floating(tx, replace(floating, port_id=""))
+        case PortRow() | FloatingRow():
+            drop_by_id(tx, held.server_id)
         case Outlet() as outlet:
             rows.delete_outlet(tx, outlet)
         case Server() as holder if holder.power == "absent" or _is_unheard(tx, holder):

@@ -1,0 +1,35 @@
+# One way to hand hosts what a restore will need
+
+**Decision.** A site's leader owes its hosts a note of each delete, and of each change to a free port or floating address, until an agent says that it has saved it.
+`compute/agents/safekeeping.py` keeps that debt. Hosts append all notes to one file, and tell a restored site those that are newer than its backup.
+
+## The problem
+
+Three faults on real processes had one cause. The leader sent a delete once, to a host that might be dead or have a full disk, and sent nothing for free ports. A restore then undid
+[deletes](../bugs/restore-undid-a-delete-on-a-down-host.md) and [changes to ports](../bugs/restore-lost-free-ports.md).
+
+## Options
+
+Only the last was built, and none was timed.
+
+| Option | Why not, or why |
+|---|---|
+| Store free ports at the project's region | A cut site makes ports too, and the region would take a write for each. |
+| Give hosts a copy of the ports' tables | A host that was away needs the whole table again, and a missing row does not say that it was deleted. |
+| Send every delete to three hosts | Those three files would fill with the whole site's deletes, and reach less far back. |
+| Answer a change only once hosts have it | It would close the last window, but a site with no agent in reach could then delete nothing. |
+| Owe each note until it is saved | Chosen. An agent's next poll already says that it has had the last news, so the usual delete costs no further message. |
+
+Notes of ports hold the whole row, so their order does not matter. A restored site ignores those that its backup already had. It finds that revision from its projects' counts of ports,
+which every creation and deletion writes.
+
+## Costs
+
+The leader decodes each changed port, reads a keyed server's key at its delete, and reads its claims once when it begins to lead. A restored site keeps one small row for each port whose deletion it recalled.
+`Deleted`, `Exchange` and `Lapse` have new fields. An agent of 0.7.0 drops keys and ports from its notes.
+
+## What can still be lost
+
+- A change to a port, or a delete that has ended, whose leader dies before any agent has it. A new leader takes over only the deletes that are still under way.
+- A new port whose three hosts are all fenced at the restore. When they return, the site cannot tell it from one that has been deleted since.
+- Whatever is older than a host's last million notes.
