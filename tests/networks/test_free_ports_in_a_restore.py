@@ -33,9 +33,7 @@ def everything(neutron):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_restore_undoes_no_change_to_a_port_or_floating_ip(
-    site, neutron, monkeypatch, seed
-):
+def test_a_restore_undoes_no_change_to_a_port_or_floating_ip(site, neutron, monkeypatch, seed):
     chance, network = random.Random(seed), neutron.network(site=FAR)
     neutron.router(network)
     places = network, neutron.named("network", FAR)

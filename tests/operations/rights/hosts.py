@@ -42,6 +42,7 @@ RIGHTS = {
     "outlines.is_heard": PEER | SITES,
     "rosters.read": NODES | OPERATOR | ADMIN,
     "rosters.tell": SITES,
+    "outlines.own_network": SITES,
     "outlines.tell": SITES,
     "outlines.tell_again": REGIONS,
 }

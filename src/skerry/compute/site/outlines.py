@@ -13,6 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from skerry.compute.attachments.addresses.network import Network, network_of
+from skerry.compute.restores.own_network import recover_own_network, serve_own_networks
 from skerry.compute.restores.region_witness import serve_site_revisions
 from skerry.compute.site.admin_calls import AdminGate, Signed, admin_procedure
 from skerry.compute.site.rosters import keep_roster_told, on_new_region, serve_rosters
@@ -51,6 +52,7 @@ class Outline(msgspec.Struct, frozen=True):
     aggregates: list[Aggregate]
     # The network that the site is about to take.
     wanted: str | None = None
+    network_at: int = 0
 
 
 # Returns the revisions that the region then holds.
@@ -85,6 +87,7 @@ def serve_outlines(homes: Homes, tokens: Tokens) -> None:
     serve_rosters(homes, gate)
     recover(homes, _OUTLINES, partial(_own_sites, homes), partial(_ask_again, homes))
     serve_site_revisions(homes)
+    serve_own_networks(homes)
 
 
 def _own_sites(homes: Homes, _: Reader) -> list[str]:
@@ -104,7 +107,11 @@ def _note_restore(tx: Transaction, restored_at: int) -> None:
 def _store(tx: Transaction, outline: Outline) -> dict[int, int]:
     site, known = tx.peer.site, tx.get(KnownNetwork, tx.peer.site)
     cidr, gateway = outline.network
-    told = KnownNetwork(site=site, cidr=cidr, gateway=gateway, wanted=outline.wanted)
+    told = KnownNetwork(
+        site=site, cidr=cidr, gateway=gateway, wanted=outline.wanted, changed_at=outline.network_at
+    )
+    if known and known.changed_at > told.changed_at:
+        told = replace(known, revision=0)  # The site was restored, and has yet to ask for this.
     if known is None or known.revision <= tx.restored_at or replace(known, revision=0) != told:
         tx.put(told)
     held = {}
@@ -155,6 +162,7 @@ class Outliner:
         self._heard: set[tuple[int, str]] = set()
         homes.while_leading(self._run)
         keep_roster_told(homes)
+        recover_own_network(homes)
         homes.serve_write(
             IS_HEARD, lambda _, named: named in self._heard, lambda peer: peer.role == "site"
         )
@@ -180,7 +188,8 @@ class Outliner:
             if self._is_in_doubt:
                 told, self._is_in_doubt = None, False
             site, aggregates = homes.topology.group(homes.site), homes.local.query(Aggregate).all()
-            network = network_of(settings_of(homes.local, site.name), site.number)
+            settings = settings_of(homes.local, site.name)
+            network = network_of(settings, site.number)
             change = homes.local.get(WantedNetwork, site.name)
             wanted = change.cidr if change else None
             revisions = {aggregate.id: aggregate.revision for aggregate in aggregates}
@@ -198,7 +207,7 @@ class Outliner:
                 continue
             lacking = (each for each in aggregates if held.get(each.id) != each.revision)
             some = list(until_full(lacking, lambda each: len(encode_record(each))))
-            outline = Outline(network, revisions, some, wanted)
+            outline = Outline(network, revisions, some, wanted, settings.network_at)
             try:
                 held = await homes.write(site.region, TELL, outline)
             except SkerryError:

@@ -256,7 +256,9 @@ def configure(tx: Transaction, site: Group, change: SettingsChange) -> SiteSetti
         raise Invalid(f"confirm_resize_after_s is from 0 (never) to {MAX_CONFIRM_AFTER_S}.")
     if after.network is not None and after.network != before.network:
         old = network_of(before, site.number)
-        after = replace(after, gateway=change_network(tx, old, after.network))
+        after = replace(
+            after, gateway=change_network(tx, old, after.network), network_at=tx.revision
+        )
     if after.ratios != before.ratios:
         for host in tx.query(Host).all():
             capacity = host.capacity_at(after.ratios)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Address, Host, SiteSettings
 from skerry.net.topology import Group
+from skerry.recovery import Resource
 from skerry.runtime.errors import Conflict, Invalid
 
 # Drawn at random, so that there is no cursor to write and a freed address is rarely reused soon.
@@ -20,6 +21,9 @@ SHORTEST_PREFIX = 16
 LONGEST_PREFIX = 29
 # How many default networks 10.0.0.0/8 and 100.64.0.0/10 hold.
 IN_TEN, IN_SHARED_SPACE = 1024, 4096
+OWN_NETWORK = Resource(
+    "network", "The site was restored, and its network may have changed. Nothing was done."
+)
 
 
 class Network(NamedTuple):
@@ -85,10 +89,28 @@ def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
             f"Addresses of {old.cidr} are in use, so the network can only grow to one that "
             f"contains it, such as {narrow.supernet()}. Nothing was done."
         )
-    for address in special:
+    _reserve(tx, special)
+    return gateway
+
+
+def take_back(tx: Transaction, old: Network, new: Network) -> None:
+    """Make a change again that a restore has undone, whichever addresses the backup has in use."""
+    narrow = IPv4Network(old.cidr)
+    if int(IPv4Address(new.gateway)) in usable(new.cidr):
+        _reserve(tx, [new.gateway])
+    if narrow.subnet_of(IPv4Network(new.cidr)):
+        _reserve(tx, [str(narrow[0]), str(narrow[-1])])
+
+
+def _require_known(reader: Reader) -> None:
+    if reader.restored_at and OWN_NETWORK.state(reader):
+        OWN_NETWORK.require(reader)
+
+
+def _reserve(tx: Transaction, addresses: list[str]) -> None:
+    for address in addresses:
         if tx.get(Address, address) is None:
             tx.put(Address(address=address, server_id=""))
-    return gateway
 
 
 def free_by_block(reader: Reader, network: str) -> Iterator[int]:
@@ -105,6 +127,7 @@ def free_by_block(reader: Reader, network: str) -> Iterator[int]:
 
 def find_free(tx: Transaction, network: str, count: int) -> list[str]:
     """Up to `count` free addresses."""
+    _require_known(tx)
     numbers = usable(network)
     first = _text(numbers[int(tx.random.random() * len(numbers))])
     if count == 1 and tx.row(Address, first) is None:
@@ -135,6 +158,7 @@ def _text(number: int) -> str:
 
 
 def check_free(tx: Transaction, network: str, address: str) -> str:
+    _require_known(tx)
     try:
         number = int(IPv4Address(address))
     except ValueError:
