@@ -1,12 +1,14 @@
-# A restored site goes back to a network that another site now has
+# A restored site gave out another site's addresses
 
-**Open.** Found by a model, testing the operator's tools.
+**Fixed.** Found by a model, testing the operator's tools on real processes.
 
-A site was backed up and then given another network, and a second site was given the one that it had freed. After the first site's restore, with its hosts and region up, a launch there got the address of a running server at the second site.
-The restore said nothing, and the doctor found no problem, though the adopted servers lay outside the site's network.
+A site was backed up and then given another network, and a second site was given the one that it had freed. After the first site's restore, a launch there got the address of a
+server at the second.
 
-**Cause.** The network is only in the site's `SiteSettings`. `compute/site/overlaps.py` checks a change, but no step of a restore does, and `addresses.recover` accepts a guest's address from any network.
+Only the site's settings decided its network, and it told its region the old one again. The settings now have the revision of the network's last change, and the region keeps the
+later of two. A restored site asks for it (`compute/restores/own_network.py`).
 
-**What could mend it.** Take the network back from the region, which is told of it, or from the operator's directory. Give out no address until then.
+The cost is that a restored site gives out no address of its own network until its region has answered. The doctor names that wait. A backup from before the fleet's upgrade to
+0.8.0 is asked about only once. A change made with `--allow-overlap` that never reached the region is still lost, as are the site's other settings.
 
-**Test.** `test_a_restored_site_gives_out_no_address_of_another_site`, in `tests/operations/test_gaps_in_repairs.py`, is expected to fail.
+Test: `tests/compute/test_restored_network.py`.

@@ -116,6 +116,7 @@ def test_a_deletion_that_no_machine_remembers_leaves_it_whole(fleet, neutron, ne
 
 @pytest.mark.parametrize("restored", [FIRST, NEXT])
 @pytest.mark.parametrize("has_returned", [False, True])
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_deletion_past_those_kept_counts_unless_it_looks_like_a_port_that_never_moved(
     fleet, neutron, network, monkeypatch, restored, has_returned
 ):
@@ -136,6 +137,7 @@ def test_a_deletion_past_those_kept_counts_unless_it_looks_like_a_port_that_neve
 
 
 @pytest.mark.parametrize("in_directory", [True, False])
+@pytest.mark.usefixtures("no_deletes_kept")
 def test_a_deletion_that_no_copy_of_the_plan_shows_counts_if_the_directory_does(
     fleet, neutron, network, lose_every_deposit, in_directory
 ):
