@@ -23,4 +23,4 @@ async def page(rpc: Rpc, sites: list[str], caller: Caller, query: ListQuery) -> 
     pages = [(codec.unpack_servers(reply.servers), reply.is_all) for reply in replies]
     ends = [query.position(servers[-1]) for servers, is_all in pages if servers and not is_all]
     servers, next_marker = query.cut([server for servers, _ in pages for server in servers], ends)
-    return AgedPage(servers, Freshness(), next_marker)
+    return AgedPage(servers, Freshness(0), next_marker)

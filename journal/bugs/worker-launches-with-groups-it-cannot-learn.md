@@ -1,6 +1,6 @@
 # At a cut site, a worker accepts a launch that its node refuses
 
-**Open.** Found by a model, testing the clients. Its test in `tests/api/test_client_gaps.py` is expected to fail.
+Found by a model, testing the clients.
 
 ## What happened
 
@@ -12,9 +12,13 @@ that group on a fake host. Real hosts were not tried.
 
 ## Cause
 
-`Networks.require_can_learn` asks `rpc.is_down` and `rpc.is_out_of_reach`. In `src/skerry/node/workers/relay.py` both
-always say no.
+`Networks.require_can_learn` asked `rpc.is_down` and `rpc.is_out_of_reach`. In `src/skerry/node/workers/relay.py` both
+always said no.
 
-## What could mend it
+## Fix
 
-Let the node or the leader decide, or tell workers which regions are out of reach.
+A worker asks its node. That costs one local call, and only for a launch in a group that the site has yet to copy.
+
+## Test
+
+`test_a_cut_sites_worker_refuses_a_group_whose_rules_it_lacks` in `tests/api/test_client_gaps.py`.

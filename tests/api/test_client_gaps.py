@@ -59,7 +59,6 @@ def test_a_deleted_user_cannot_finish_its_upload(fleet):
     assert show(fleet.admin, image_id)["status"] != "active"
 
 
-@open_bug("worker-launches-with-groups-it-cannot-learn")
 def test_a_cut_sites_worker_refuses_a_group_whose_rules_it_lacks(make_fleet):
     fleet, site = make_fleet(sites=4, workers=1), "site-004"
     node = fleet[f"{site}/node-1"]

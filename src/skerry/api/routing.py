@@ -61,7 +61,9 @@ class _Branch:
 class Routes:
     """Patterns look like "/servers/{id}/action". A literal segment wins over a variable one."""
 
-    def __init__(self) -> None:
+    def __init__(self, dated: Callable[[str, Handler], Handler] | None = None) -> None:
+        """`dated` is given the pattern and the handler of each read that takes a token."""
+        self._dated = dated
         self.all: list[Route] = []
         self._root = _Branch()
         self._by_path: dict[tuple[str, str], Route] = {}
@@ -100,6 +102,8 @@ class Routes:
         needs_copy = not _PASSED_ON.fullmatch(f"{method} {pattern}")
         if needs_copy and method == "GET":
             handler = _showing_what_is_confirmed(handler)
+        if self._dated and method == "GET" and access is not Access.PUBLIC:
+            handler = self._dated(pattern, handler)
         route = Route(
             method, pattern, handler, access, tuple(names), checks_query, glance, needs_copy, payer
         )

@@ -9,6 +9,7 @@ that dies half-way blocks nothing, and a late one cannot take a name that was gi
 import msgspec
 
 from skerry.directory import log, pacing, rules, sweeping
+from skerry.directory.dating import Dates
 from skerry.directory.editor import name_taken
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
@@ -48,6 +49,7 @@ class DirectoryHome:
         homes.serve_write(CHANGE, self._change, may_read)
         homes.serve_write(CLAIM, self._claim, may_read)
         homes.serve_write(CHALLENGE, self._challenge, may_read)
+        Dates(homes).serve_sites()
 
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):

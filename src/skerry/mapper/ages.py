@@ -39,7 +39,7 @@ class Age:
 class Freshness(msgspec.Struct, frozen=True):
     """Every change acknowledged more than `age_ms` ago is reflected, except at the sites named."""
 
-    age_ms: int = 0
+    age_ms: int
     bound_ms: int = BOUND_MS
     unavailable_sites: tuple[str, ...] = ()
     # The moment of this node's clock that this age, and those of its rows, count back from.
@@ -50,6 +50,10 @@ class Freshness(msgspec.Struct, frozen=True):
         if self.age_ms <= self.bound_ms < age_ms:
             raise PastBound("This node was held up until the answer was past its bound. Try again.")
         return Freshness(age_ms, self.bound_ms, self.unavailable_sites, moment)
+
+
+# Only for what its home has answered within the request.
+EXACT = Freshness(0)
 
 
 class AgedPage(msgspec.Struct, Generic[Item], frozen=True):

@@ -122,7 +122,7 @@ class FleetQuery(Generic[R]):
     async def page(self, size: int, after: str | None = None) -> AgedPage[R]:
         """With `keep` or `__in` it makes several reads, so call it inside `FleetReader.answer`."""
         if not (self._parts and size):
-            return AgedPage((), Freshness(), None)
+            return AgedPage((), Freshness(0), None)
         if len(self._parts) == 1 and not self._tests:
             return await self._reader.read(replace(self._parts[0], limit=size, marker=after))
         found: list[R] = []

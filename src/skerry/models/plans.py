@@ -282,6 +282,14 @@ class PlanCopy(Record, kw_only=True, frozen=True):
     plan: Plan
 
 
+@model("seen_plan", home="site", key=("project_id",), is_cached=True)
+class SeenPlan(Record, kw_only=True, frozen=True):
+    """At a site that has not joined the project. It is only shown, and nothing is made from it."""
+
+    project_id: str
+    plan: Plan
+
+
 @model("network_share", home="site", key=("project_id",), is_cached=True)
 class Share(Record, kw_only=True, frozen=True):
     """A site's side of its Join."""

@@ -2,6 +2,8 @@
 
 from skerry.models.plans import Allowed, Counts, Join, Plan, Share
 
+LOW_SHARE = 3 / 4
+
 
 def limit_of(plan: Plan, kind: Allowed) -> int:
     """No limit, which is stored as -1, is a very high one."""
@@ -19,6 +21,11 @@ def idle_in(share: Share, kind: Allowed) -> int:
 
 def has_room(share: Share, kind: Allowed) -> bool:
     return idle_in(share, kind) > 0 and kind not in share.overdrawn
+
+
+def is_low(holder: Join | Share, kind: Allowed, used: Counts) -> bool:
+    """A site is then granted more before it needs them, as it may be cut by that time."""
+    return 0 < LOW_SHARE * allowance_of(holder, kind) < used.get(kind, 0)
 
 
 def with_more(counts: Counts, kind: Allowed, more: int) -> Counts:

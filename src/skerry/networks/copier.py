@@ -28,10 +28,11 @@ from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import Server
 from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
-from skerry.networks.allowances import has_room, idle_in, limit_of, with_more
+from skerry.networks.allowances import has_room, idle_in, is_low, limit_of, with_more
 from skerry.networks.asking import KEEP_S, PAUSE_S, STEP_S, ask_each, serve_at_leader
 from skerry.networks.blocks.holding import leaving, running_low
 from skerry.networks.blocks.seeking import Seeker
+from skerry.networks.following import Follower
 from skerry.networks.pieces import Pieces
 from skerry.networks.protocol import (
     BlockRecall,
@@ -89,6 +90,8 @@ class Copier:
         self._homes, self._tokens, self._holders = homes, tokens, holders
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._batches: dict[str, _Batch] = {}
+        # By project: the grants that were running low at its last exchange.
+        self._told_low: dict[str, set[tuple[Allowed, int]]] = {}
         # By project, of a plan that has partly come.
         self._coming: dict[str, Pieces] = {}
         self._next_rounds: dict[tuple[str, Allowed | Lack | None], _Round] = {}
@@ -100,6 +103,7 @@ class Copier:
         self._noted: dict[str, None] = {}
         self._busy, self._first_tries = set[str](), asyncio.Semaphore(PROJECTS_AT_ONCE)
         self._seeker = Seeker(homes, self._exchange, holders.require_all_known)
+        Follower(homes)
         serve_at_leader(homes, protocol.PREPARE, self._prepare)
         serve_at_leader(homes, protocol.FIND_HOLDER, self._find_holder)
         serve_at_leader(homes, protocol.RECALL, self._recall)
@@ -310,6 +314,9 @@ class Copier:
                 f"{homes.site} cannot ask {region} about the project's networks: {error}"
             ) from None
         await homes.write_now(partial(take, statement, standing, self._holders.settle))
+        self._told_low.pop(project_id, None)
+        if low := _low_grants(share):
+            self._told_low[project_id] = low
         return standing
 
     async def _state(self, region: str, statement: Statement, copy: Plan | None) -> Standing:
@@ -413,6 +420,8 @@ class Copier:
             or copy.version < shares.names_in(local, project_id).sequence
             or local.query(ChangedItem).where(project_id=project_id).first() is not None
             or not set(self._low(share, copy)) <= set(share.spent)
+            or bool(_owed(share))
+            or not _low_grants(share) <= self._told_low.get(project_id, set())
             or bool(share.leaving or shares.deleted_at(local, self._homes.site, copy))
         )
 
@@ -435,6 +444,9 @@ class Copier:
             if self._lacks_join(project_id):
                 for_ports = _must_stay(shares.names_in(homes.local, project_id), homes.site)
                 await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports))
+            for kind in _owed(shares.share_of(homes.local, project_id)):
+                with suppress(Unavailable):
+                    await homes.write_now(partial(self._give_back, project_id, kind))
             changed = homes.local.query(ChangedItem).where(project_id=project_id).all()
             await self._exchange(project_id)
             return all([await self._relabel(item) for item in changed])
@@ -482,6 +494,15 @@ class Copier:
 
 def _in_turn(waiters: list[_Waiter]) -> list[_Waiter]:
     return sorted((each for each in waiters if not each.outcome.done()), key=lambda w: w.deadline)
+
+
+def _low_grants(share: Share) -> set[tuple[Allowed, int]]:
+    return {(kind, n) for kind, n in share.granted.items() if is_low(share, kind, share.used)}
+
+
+def _owed(share: Share) -> list[Allowed]:
+    """Idle allowances, whose return may end an overdraft."""
+    return [kind for kind in share.overdrawn if idle_in(share, kind) > 0]
 
 
 def _holding(reader: Reader, project_id: str, kind: Allowed) -> Holding:

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from skerry.directory import project_region
 from skerry.mapper import Homes
 from skerry.models.formats import V0_8, fleet_uses
-from skerry.models.plans import Plan
+from skerry.models.plans import Plan, SeenPlan
 from skerry.net.channel import PATIENCE_S
 from skerry.networks import protocol, shares
 from skerry.networks.asking import STEP_S
@@ -26,7 +26,7 @@ class _Kept:
     # When fetches began that have yet to succeed, and when the last of them failed.
     wanted_since: float | None = None
     failed_at: float = 0.0
-    token: str = field(default="", repr=False)
+    token: str | None = field(default=None, repr=False)
 
     def keep(self, plan: Plan) -> None:
         if self.plan is None or self.plan.version <= plan.version:
@@ -39,21 +39,33 @@ class HeldPlans:
         # By project, least recently used first.
         self._kept: dict[str, _Kept] = {}
 
+    def stored(self, project_id: str) -> Plan | None:
+        """The copy that the site keeps current while it can."""
+        if copy := shares.copy_of(self._homes.local, project_id):
+            return copy
+        seen = self._homes.local.get(SeenPlan, project_id)
+        return seen.plan if seen else None
+
     def newest(self, project_id: str) -> Plan | None:
         kept = self._kept.get(project_id)
-        held = kept.plan if kept else None, shares.copy_of(self._homes.local, project_id)
+        held = kept.plan if kept else None, self.stored(project_id)
         return max(filter(None, held), key=lambda plan: plan.version, default=None)
 
     def keep(self, project_id: str, plan: Plan) -> None:
         self._entry(project_id).keep(plan)
 
     async def fetch(
-        self, token: str, project_id: str, version: int, within_s: float, is_needed: bool = True
+        self,
+        token: str | None,
+        project_id: str,
+        version: int,
+        within_s: float,
+        is_needed: bool = True,
     ) -> Plan:
         """At least that version, or else what the region had after this call began.
 
         Requests share a fetch. Unless the plan `is_needed`, they share its time too, so that only
-        the first few wait for a region that is silent.
+        the first few wait for a region that is silent. With no token, the site asks for itself.
         """
         kept, began_at = self._entry(project_id), self._now()
         if kept.wanted_since is None or not (kept.fetch or began_at < kept.failed_at + STEP_S):
@@ -74,19 +86,23 @@ class HeldPlans:
         cause = failure or "Its region did not answer in time."
         raise Unavailable(f"Cannot read the project's networks: {cause}")
 
-    async def _fetch(self, token: str, project_id: str, kept: _Kept) -> SkerryError | None:
+    async def _fetch(self, token: str | None, project_id: str, kept: _Kept) -> SkerryError | None:
         call, plan = self._homes.rpc.call_group, None
         pieces = kept.pieces = kept.pieces or Pieces(self.newest(project_id))
         try:
             region = project_region(self._homes.topology, project_id)
-            if not fleet_uses(self._homes.local, V0_8):
+            if token and not fleet_uses(self._homes.local, V0_8):
                 plan = await call(
                     region, protocol.PLAN, (token, project_id), 2 * STEP_S, PATIENCE_S
                 )
             while plan is None:
-                asked = token, project_id, pieces.names
-                head, parcel = await call(region, protocol.PIECES, asked, 2 * STEP_S, PATIENCE_S)
-                plan = pieces.take(head, parcel)
+                if token:
+                    asked = token, project_id, pieces.names
+                    sent = await call(region, protocol.PIECES, asked, 2 * STEP_S, PATIENCE_S)
+                else:
+                    own = project_id, pieces.names
+                    sent = await call(region, protocol.COPY, own, 2 * STEP_S, PATIENCE_S)
+                plan = pieces.take(*sent)
         except SkerryError as error:
             kept.failed_at = self._now()
             return error

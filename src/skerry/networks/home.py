@@ -30,7 +30,7 @@ from skerry.models.plans import (
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
 from skerry.networks import edits, ids, moves, protocol, remains, storage
-from skerry.networks.allowances import allowance_of, highest, limit_of, with_more
+from skerry.networks.allowances import allowance_of, highest, is_low, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
 from skerry.networks.peers import are_peers
 from skerry.networks.pieces import Parcel, Pieces, head_of
@@ -71,6 +71,7 @@ class PlanHome:
         self._has_news = asyncio.Event()
         homes.rpc.serve(protocol.PLAN, self._read_plan, any_node)
         homes.rpc.serve(protocol.PIECES, self._read_pieces, any_node)
+        homes.rpc.serve(protocol.COPY, self._copy, lambda peer: peer.role == "site")
         homes.serve_read(protocol.JOINS, self._read_joins, any_node)
         homes.serve_read(protocol.PEERS, self._read_peers, lambda peer: peer.role == "site")
         deposits.serve_write(protocol.CHANGE, self._change, any_node)
@@ -81,11 +82,17 @@ class PlanHome:
         homes.while_leading(tenure.after_each_move(homes, self._tidy))
 
     async def _read_plan(self, _: Identity, asked: tuple[str, str]) -> Plan:
+        self._require_leader()
+        (await self._tokens.authenticate(asked[0])).require("reader", asked[1])
+        return await self._confirmed_plan(asked[1])
+
+    def _require_leader(self) -> None:
+        if not self._homes.is_leader:
+            raise Elsewhere("This node does not lead its region.", self._homes.leader)
+
+    async def _confirmed_plan(self, project_id: str) -> Plan:
         """It shows no change that a restore could undo."""
-        (token, project_id), homes = asked, self._homes
-        if not homes.is_leader:
-            raise Elsewhere("This node does not lead its region.", homes.leader)
-        (await self._tokens.authenticate(token)).require("reader", project_id)
+        homes = self._homes
         plan, failure = self._plan(await homes.sync(), project_id), asyncio.Future[object]()
         self._deposits.when_stored(failure.set_result)
         if error := await asyncio.shield(failure):
@@ -97,6 +104,11 @@ class PlanHome:
     ) -> tuple[Plan, Parcel]:
         plan = await self._read_plan(peer, asked[:2])
         return head_of(plan), Pieces(plan).parcel_for(asked[2])
+
+    async def _copy(self, _: Identity, asked: tuple[str, bytes]) -> tuple[Plan, Parcel]:
+        self._require_leader()
+        plan = await self._confirmed_plan(asked[0])
+        return head_of(plan), Pieces(plan).parcel_for(asked[1])
 
     def _read_joins(self, reader: Reader, asked: tuple[str, str]) -> list[Join]:
         token, project_id = asked
@@ -183,8 +195,8 @@ class PlanHome:
         # Every site must then ask again, as what it was granted may no longer fit the limit.
         has_come_back = joins[site] != join
 
-        def free(kind: Allowed) -> int:
-            return limit_of(plan, kind) - sum(allowance_of(each, kind) for each in joins.values())
+        def free(kind: Allowed, among: dict[str, Join] = joins) -> int:
+            return limit_of(plan, kind) - sum(allowance_of(each, kind) for each in among.values())
 
         rivals: list[Join] = []
         if (want := statement.want) and (asker := joins.get(want.site)):
@@ -194,9 +206,14 @@ class PlanHome:
                 others = (each for each in joins.values() if each is not asker)
                 rivals = [each for each in others if allowance_of(each, want.kind)]
             elif want.least > held:
-                spare = min(max(FIRST_GRANT, held), int(left * SPARE_SHARE))
-                more = min(left, max(want.least, want.most) - held + spare)
+                more = min(left, max(want.least, want.most) - held + _spare(held, left))
                 joins[want.site] = replace(asker, granted=with_more(asker.granted, want.kind, more))
+        for kind in ALLOWED_KINDS:
+            own = joins[site]
+            has_given = own.returned.get(kind, 0) > stored[site].returned.get(kind, 0)
+            more = _spare(allowance_of(own, kind), free(kind))
+            if more > 0 and is_low(own, kind, statement.used) and not has_given:
+                joins[site] = replace(own, granted=with_more(own.granted, kind, more))
         grants = Grants(plan, joins)
         grants.hear(said, may_have_forgotten=stored[site].revision < tx.restored_at)
         unmet = [(each, grants.meet(each)) for each in statement.block_wants]
@@ -213,7 +230,9 @@ class PlanHome:
             for each in changed:
                 tx.put(each)
             has_ports = any(each.has_ports for each in joins.values())
-            all_must_ask = has_come_back or has_moves
+            # A site that was told of an overdraft uses no allowance until it hears of its end.
+            fits_again = any(free(kind, stored) < 0 <= free(kind) for kind in ALLOWED_KINDS)
+            all_must_ask = has_come_back or has_moves or fits_again
             if all_must_ask or has_ports != names_in(tx, project_id).has_ports:
                 plan, _ = self._store(tx, project_id, plan)
         news = None if plan.version == statement.version else plan
@@ -309,6 +328,10 @@ class PlanHome:
             self._store(tx, project_id, replace(plan, closing=closing))
         if found := tx.get(FoundPlan, project_id):
             tx.delete(found)
+
+
+def _spare(held: int, free: int) -> int:
+    return min(max(FIRST_GRANT, held), int(free * SPARE_SHARE))
 
 
 def _covering(join: Join, used: Counts) -> Join:

@@ -175,6 +175,10 @@ PIECES = Method[tuple[str, str, bytes], tuple[Plan, Parcel]](
 )
 PLAN = Method[tuple[str, str], Plan]("networks.plan", tuple[str, str], Plan)
 JOINS = Procedure[tuple[str, str], list[Join]]("networks.joins", tuple[str, str], list[Join])
+# The same as PIECES, for a site that keeps a copy. It takes no token.
+COPY = Method[tuple[str, bytes], tuple[Plan, Parcel]](
+    "networks.copy", tuple[str, bytes], tuple[Plan, Parcel]
+)
 # Those of the named sites whose ports the asking site's can reach. A project that the region cannot
 # speak for is left out.
 SitesByProject = dict[str, list[str]]
@@ -192,3 +196,5 @@ RECALL = Method[Recall, Holding]("networks.recall", Recall, Holding)
 RECALL_BLOCKS = Method[BlockRecall, Full | None]("networks.recall_blocks", BlockRecall, Full | None)
 # At a site's leader, from its own nodes: join this project.
 JOIN = Method[str, None]("networks.join", str, None)
+# At a site's node, from its API workers: whether it may be able to reach this region.
+REACHES = Method[str, bool]("networks.reaches", str, bool)

@@ -8,13 +8,14 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller, Tokens, basis
 from skerry.directory.editor import Editor
 from skerry.directory.placement import UUID_ID, home_of
 from skerry.mapper import Homes, replace
 from skerry.mapper.ages import some_of
 from skerry.models.plans import ALLOWED_KINDS, Join, Limits, NetworkNames, Plan
 from skerry.net.channel import PATIENCE_S
+from skerry.net.topology import Identity
 from skerry.networks import ids, protocol, shares
 from skerry.networks.allowances import allowance_of
 from skerry.networks.asking import PAUSE_S, STEP_S, ask_each
@@ -38,31 +39,55 @@ class Networks:
         self._homes, self._copy, self._clock = homes, tokens.copy, homes.runtime.clock
         self._editor = Editor(homes, tokens.copy)
         self._held = HeldPlans(homes)
+        homes.rpc.serve(protocol.REACHES, self._reaches, homes.rpc.own_group)
 
     def names(self, project_id: str) -> NetworkNames:
         """Like the rest of this site's directory, they may lack the last few seconds' changes."""
+        basis.rest_on(self._region(project_id))
         return shares.names_in(self._homes.local, project_id)
-
-    def may_have(self, project_id: str, test: Callable[[NetworkNames], object]) -> bool:
-        """False spares reading its plan. A deletion counts only once no restore could undo it."""
-        return any(
-            test(shares.names_in(r, project_id)) for r in (self._homes.local, self._copy.local)
-        )
 
     async def latest_names(self, project_id: str) -> NetworkNames:
         """Before any answer that something does not exist."""
         await self._catch_up(project_id)
         return self.names(project_id)
 
-    async def plan(self, caller: Caller, project_id: str, within_s: float = 2 * STEP_S) -> Plan:
-        """As recent as `names`."""
+    async def plan(
+        self,
+        caller: Caller,
+        project_id: str,
+        within_s: float = 2 * STEP_S,
+        if_any: Callable[[NetworkNames], object] = bool,
+        may_be_old: bool = True,
+    ) -> Plan:
+        """As recent as `names`. Without the region it is the last copy, and the reply says so.
+
+        It may be empty if the names fail `if_any`, which spares asking the region.
+        """
         caller.require("reader", project_id)
         names = self.names(project_id)
-        if not (version := names.sequence) or digests_in(names) == _NEVER_EDITED:
-            return Plan(version=version)
-        if (held := self._held.newest(project_id)) and held.version >= version:
+        held = self._held.newest(project_id)
+        if held and 0 < names.sequence <= held.version:
             return held
-        return await self._held.fetch(caller.token, project_id, version, within_s)
+        # A deletion counts only once no restore could undo it.
+        is_meant = if_any(names) or if_any(shares.names_in(self._copy.local, project_id))
+        if not (names.sequence and is_meant) or digests_in(names) == _NEVER_EDITED:
+            return Plan(version=names.sequence)
+        last = held if may_be_old and self._held.stored(project_id) else None
+        wait_s = min(within_s, STEP_S) if last else within_s
+        try:
+            return await self._held.fetch(
+                caller.token, project_id, names.sequence, wait_s, not last
+            )
+        except Unavailable:
+            basis.rest_on(self._region(project_id), is_outdated=True)
+            if last is None:
+                raise
+            return last
+
+    async def latest_plan(self, caller: Caller, project_id: str) -> Plan:
+        """Before any answer that something is not in it."""
+        await self._catch_up(project_id)
+        return await self.plan(caller, project_id, may_be_old=False)
 
     async def plan_with(self, caller: Caller, item_id: str) -> tuple[str, Plan] | None:
         """The project that has the item, and its plan. None if the caller can see no such item."""
@@ -73,22 +98,32 @@ class Networks:
                 await self._catch_up(item_id)
             for names in self._homes.local.query(NetworkNames).where(id_prefix=prefix).all():
                 if caller.has("reader", owner := names.project_id):
-                    plan = await self.plan(caller, owner)
+                    plan = await self.plan(caller, owner, may_be_old=not is_level)
                     if item_id in plan.items:
                         return owner, plan
         return None
 
-    def require_can_learn(self, project_id: str, group_ids: Iterable[str]) -> None:
+    async def require_can_learn(self, project_id: str, group_ids: Iterable[str]) -> None:
         """Before a launch at this site, which must not accept groups whose rules it cannot get."""
-        homes, region = self._homes, home_of(self._homes.topology, project_id)
-        copy = shares.copy_of(homes.local, project_id) or Plan()
-        if not copy.items.keys() >= set(group_ids):
-            down = sum(homes.rpc.is_down(member.name) for member in region.members)
-            if 2 * down > len(region.members) or homes.rpc.is_out_of_reach(region.name):
-                raise Unavailable(
-                    f"{homes.site} lacks those security groups, and cannot reach {region.name}. "
-                    "Nothing was created."
-                )
+        homes, region = self._homes, self._region(project_id)
+        if (shares.copy_of(homes.local, project_id) or Plan()).items.keys() >= set(group_ids):
+            return
+        can_reach = False
+        if homes.is_worker:  # Only its node has links.
+            with suppress(SkerryError):
+                can_reach = await homes.rpc.call(homes.rpc.name, protocol.REACHES, region, STEP_S)
+        else:
+            can_reach = await self._reaches(homes.rpc.identity, region)
+        if not can_reach:
+            raise Unavailable(
+                f"{homes.site} lacks those security groups, and cannot reach {region}. "
+                "Nothing was created."
+            )
+
+    async def _reaches(self, _: Identity, region: str) -> bool:
+        rpc, members = self._homes.rpc, self._homes.topology.group(region).members
+        down = sum(rpc.is_down(member.name) for member in members)
+        return not (2 * down > len(members) or rpc.is_out_of_reach(region))
 
     async def joins(self, caller: Caller, project_id: str) -> list[Join]:
         asked = caller.token, project_id

@@ -10,6 +10,7 @@ from skerry.api import compute as compute_api
 from skerry.api import console, fleet, identity, image
 from skerry.api import network as network_api
 from skerry.api.compute.server_rows import INDEX_STYLES
+from skerry.api.dated_reads import DatedReads
 from skerry.api.gateway import Gateway
 from skerry.api.routing import Routes
 from skerry.api.services import Services
@@ -173,7 +174,7 @@ def _site_services(
 
 
 def _gateway(services: Services) -> Gateway:
-    routes = Routes()
+    routes = Routes(DatedReads(services))
     for package in (identity, image, compute_api, network_api, fleet, console):
         package.add_routes(routes, services)
     return Gateway(services.homes, services.tokens, routes, services.monitoring)

@@ -28,6 +28,7 @@ RIGHTS = {
     "directory.change_password": NODES,
     # Reading the directory, and a site's health and size.
     "directory.poll": NODES,
+    "directory.ends": NODES,
     "directory.pass_on": NODES,
     "directory.passed_over": NODES,
     "directory.reread": NODES,

@@ -17,6 +17,7 @@ RIGHTS = {
     "compute.count_ports": NODES | USER,
     # A site speaks only for itself. It can read any plan, as it can the directory.
     "networks.state": SITES,
+    "networks.copy": SITES,
     "networks.peers": SITES,
     "networks.shares": REGIONS,
     # A site is shown a project's ports only if its region has named the two as peers.
@@ -24,5 +25,6 @@ RIGHTS = {
     "compute.far_ports_changed": SITES | PEER,
     # Inside one site.
     "networks.join": PEER,
+    "networks.reaches": PEER,
     "compute.set_outlets": PEER,
 }

@@ -10,13 +10,16 @@ import msgspec
 from skerry.api.compute.fields import switch
 from skerry.api.messages import Request, Response
 from skerry.api.services import Services
+from skerry.directory import basis
 from skerry.listing import Showing
-from skerry.mapper.ages import Age, Freshness
+from skerry.mapper.ages import BOUND_MS, Age, Freshness, some_of
 from skerry.mapper.fleet import FleetReader
+from skerry.runtime.errors import Unavailable
 
 # A first guess at how long a small reply takes to render.
 RENDER_S = 0.0009
 AGE_PARAMETERS = ("freshness", "complete")
+SILENT_REGIONS = "Skerry-Unavailable-Regions"
 _AGE_IN_A_BODY = re.compile(rb'age_ms":[1-9]')
 
 
@@ -37,6 +40,29 @@ def wants_every_site(request: Request) -> bool:
 def fleet_for(services: Services, request: Request) -> FleetReader:
     showing = Showing(wants_row_ages=wants_ages(request))
     return services.listing.fleet(request.caller, wants_every_site(request), showing)
+
+
+def sites_housing(services: Services, region: str) -> set[str]:
+    """A reply names these for a region that is silent."""
+    housing = set(services.homes.topology.group(region).housing)
+    return housing - {services.homes.site} or housing
+
+
+def with_copies(services: Services, request: Request, freshness: Freshness) -> Freshness:
+    """Together with that of the copies which the request has read at this site."""
+    if (read := basis.current.get()) is None:
+        return freshness
+    now, read.is_stated = services.homes.runtime.clock.monotonic(), True
+    age_ms, silent = read.age_at(now)
+    if silent and wants_every_site(request):
+        raise Unavailable(
+            f"Nothing recent is known of {some_of(silent)}. Leave out complete=true to get what "
+            "this site last heard."
+        )
+    if silent:
+        request.reply_headers[SILENT_REGIONS] = ", ".join(silent)
+    named = set(freshness.unavailable_sites).union(*(sites_housing(services, r) for r in silent))
+    return Freshness(max(freshness.at(now).age_ms, age_ms), BOUND_MS, tuple(sorted(named)), now)
 
 
 def dated_reply(
@@ -70,6 +96,7 @@ def aged_response(
     more_headers: dict[str, Age] | None = None,
 ) -> Response:
     """The body may hold an Age anywhere."""
+    freshness = with_copies(services, request, freshness)
 
     def render(moment: float) -> Response:
         aged = freshness.at(moment)

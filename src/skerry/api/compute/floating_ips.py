@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from skerry.api.compute.ages import aged_response
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.messages import Response, json_response
 from skerry.api.network import floating
@@ -17,8 +18,9 @@ def add_routes(routes: ComputeRoutes) -> None:
 
 
 async def list_all(call: Call) -> Response:
-    found = await floating.of_project(call.services, call.request)
-    return json_response({"floating_ips": list(map(_row, found))})
+    found, freshness = await floating.of_project(call.services, call.request)
+    body = {"floating_ips": list(map(_row, found))}
+    return aged_response(call.services, call.request, body, freshness)
 
 
 async def show(call: Call) -> Response:

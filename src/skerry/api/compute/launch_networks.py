@@ -64,7 +64,7 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
     if not (own or order.nics):
         return order
     if own and site in (None, services.homes.site):
-        networks.require_can_learn(project_id, own)
+        await networks.require_can_learn(project_id, own)
     return replace(order, site=site, known=KnownNames(project_id, names.sequence, own))
 
 

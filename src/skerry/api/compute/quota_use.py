@@ -9,10 +9,10 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import astuple, replace
 
-from skerry.api.compute.ages import aged_response, wants_every_site
+from skerry.api.compute.ages import aged_response, sites_housing, wants_every_site
 from skerry.api.messages import Request, Response
 from skerry.api.services import Services
-from skerry.mapper.ages import Age, Freshness, some_of
+from skerry.mapper.ages import EXACT, Age, Freshness, some_of
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, UNLIMITED
 from skerry.models.size import Size
@@ -23,7 +23,7 @@ from skerry.runtime.errors import Unavailable
 
 class KnownUse(NamedTuple):
     usage: Usage
-    freshness: Freshness = Freshness()
+    freshness: Freshness
     # Why the ledger could not be read, if it could not.
     fault: str | None = None
     # Why the use is unknown, if it is. The holdings are then only those of the sites that answered.
@@ -44,12 +44,11 @@ async def known_use(
 ) -> KnownUse:
     """If thorough, it looks at every site for idle rights that a silent one may have paid."""
     inquirer = services.quota.inquirer(request.caller, project_id)
-    housing = set(services.homes.topology.group(inquirer.region).housing)
     found = await _count(services, request, project_id, inquirer, is_thorough)
     if found.fault is None:
         return found
     # The limit may have changed there, however fresh the listing is.
-    named = {*found.freshness.unavailable_sites, *(housing - {services.homes.site} or housing)}
+    named = {*found.freshness.unavailable_sites, *sites_housing(services, inquirer.region)}
     freshness = replace(found.freshness, unavailable_sites=tuple(sorted(named)))
     return found._replace(freshness=freshness)
 
@@ -61,7 +60,7 @@ async def _count(
     try:
         usage = await survey(inquirer, await inquirer.ledger(), is_thorough)
         if not usage.unavailable:
-            return KnownUse(_fitted(usage))
+            return KnownUse(_fitted(usage), EXACT)
     except Unavailable as error:
         if wants_every_site(request) or not (limits := last_known_limits(services, project_id)):
             raise
@@ -82,7 +81,7 @@ async def _count(
         cause = fault or f"{some_of(usage.unavailable)} did not answer."
         silent = usage.unavailable or {*inquirer.atlas.sites()} - {services.homes.site}
         doubt = f"The project's use cannot be counted. {cause} {error}"
-        return KnownUse(usage, Freshness(unavailable_sites=tuple(sorted(silent))), fault, doubt)
+        return KnownUse(usage, Freshness(0, unavailable_sites=tuple(sorted(silent))), fault, doubt)
     listed = {s: Holding(s, used, NOTHING, age_ms=age_ms) for s, (used, age_ms) in known.items()}
     return _filled_in(usage, listed, freshness, fault is None)._replace(fault=fault)
 

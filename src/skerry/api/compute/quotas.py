@@ -2,15 +2,17 @@
 
 from typing import Any
 
-from skerry.api.compute.ages import AGE_PARAMETERS
+from skerry.api.compute.ages import AGE_PARAMETERS, SILENT_REGIONS, age_headers, sites_housing
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query, unsupported
 from skerry.api.compute.quota_use import KnownUse, known_use, last_known_limits, use_response
 from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.limits import MAX_METADATA_ITEMS
+from skerry.directory import project_region
 from skerry.directory.quota_class import NAME, DefaultLimit
 from skerry.directory.rules import MAX_KEY_PAIRS_PER_USER, MAX_SERVER_GROUPS_PER_PROJECT
+from skerry.mapper.ages import Freshness
 from skerry.models.directory import MAX_PROPERTIES
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
@@ -62,7 +64,10 @@ async def show(call: Call) -> Response:
     except Unavailable:
         if (known := last_known_limits(call.services, project_id)) is None:
             raise
-        limits = known
+        limits, region = known, project_region(call.services.homes.topology, project_id)
+        named = tuple(sites_housing(call.services, region))
+        call.request.reply_headers |= age_headers(Freshness(1, unavailable_sites=named))
+        call.request.reply_headers[SILENT_REGIONS] = region
     return _reply(_quota_set(call, limits.in_force) | {"id": project_id}, limits)
 
 

@@ -23,15 +23,14 @@ from skerry.compute.orders import Action, Edit
 from skerry.compute.servers.actions import visible_server
 from skerry.compute.service import SHOW_TIMEOUT_S
 from skerry.compute.site.settings import stays_current
-from skerry.mapper.ages import BOUND_MS, Age, Freshness
+from skerry.mapper.ages import BOUND_MS, EXACT, Age, Freshness
 from skerry.mapper.schema import decode_record
-from skerry.models.filters import FIXED_GROUPS
 from skerry.models.plans import Group
 from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import NotFound, Unavailable
 
 _ASK_AGAIN_AFTER_S = 0.25
-_CURRENT = age_headers(Freshness())
+_CURRENT = age_headers(EXACT)
 # Clients repeat a search's `all_projects` here, where an admin sees every project anyway.
 _SHOW_TAKES = ("freshness", "complete", "all_projects", "all_tenants")
 
@@ -136,7 +135,7 @@ async def _show_current(call: Call, server: Server) -> Response:
     row = view_for(call).single(server)
     await _add_for_admin(call, row, server)
     if call.request.query:
-        return _with_age(call, row, Freshness())
+        return _with_age(call, row, EXACT)
     return json_response({"server": row}, 200, _CURRENT.copy())
 
 
@@ -217,9 +216,7 @@ async def list_addresses_on(call: Call) -> Response:
 async def list_security_groups(call: Call) -> Response:
     server = await fetch(call)
     services, project_id, keys = call.services, server.project_id, server.all_groups
-    if keys.keys() - FIXED_GROUPS.keys() - services.networks.names(project_id).groups.keys():
-        await services.networks.latest_names(project_id)
-    plan = await groups.of_project(services, call.request.caller, project_id)
+    plan = await groups.of_server(services, call.request.caller, project_id, keys.keys())
     found = filter(None, (plan.find(Group, key) for key in keys))
     rows = [groups.nova_row(services.homes.local, project_id, plan, group) for group in found]
     return json_response({"security_groups": rows})

@@ -28,7 +28,7 @@ async def list_sites(services: Services, request: Request) -> Response:
     silent = tuple(row.name for row in rows if asked.flavor and row.fits is None)
     is_any_heard = any(row.fits is not None for row in rows)
     freshness = (
-        read_since(began_at, silent) if is_any_heard else Freshness(unavailable_sites=silent)
+        read_since(began_at, silent) if is_any_heard else Freshness(0, unavailable_sites=silent)
     )
     age = Age(freshness.age_ms, began_at)
     sites = [asdict(row) | {"age_ms": None if row.fits is None else age} for row in rows]

@@ -9,13 +9,15 @@ from skerry.api.compute.ages import wants_ages, wants_every_site
 from skerry.api.messages import Request
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import Found, Scan
+from skerry.directory import basis, project_region
 from skerry.mapper import Procedure, replace
-from skerry.mapper.ages import some_of
+from skerry.mapper.ages import Freshness, read_since, some_of
 from skerry.mapper.large_tables import resumable
 from skerry.models.plans import NetworkNames
 from skerry.models.ports import Trail
 from skerry.net.topology import Topology
 from skerry.networks.moves import is_served
+from skerry.networks.shares import names_in
 from skerry.runtime.errors import Unavailable
 
 Asked = TypeVar("Asked")
@@ -61,43 +63,69 @@ async def following_trails(
     return answers
 
 
-async def are_any_stored(services: Services, project_id: str | None) -> bool:
-    if project_id is not None:
-        return services.networks.names(project_id).has_ports
-    every = (n.has_ports or None for n in resumable(services.homes.local.query(NetworkNames)))
-    return any(await services.homes.runtime.long_work.collect("", every))
-
-
-async def holding_ports(
-    services: Services, request: Request, project_id: str | None, network_id: str = ""
-) -> list[str]:
-    """The sites that may store that project's ports and floating addresses, or one network's."""
-    if not await are_any_stored(services, project_id):
-        return []
-    if project_id is None:
-        return [site.name for site in services.homes.topology.served_sites()]
-    joins = await services.networks.joins(request.caller, project_id)
-    return [join.site for join in joins if join.has_ports and network_id in ("", *join.blocks)]
-
-
 class Canvass:
     """One request's reads of several sites. Only a caller who reads ages can do without one."""
 
     def __init__(self, services: Services, request: Request) -> None:
         self._services, self._request, self._homes = services, request, services.homes
         self._may_lack_sites = wants_ages(request) and not wants_every_site(request)
-        self.silent: set[str] = set()
+        self._silent: set[str] = set()
+        self._has_trusted_copy = False
+        self._asked_at: float | None = None
 
-    async def sites_of(self, project_id: str, network_id: str) -> list[str]:
-        """Only the region knows them. Without it, any other site may have ports on the network."""
+    def begin_again(self) -> None:
+        """Its earlier answers are dropped. A site that was silent is not asked again."""
+        self._asked_at = None
+
+    @property
+    def freshness(self) -> Freshness:
+        """Its first answer grows old while it waits for the others."""
+        named, read = self._silent, basis.current.get()
+        now = self._homes.runtime.clock.monotonic()
+        if self._has_trusted_copy and read and read.age_at(now)[1]:
+            named = named | self._other_sites()
+        if self._asked_at is None:
+            return Freshness(0, unavailable_sites=tuple(sorted(named)))
+        return read_since(self._asked_at, tuple(sorted(named)))
+
+    async def are_any_stored(self, project_id: str | None) -> bool:
+        """A no comes from the directory's copy, and is only as recent as that."""
         homes = self._homes
+        if project_id is None:
+            every = (n.has_ports or None for n in resumable(homes.local.query(NetworkNames)))
+            has_any = any(await homes.runtime.long_work.collect("", every))
+            regions = [home.name for home in homes.topology.homes()]
+        else:
+            has_any = names_in(homes.local, project_id).has_ports
+            regions = [project_region(homes.topology, project_id)]
+        if not has_any:
+            self._has_trusted_copy = True
+            basis.rest_on(*regions)
+        return has_any
+
+    async def sites_of(self, project_id: str | None, network_id: str = "") -> list[str]:
+        """Those that may store the project's ports and floating addresses, or one network's.
+
+        Only the region knows them. Without it, any other site may have some.
+        """
+        homes = self._homes
+        if not await self.are_any_stored(project_id):
+            return []
+        if project_id is None:
+            return [site.name for site in homes.topology.served_sites()]
+        asked_at = homes.runtime.clock.monotonic()
         try:
-            return await holding_ports(self._services, self._request, project_id, network_id)
+            joins = await self._services.networks.joins(self._request.caller, project_id)
         except Unavailable:
             if not self._may_lack_sites:
                 raise
-        self.silent |= {site.name for site in homes.topology.served_sites()} - {homes.site}
-        return [homes.site]
+            self._silent |= self._other_sites()
+            return [homes.site]
+        self._asked_at = self._asked_at or asked_at
+        return [join.site for join in joins if join.has_ports and network_id in ("", *join.blocks)]
+
+    def _other_sites(self) -> set[str]:
+        return {site.name for site in self._homes.topology.served_sites()} - {self._homes.site}
 
     async def ask(
         self, sites: Iterable[str], question: Procedure[Asked, Answer], asked: Asked
@@ -117,12 +145,14 @@ class Canvass:
             try:
                 answers[site] = await self._homes.read(site, question, asked[site], READ_WITHIN_S)
             except Unavailable:
-                self.silent.add(site)
+                self._silent.add(site)
 
-        await asyncio.gather(*(ask(site) for site in asked if site not in self.silent))
-        if self.silent and not self._may_lack_sites:
+        if asked and self._asked_at is None:
+            self._asked_at = self._homes.runtime.clock.monotonic()
+        await asyncio.gather(*(ask(site) for site in asked if site not in self._silent))
+        if self._silent and not self._may_lack_sites:
             raise Unavailable(
-                f"Cannot ask {some_of(sorted(self.silent))} for its ports and floating addresses. "
+                f"Cannot ask {some_of(sorted(self._silent))} for its ports and floating addresses. "
                 "Try again later, or narrow the search to another site's network, port or server."
             )
         return {site: answers[site] for site in asked if site in answers}

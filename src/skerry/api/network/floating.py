@@ -8,7 +8,7 @@ from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, Key, Text
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import model, port_changes, requests, sites, whereabouts
-from skerry.api.network.canvass import Canvass, Leads, holding_ports
+from skerry.api.network.canvass import Canvass, Leads
 from skerry.api.network.requests import New, sent_fields
 from skerry.api.network.routers import require_external
 from skerry.api.network.selection import Row, next_link, owned_by, select, trim, values_of
@@ -60,8 +60,7 @@ async def list_all(walks: Walks, services: Services, request: Request) -> Respon
     body: Row = {f"{KIND}s": [trim(request, row) for row in rows]}
     if marker:
         body[f"{KIND}s_links"] = next_link(request, marker)
-    freshness = Freshness(unavailable_sites=tuple(sorted(canvass.silent)))
-    return aged_response(services, request, body, freshness)
+    return aged_response(services, request, body, canvass.freshness)
 
 
 async def _after(
@@ -80,7 +79,7 @@ async def _after(
             leads = await whereabouts.leads_to(services, request, port_ids)
             scan = replace(scan, port_ids=port_ids)
         else:
-            leads = Leads({site: {} for site in await holding_ports(services, request, project_id)})
+            leads = Leads({site: {} for site in await canvass.sites_of(project_id)})
         asked = replace(scan, project_id=project_id)
         for found in await canvass.scan(leads, orders.FLOATING, asked):
             own = (each for each in found.floating if project_id in (None, each.row.project_id))
@@ -89,17 +88,17 @@ async def _after(
     return sites.merged(runs, is_descending, limit)
 
 
-async def of_project(services: Services, request: Request) -> list[Bound]:
+async def of_project(services: Services, request: Request) -> tuple[list[Bound], Freshness]:
     """All of the caller's own."""
     caller, canvass, found = request.caller, Canvass(services, request), []
-    pages = dict.fromkeys(await holding_ports(services, request, caller.project_id), "")
+    pages = dict.fromkeys(await canvass.sites_of(caller.project_id), "")
     for page in await canvass.ask(pages, orders.FLOATING, Scan(caller.token, caller.project_id)):
         found += page.floating
         while page.reached and (home := model.site_of_id(services.homes.topology, page.reached)):
             scan = Scan(caller.token, caller.project_id, after=page.reached)
             page = await services.homes.read(home.name, orders.FLOATING, scan)
             found += page.floating
-    return found
+    return found, canvass.freshness
 
 
 async def show(services: Services, request: Request) -> Response:

@@ -5,16 +5,18 @@ their ids are computed. Either is called the group's key.
 """
 
 import uuid
+from collections.abc import Collection, Set
 from functools import lru_cache
 
 from skerry.api.compute.fields import show_time
 from skerry.api.network.selection import Row, owned_by
 from skerry.api.services import Services
 from skerry.directory import Caller
+from skerry.directory.placement import UUID_ID
 from skerry.mapper import Reader
 from skerry.models.directory import Project
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS, ICMP, TCP, UDP, Rule
-from skerry.models.plans import Group, GroupRule, Item, Plan
+from skerry.models.plans import Group, GroupRule, Item, NetworkNames, Plan
 from skerry.networks.rules import protocol_named
 from skerry.runtime.errors import Conflict
 
@@ -88,15 +90,32 @@ def as_first_made(directory: Reader, project_id: str, key: str) -> tuple[Group |
     return Group(id=key, name=key, description=fixed.description), *rules
 
 
-async def of_project(services: Services, caller: Caller, project_id: str) -> Plan:
-    """A plan with all the groups that it can use."""
-    networks, directory = services.networks, services.homes.local
-    plan = (
-        await networks.plan(caller, project_id)
-        if networks.may_have(project_id, lambda names: names.groups)
-        else Plan()
-    )
+async def of_project(
+    services: Services, caller: Caller, project_id: str, meant: Collection[str] = ()
+) -> Plan:
+    """A plan with all the groups that it can use, or at least those that are `meant`.
+
+    Those are keys, names or ids. The untouched `default` and the shared groups need no region.
+    """
+    directory = services.homes.local
+    fixed = with_fixed(directory, project_id, Plan()) if meant else Plan()
+    keys = {key_of(directory, project_id, each) for each in meant}
+    keys = {rule.group_id if (rule := fixed.find(GroupRule, key)) else key for key in keys}
+    may_be_any = not keys or any(map(UUID_ID.fullmatch, keys))
+
+    def has_any(names: NetworkNames) -> bool:
+        return any(may_be_any or name in keys for name in names.groups.values())
+
+    plan = await services.networks.plan(caller, project_id, if_any=has_any)
     return with_fixed(directory, project_id, plan)
+
+
+async def of_server(services: Services, caller: Caller, project_id: str, keys: Set[str]) -> Plan:
+    """It lacks one of the server's groups only if the region says that it is gone."""
+    if (plan := await of_project(services, caller, project_id, keys)).items.keys() >= keys:
+        return plan
+    latest = await services.networks.latest_plan(caller, project_id)
+    return with_fixed(services.homes.local, project_id, latest)
 
 
 def with_fixed(directory: Reader, project_id: str, plan: Plan) -> Plan:

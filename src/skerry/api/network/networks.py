@@ -1,5 +1,7 @@
 """/networks: each site's own, the external one, and those of the caller's project."""
 
+from contextlib import suppress
+from functools import partial
 from typing import Annotated
 
 from msgspec import UNSET, Meta, UnsetType, field
@@ -15,8 +17,9 @@ from skerry.compute.site.admin_calls import known_site
 from skerry.models.plans import MAX_HINTS, MAX_MTU, Item, Network, Plan
 from skerry.net.topology import Group
 from skerry.networks import edits
+from skerry.networks.asking import STEP_S
 from skerry.networks.ids import EXTERNAL_NETWORK, new_item_id
-from skerry.runtime.errors import Forbidden
+from skerry.runtime.errors import Forbidden, Unavailable
 
 EXTERNAL_NAME = "public"
 _STATES = {"is_up": "admin_state_up", "has_security": "port_security_enabled"}
@@ -58,8 +61,16 @@ async def plans_meant(
         if given and all(i == EXTERNAL_NETWORK or model.site_of_id(topology, i) for i in given):
             return []
     owners = await requests.projects_meant(services, request, wanted, *id_filters)
-    with_any = (owner for owner in owners if networks.may_have(owner, lambda names: names.networks))
-    return [(owner, await networks.plan(request.caller, owner)) for owner in with_any]
+    read = partial(networks.plan, request.caller, if_any=lambda names: names.networks)
+    named = set(values_of(request, "name"))
+    if not (named and named <= {EXTERNAL_NAME, *(site.name for site in topology.sites())}):
+        return [(owner, await read(owner)) for owner in owners]
+    # A project could use the same name. But a cut site must still find the fleet's own.
+    plans = []
+    for owner in owners:
+        with suppress(Unavailable):
+            plans.append((owner, await read(owner, within_s=STEP_S)))
+    return plans
 
 
 async def create(services: Services, request: Request) -> Response:

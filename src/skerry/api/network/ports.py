@@ -13,11 +13,17 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from skerry.api.compute.ages import aged_response, fleet_for, wants_ages, wants_every_site
+from skerry.api.compute.ages import (
+    aged_response,
+    fleet_for,
+    wants_ages,
+    wants_every_site,
+    with_copies,
+)
 from skerry.api.messages import Request, Response
 from skerry.api.network import model, requests, sites, whereabouts
 from skerry.api.network.addresses import FixedIps, is_mac, pattern_of_macs
-from skerry.api.network.canvass import Canvass, Leads, are_any_stored, holding_ports
+from skerry.api.network.canvass import Canvass, Leads
 from skerry.api.network.selection import (
     TAG_FILTERS,
     Row,
@@ -33,10 +39,11 @@ from skerry.api.network.sites import Run
 from skerry.api.network.walks import Walks
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import PORTS, Found, Scan
+from skerry.directory import basis
 from skerry.listing.query import Listed
 from skerry.mapper.ages import Age, Freshness, some_of
 from skerry.mapper.fleet import FleetQuery, FleetReader
-from skerry.models.plans import Interface
+from skerry.models.plans import Interface, NetworkNames
 from skerry.models.ports import PortRow
 from skerry.models.servers import Server, site_number_of
 from skerry.net.topology import Group
@@ -59,7 +66,7 @@ async def list_ports(walks: Walks, services: Services, request: Request) -> Resp
     search = _Search(services, request, walks)
     (ports, marker), freshness = await fleet_for(services, request).answer(search.page)
     if not (ports or "marker" in request.args or wants_ages(request)):
-        _refuse_to_guess(freshness)
+        _refuse_to_guess(with_copies(services, request, freshness))
     body: Row = {"ports": [_shown(request, port) for port in ports]}
     if marker:
         body["ports_links"] = next_link(request, marker)
@@ -114,9 +121,16 @@ class _Search:
     async def page(self, fleet: FleetReader) -> Run:
         if self._fixed_ips.allows_none or [] in self._filters.values():
             return Run([])
+        self._canvass.begin_again()
         found = await sites.page_of(self._request, partial(self._after, fleet))
-        fleet.unavailable_sites |= self._canvass.silent
+        fleet.unavailable_sites.update(self._canvass.freshness.unavailable_sites)
+        fleet.note_age(self._stored_age())
         return found
+
+    def _stored_age(self) -> Age:
+        """One port that is read at its site is exact."""
+        asked = self._canvass.freshness
+        return _EXACT if "id" in self._request.params else Age(asked.age_ms, asked.dated_at)
 
     async def _after(self, fleet: FleetReader, marker: str | None, limit: int) -> Run:
         self._marker, self._limit, filters = marker, limit, self._filters
@@ -125,7 +139,16 @@ class _Search:
         of_routers = await self._of_routers()
         # Rows that show their ages are read last, as they must not wait for a slow site.
         if is_named or wants_ages(self._request):
-            stored, rest = await self._stored(), await of_servers(fleet)
+            stored = await self._stored()
+            try:
+                rest = await of_servers(fleet)
+            except Unavailable as refusal:
+                # The index does not know that the page has other rows.
+                unheard = refusal.details.get("empty_without")
+                if not (unheard and any(run.rows for run in (of_routers, *stored))):
+                    raise
+                rest = Run([])
+                fleet.unavailable_sites.update(unheard)
         else:
             stored, rest = await asyncio.gather(self._stored(), of_servers(fleet))
         return sites.merged([of_routers, *stored, rest], self._is_descending, limit)
@@ -135,15 +158,21 @@ class _Search:
         wanted, networks = request.params.get("id"), services.networks
         if any(all(map(_is_of_a_site, self._filters.get(n, [""]))) for n in ("id", "device_id")):
             return Run([])
+        of_sites = partial(model.site_of_network, services.homes.topology)
+        if all(map(of_sites, self._filters.get("network_id", [""]))):
+            return Run([])
         by_id = "id", "device_id", "network_id"
         for owner in await requests.projects_meant(services, request, wanted, *by_id):
-            names = networks.names(owner)
-            is_meant = any(self._allows({"network_id": each}) for each in names.networks)
-            if names.has_routers and is_meant:
-                plan = await networks.plan(request.caller, owner)
-                row_of = partial(model.interface_row, services.homes, owner, plan)
-                rows += [row_of(each) for each in plan.all(Interface)]
+            plan = await networks.plan(request.caller, owner, if_any=self._may_have_routers)
+            row_of = partial(model.interface_row, services.homes, owner, plan)
+            rows += [row_of(each) for each in plan.all(Interface)]
+        if rows and (read := basis.current.get()):
+            now = services.homes.runtime.clock.monotonic()
+            rows = [row | {AGE: Age(read.age_at(now)[0], now)} for row in rows]
         return Run(list(filter(self._matches, rows)))
+
+    def _may_have_routers(self, names: NetworkNames) -> bool:
+        return names.has_routers and any(self._allows({"network_id": n}) for n in names.networks)
 
     async def _stored(self) -> list[Run]:
         """But not a named server's, which come with it."""
@@ -175,7 +204,7 @@ class _Search:
 
     def _first_matches(self, answers: list[Found]) -> Iterator[Row | None]:
         """One more than a page, though each site has sent that many."""
-        homes, left = self._services.homes, self._limit + 1
+        homes, left, age = self._services.homes, self._limit + 1, self._stored_age()
         in_order = partial(sorted, key=_id_of, reverse=self._is_descending)
         lists = [in_order(found.ports) for found in answers]
         merged = heapq.merge(*lists, key=_id_of, reverse=self._is_descending)
@@ -185,7 +214,7 @@ class _Search:
             if row.server_id and "device_id" in self._filters:
                 continue
             port = model.port_row(homes, row.project_id, row.port, row.server_id, is_on)
-            yield port if (matches := self._matches(port)) else None
+            yield port | {AGE: age} if (matches := self._matches(port)) else None
             if not (left := left - matches):
                 return
 
@@ -193,13 +222,14 @@ class _Search:
         services, request = self._services, self._request
         networks, found = services.networks, set[str]()
         if "network_id" not in self._filters:
-            return await holding_ports(services, request, project_id)
+            return await self._canvass.sites_of(project_id)
         for network_id in self._filters["network_id"]:
             if site := model.site_of_network(services.homes.topology, network_id):
                 found.add(site.name)
             elif owned := await networks.plan_with(request.caller, network_id):
                 found.update(await self._canvass.sites_of(owned[0], network_id))
-        return sorted(found) if await are_any_stored(services, project_id) else []
+        is_near = found <= {services.homes.site}
+        return sorted(found) if is_near or await self._canvass.are_any_stored(project_id) else []
 
     async def _listed(self, fleet: FleetReader) -> Run:
         if not (self._allows(model.SAME_FOR_FIRST_PORTS) and has_tags((), self._filters)):

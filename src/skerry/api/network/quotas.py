@@ -6,11 +6,10 @@ from typing import Any
 from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, convert
 from skerry.api.messages import Request, Response, json_response
-from skerry.api.network.canvass import Canvass, Leads, holding_ports
+from skerry.api.network.canvass import Canvass, Leads
 from skerry.api.network.selection import owned_by
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import COUNTS, PORTS, Scan
-from skerry.mapper.ages import Freshness
 from skerry.mapper.large_tables import resumable
 from skerry.models.plans import DEFAULT_LIMITS, Limits, NetworkNames
 from skerry.networks.edits import counts_in
@@ -49,13 +48,12 @@ async def show_details(services: Services, request: Request) -> Response:
     plan = await services.networks.plan(caller, project_id)
     used: Counter[Any] = counts_in(plan)
     canvass = Canvass(services, request)
-    asked = await holding_ports(services, request, project_id)
+    asked = await canvass.sites_of(project_id)
     for counts in await canvass.ask(asked, COUNTS, (caller.token, project_id)):
         used.update(counts)
     used["port"] = await _count_ports_by_id(canvass, asked, caller.token, project_id)
     rows = {k: {"limit": plan.limit(k), "used": used[k], "reserved": 0} for k in DEFAULT_LIMITS}
-    freshness = Freshness(unavailable_sites=tuple(sorted(canvass.silent)))
-    return aged_response(services, request, {"quota": rows}, freshness)
+    return aged_response(services, request, {"quota": rows}, canvass.freshness)
 
 
 async def _count_ports_by_id(canvass: Canvass, sites: list[str], token: str, owner: str) -> int:

@@ -17,6 +17,7 @@ from skerry.api.network.selection import (
     values_of,
 )
 from skerry.api.services import Services
+from skerry.directory.placement import UUID_ID
 from skerry.models.plans import Item, ItemT, Plan
 from skerry.networks import edits
 from skerry.networks.edits import Edit
@@ -115,7 +116,11 @@ async def projects_meant(
     services: Services, request: Request, wanted: str | None, *id_filters: str
 ) -> list[str]:
     """The caller's, unless an admin names others, or items of theirs."""
+    if wanted and not UUID_ID.fullmatch(wanted):
+        return []  # Stock clients try a name as an id first.
     if (named := named_projects(request)) is not None:
+        # Only the region can say that it does not exist.
+        await services.networks.plan_with(request.caller, wanted or "")
         return named
     given = {wanted or "", *(each for name in id_filters for each in values_of(request, name))}
     if len(given) > MAX_IDS:

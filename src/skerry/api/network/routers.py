@@ -41,9 +41,8 @@ class _Interface(Fields):
 async def router_rows(services: Services, request: Request, wanted: str | None) -> list[Row]:
     rows, networks = [], services.networks
     for owner in await requests.projects_meant(services, request, wanted, "id"):
-        if networks.may_have(owner, lambda names: names.has_routers):
-            plan = await networks.plan(request.caller, owner)
-            rows += [_row(owner, plan, router.id) for router in plan.all(Router)]
+        plan = await networks.plan(request.caller, owner, if_any=lambda names: names.has_routers)
+        rows += [_row(owner, plan, router.id) for router in plan.all(Router)]
     return rows
 
 
@@ -83,8 +82,7 @@ async def remove_interface(services: Services, request: Request) -> Response:
     project_id, _, router = await requests.find_item(services, request, Router)
     if not (sent.subnet_id or sent.port_id):
         raise Invalid("Give the interface's subnet_id or port_id.")
-    await networks.latest_names(project_id)
-    for each in (await networks.plan(request.caller, project_id)).all(Interface):
+    for each in (await networks.latest_plan(request.caller, project_id)).all(Interface):
         is_named = sent.subnet_id in (None, each.subnet_id) and sent.port_id in (None, each.id)
         if is_named and each.router_id == router.id:
             plan = await requests.change(services, request, project_id, remove=(each.id,))

@@ -43,8 +43,10 @@ class NewRule(New, kw_only=True):
 
 async def group_rows(services: Services, request: Request, wanted: str | None) -> list[Row]:
     directory, rows = services.homes.local, dict[str, Row]()
+    filters = (values_of(request, name) for name in ("id", "security_group_id", "name"))
+    meant = [wanted] if wanted else next(filter(None, filters), [])
     for owner in await _owners(services, request, wanted):
-        plan = await groups.of_project(services, request.caller, owner)
+        plan = await groups.of_project(services, request.caller, owner, meant)
         rows |= {row["id"]: row for row in groups.neutron_rows(directory, owner, plan).values()}
     return sorted(rows.values(), key=lambda row: row["shared"])
 
@@ -173,10 +175,10 @@ async def delete_rule(services: Services, request: Request) -> Response:
 async def find(
     services: Services, request: Request, kind: type[ItemT], item_id: str = ""
 ) -> tuple[str, Plan, ItemT]:
-    """A group or a rule, with its project and all of that project's groups."""
+    """A group or a rule, with its project and a plan that has the groups which it names."""
     item_id = item_id or request.params["id"]
     for owner in await _owners(services, request, item_id) if item_id not in FIXED_GROUPS else ():
-        plan = await groups.of_project(services, request.caller, owner)
+        plan = await groups.of_project(services, request.caller, owner, [item_id])
         if item := plan.find(kind, groups.key_of(services.homes.local, owner, item_id)):
             return owner, plan, item
     raise edits.not_found(kind.noun(), item_id)
@@ -223,6 +225,10 @@ async def _owners(services: Services, request: Request, wanted: str | None) -> l
         return {groups.id_of(directory, project_id, key) for key in fixed.items}
 
     owners = await requests.projects_meant(services, request, wanted, *filters)
+    if not owners:
+        return []
+    if wanted and wanted[14:15] == "5" and not any(wanted in ids_of(each) for each in owners):
+        await services.networks.latest_names(owners[0])  # Its default group may have a new id.
     if not request.caller.is_admin or requests.named_projects(request) is not None:
         return owners
     given = {wanted or "", *(each for name in filters for each in values_of(request, name))}

@@ -1,5 +1,6 @@
 """The tags of any resource that has them."""
 
+from functools import partial
 from typing import Any
 
 from msgspec import UNSET, UnsetType
@@ -9,7 +10,7 @@ from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import floating, networks, port_changes, requests, security_groups
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import FloatingFields, PortFields
-from skerry.models.plans import Group, Item, Network, Router, Subnet, Tags
+from skerry.models.plans import Group, Item, Network, Plan, Router, Subnet, Tags
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
 _ITEMS: dict[str, type[Item]] = {kind.kind(): kind for kind in (Network, Subnet, Router)}
@@ -38,7 +39,7 @@ async def delete_all(kind: str, services: Services, request: Request) -> Respons
 
 
 async def check(kind: str, services: Services, request: Request) -> Response:
-    _require_among(await _read(kind, services, request), request.params["tag"])
+    await _read_with(request.params["tag"], kind, services, request)
     return Response(204)
 
 
@@ -46,9 +47,7 @@ async def add_or_remove(kind: str, services: Services, request: Request) -> Resp
     """It is tried again if another request changes the tags meanwhile."""
     tag, is_added = request.params["tag"], request.method == "PUT"
     for tries_left in reversed(range(MOST_TRIES)):
-        old = await _read(kind, services, request)
-        if not is_added:
-            _require_among(old, tag)
+        old = await (_read if is_added else partial(_read_with, tag))(kind, services, request)
         new = [each for each in dict.fromkeys((*old, tag)) if is_added or each != tag]
         shape: Any = Tags
         try:
@@ -60,17 +59,29 @@ async def add_or_remove(kind: str, services: Services, request: Request) -> Resp
     return Response(201 if is_added else 204)
 
 
-def _require_among(tags: tuple[str, ...], tag: str) -> None:
+async def _read_with(tag: str, kind: str, services: Services, request: Request) -> tuple[str, ...]:
+    """Only the item's home can say that it lacks the tag."""
+    tags = await _read(kind, services, request)
+    if tag not in tags and (found := await _in_plan(kind, services, request)):
+        await services.networks.latest_plan(request.caller, found[0])
+        tags = await _read(kind, services, request)
     if tag not in tags:
         raise NotFound(f"It has no tag {tag[:255]!r}.")
+    return tags
+
+
+async def _in_plan(
+    kind: str, services: Services, request: Request
+) -> tuple[str, Plan, Item] | None:
+    if kind in _ITEMS:
+        networks.require_own(services, request.params["id"])
+        return await requests.find_item(services, request, _ITEMS[kind])
+    return await security_groups.find(services, request, Group) if kind == Group.kind() else None
 
 
 async def _read(kind: str, services: Services, request: Request) -> tuple[str, ...]:
-    if kind in _ITEMS:
-        networks.require_own(services, request.params["id"])
-        return (await requests.find_item(services, request, _ITEMS[kind]))[2].tags
-    if kind == Group.kind():
-        return (await security_groups.find(services, request, Group))[2].tags
+    if found := await _in_plan(kind, services, request):
+        return found[2].tags
     current = floating.current if kind == floating.KIND else port_changes.current
     return tuple((await current(services, request))["tags"])
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from skerry.api.services import Services
 from skerry.directory import Caller
 from skerry.listing.query import Listed
-from skerry.mapper.ages import BOUND_MS, Age, AgedPage, Freshness, at_most_ms
+from skerry.mapper.ages import BOUND_MS, EXACT, Age, AgedPage, at_most_ms
 from skerry.mapper.fleet import FleetReader
 from skerry.models.ports import Port
 from skerry.models.servers import Server, site_number_of
@@ -30,7 +30,7 @@ class _Walk:
     last_id: str = ""
     last_at: float = 0.0
     steps: int = 0
-    page: AgedPage[Server] = field(default_factory=lambda: AgedPage((), Freshness(), None))
+    page: AgedPage[Server] = field(default_factory=lambda: AgedPage((), EXACT, None))
     read_at: float = -OLDEST_MS
     servers: dict[str, Server] = field(default_factory=dict)
 

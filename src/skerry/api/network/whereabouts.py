@@ -14,6 +14,7 @@ from skerry.api.services import Services
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.moving import require_can_follow
 from skerry.compute.attachments.ports.orders import Found, Scan
+from skerry.directory.basis import noted_in
 from skerry.mapper.large_tables import resumable
 from skerry.models.plans import NetworkNames
 from skerry.models.ports import PortRow, Trail
@@ -33,7 +34,10 @@ async def leads_to(services: Services, request: Request, port_ids: Iterable[str]
         home = await model.home_of_id(services, port_id)
         if homes.local.row(PortRow, port_id):
             leads.setdefault(homes.site, {})
-        elif trail := await _known_trail(services, request, port_id):
+            continue
+        with noted_in(None):
+            trail = await _known_trail(services, request, port_id)
+        if trail:
             leads.follow(homes.topology, trail)
         elif home:
             leads.setdefault(home.name, {})
@@ -128,7 +132,8 @@ async def _known_trail(services: Services, request: Request, port_id: str) -> Tr
         owners = await homes.runtime.long_work.collect("", every)
     for owner in (each for each in owners if first in networks.names(each).port_sites):
         try:
-            if moved := (await networks.plan(caller, owner, READ_WITHIN_S)).moved.get(port_id):
+            plan = await networks.plan(caller, owner, READ_WITHIN_S, may_be_old=not has_retired)
+            if moved := plan.moved.get(port_id):
                 return moved.trail(owner)
         except Unavailable:
             if has_retired and not homes.local.row(Trail, port_id):

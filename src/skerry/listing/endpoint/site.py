@@ -67,6 +67,9 @@ def _summed(parts: Sequence[list[SiteSummary] | None]) -> dict[str, SiteSummary]
     return summed
 
 
+_FOUND_NONE = "what was not found here may exist there. Try again later, or name a zone."
+
+
 class SiteListing:
     def __init__(
         self,
@@ -124,7 +127,8 @@ class SiteListing:
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters, showing):
-                    raise Unavailable(f"Nothing recent is known of {some_of(names)}, so {why}")
+                    message = f"Nothing recent is known of {some_of(names)}, so {why}"
+                    raise Unavailable(message, empty_without=names if why == _FOUND_NONE else ())
         return with_end(page, query)
 
     async def unavailable_sites(self, caller: Caller) -> tuple[str, ...]:
@@ -262,7 +266,7 @@ class SiteListing:
         if not sites:
             if since is not None:
                 sources.refuse_if_retired(query, since)
-            return AgedPage([], Freshness(dated_at=self._clock.monotonic()), None)
+            return AgedPage([], Freshness(0, dated_at=self._clock.monotonic()), None)
         if query.project_id is None or query.is_search or not query.is_by_id:
             showing = showing._replace(style="")  # These need more of a row than its id.
         # The row of a marker that has moved may come again, and must not be what fills the page.
@@ -362,7 +366,7 @@ class SiteListing:
                 f"availability_zone={self._rpc.site}, or send freshness=true to get what is known."
             )
         if page.is_blind and not await self._finds_any(caller, page, query, filters):
-            return "what was not found here may exist there. Try again later, or name a zone."
+            return _FOUND_NONE
         return None
 
     async def _finds_any(
