@@ -1,7 +1,11 @@
-# A read by id gets 404 for its query
+# A read by id got 404 for its query
 
-Open. Found by a model, reading the network API, and shown in a lab. `GET /networks/ID?router:external=true` gets 404 for a private network that exists.
+Found by a model, reading the network API, and shown in a lab. `GET /networks/ID?router:external=true` got 404 for a private network that exists.
 
-**Cause.** `show_row` hands its query to the code that filters lists.
+**Cause.** `show_row` and `show_port` handed the query to the code that filters lists.
 
-**Test.** `test_a_read_by_id_finds_its_item_whatever_the_query` in `tests/api/network/test_spellings.py`, which is expected to fail.
+**Fix.** They read only `fields`, `complete` and `freshness`.
+
+**Cost.** None.
+
+**Test.** `test_a_read_by_id_finds_its_item_whatever_the_query` in `tests/api/network/test_spellings.py`.

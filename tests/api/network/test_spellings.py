@@ -67,7 +67,6 @@ def test_ansible_finds_a_rule_in_capitals_by_its_usual_spelling(make_fleet):
     assert any(rule["protocol"] == "tcp" for rule in shown) == is_made
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Its query is taken for a filter.")
 def test_a_read_by_id_finds_its_item_whatever_the_query(make_fleet):
     neutron = Neutron(make_fleet(sites=1).tenant)
     network = neutron.network()

@@ -75,7 +75,7 @@ async def list_ports(walks: Walks, services: Services, request: Request) -> Resp
 
 async def show_port(walks: Walks, services: Services, request: Request) -> Response:
     port_id = request.params["id"]
-    search = _Search(services, request, walks, port_id)
+    search = _Search(services, requests.unfiltered(request), walks, port_id)
     (ports, _), freshness = await fleet_for(services, request).answer(search.page)
     if not ports:
         _refuse_to_guess(freshness)

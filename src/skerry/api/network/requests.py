@@ -2,8 +2,10 @@
 
 from collections.abc import Awaitable, Callable
 from typing import Annotated, Any, TypeVar
+from urllib.parse import urlencode
 
 from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec.structs import replace
 
 from skerry.api.compute.fields import Fields, Key, Text, convert
 from skerry.api.messages import Request, Response, json_response
@@ -141,9 +143,15 @@ async def list_rows(services: Services, kind: str, source: Source, request: Requ
     return json_response(body)
 
 
+def unfiltered(request: Request) -> Request:
+    """For a read by id, whose 404 says that the item has gone."""
+    kept = [pair for pair in request.query_pairs if pair[0] in ("complete", "freshness")]
+    return replace(request, query=urlencode(kept))
+
+
 async def show_row(services: Services, kind: str, source: Source, request: Request) -> Response:
     wanted = request.params["id"]
-    for row in select(request, await source(services, request, wanted)):
+    for row in await source(services, unfiltered(request), wanted):
         if row["id"] == wanted:
             return json_response({kind: trim(request, row)})
     raise edits.not_found(kind.replace("_", " "), wanted)
