@@ -15,6 +15,9 @@ A site's answer was bounded by 1,001 rows and not by bytes, was not compressed, 
 An answer to another site is compressed, and ends at 48 kB with the id that it reached. That holds for floating addresses and searches by id too.
 The count for a quota's details leaves out names, descriptions and tags.
 
+At first a page also ended at a transaction's size. The simulator makes that tiny, and its audit reads only a list's first page, so it reported lost ports.
+A page now has a bound of its own.
+
 ## Cost
 
 A page may be shorter than its limit. It then has a `next` link.

@@ -10,9 +10,10 @@ from skerry.models.directory import Name, Text
 from skerry.models.plans import Counts, Tags
 from skerry.models.ports import FloatingRow, NicOrder, PortRow, Trail
 from skerry.models.servers import Server
-from skerry.runtime.batches import BATCH_BYTES
 
 MAX_PAIRS = 10
+# Of the rows in one Found. Both ends must agree on it.
+UNPACKED_BYTES = 2 << 20
 
 
 class Labels(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -180,7 +181,7 @@ class _Search(Procedure[Scan, Found]):
         if not (packed := (found := self._decode(reply)).packed):
             return found
         try:
-            if not 0 <= zstandard.frame_content_size(packed) <= 2 * BATCH_BYTES:
+            if not 0 <= zstandard.frame_content_size(packed) <= 2 * UNPACKED_BYTES:
                 raise DecodeError("The page is too large.")
             return self._decode(zstandard.decompress(packed))
         except zstandard.ZstdError as error:

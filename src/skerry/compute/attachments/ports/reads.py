@@ -95,7 +95,9 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
         rows = sorted(rows, key=lambda row: row.id, reverse=asked.is_descending)
         if after := asked.after:
             rows = [r for r in rows if (r.id < after if asked.is_descending else r.id > after)]
-        count = len(list(until_full(rows, lambda row: len(encode_record(row)))))
+        count = len(
+            list(until_full(rows, lambda row: len(encode_record(row)), orders.UNPACKED_BYTES))
+        )
         while True:
             found = answer(rows[:count], rows[count - 1].id if count < len(rows) else None)
             if homes.rpc.own_group(reader.peer):
