@@ -10,6 +10,7 @@ from skerry.agent.witness import Witness
 from skerry.compute.agents.protocol import Keepsake
 from skerry.compute.restores import region_witness
 from skerry.mapper import replace
+from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used, listed, new_flavor
 from tests.compute.test_key_repeats import affinity_group
@@ -410,3 +411,18 @@ def test_real_guests_keepsakes_are_on_the_disk_before_they_replace_the_file(tmp_
     keepsakes.drop("h", "b", erases=True)
     now = path.stat()
     assert [(file.st_ino, file.st_size) for file in synced] == [(now.st_ino, now.st_size)]
+
+
+def test_a_rebuild_since_the_backup_brings_back_where_its_image_is_kept(site):
+    server_id = site.tenant.boot()
+    leader = site.fleet.leader(site.name)
+
+    async def mark():
+        write = leader.program.homes.write_now
+        await write(lambda tx: tx.put(tx.get(Server, server_id), has_stored_image=True))
+
+    leader.run(mark())
+    backup = back_up(site)
+    do(site, server_id, "rebuild", {"imageRef": IMAGE_ID})
+    go_back(site, backup)
+    assert not site.store.get(Server, server_id).has_stored_image

@@ -192,6 +192,7 @@ class Adoption:
             server,
             image_id=record.image_id,
             image_minimum=record.image_minimum,
+            has_stored_image=record.has_stored_image,
             key_name=record.key_name,
             has_user_data=record.has_user_data,
             has_setup=kept.setup is not None,

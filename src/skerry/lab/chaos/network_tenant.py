@@ -178,7 +178,7 @@ class NetworkTenant:
             if any(was[name] != now[name] for name in ("mac_address", "fixed_ips")):
                 raise Wrong("durability", f"the port {was} has become {now}")
         for kind, made in self._made.items():
-            # A restore loses the ports that had no server, and brings deleted ones back.
+            # A restore undoes a change to a free port if its leader died before any host had it.
             if kind == "server" or (kind in _AT_SITES and has_a_site_gone_back):
                 continue
             for item_id in made.keys() - found[kind].keys():
