@@ -91,6 +91,25 @@ def test_a_snapshot_that_awaits_its_second_site_outlives_all_but_one_of_its_copi
     wait_for_status(tenant, image_id, "active")
 
 
+def test_a_stored_snapshot_waits_for_the_silent_node_that_has_its_last_copy(fleet):
+    tenant, (keeps, loses, misses) = fleet.tenant, fleet.nodes("site-001")
+    give_room(fleet, OTHERS, 0)
+    misses.program.shelf.room_bytes = lambda: 0
+    made = tenant.act(tenant.boot(site="site-001"), "createImage", {"name": "baked"})
+    fleet.world.run_for(10)
+    loses.kill(), loses.drive.wipe(), loses.start()
+    fleet.world.run_until(lambda: loses.program)
+    loses.program.shelf.room_bytes = lambda: 0
+    fleet.world.run_for(20)
+    assert len(holders(fleet, image_id := made.json["image_id"])) == 1
+    keeps.kill()
+    fleet.world.run_for(200)
+    keeps.start()
+    fleet.world.run_until(lambda: keeps.program)
+    give_room(fleet, fleet.sites, 1 << 30)
+    wait_for_status(tenant, image_id, "active")
+
+
 def test_an_upload_whose_end_is_refused_does_not_say_that_nothing_was_done(fleet, monkeypatch):
     def refuse(_):
         raise Unavailable("The region is recovering. Nothing was done.")

@@ -71,7 +71,7 @@ class Keeper:
         homes.rpc.serve(HOLD, self._hold, site_nodes)
         homes.while_leading(self._note_leadership)
         self._runtime.gauges["image_files_lacking"] = self._count_lacking
-        self._runtime.spawn(self._run(), "keep images")
+        self._runtime.keep("keep images", self._run)
 
     def _count_lacking(self) -> int:
         return sum(not self._shelf.is_whole(name) for name in self._copies)
@@ -114,7 +114,7 @@ class Keeper:
         for name, file in wanted.items():
             is_sound = shelf.is_whole(name) and shelf.files[name] == file
             if name not in self._copies and (checks_all or not is_sound):
-                self._copies[name] = self._runtime.spawn(self._keep(file), "copy an image")
+                self._copies[name] = self._runtime.keep("copy an image", self._keep, file)
         chores = [self._remove(name) for name in shelf.files if not self._is_wanted(name)]
         if homes.is_leader:
             chores += [self._choose_keepers(image) for image in images if image.file]

@@ -19,7 +19,7 @@ from skerry.mapper import Homes
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile
 from skerry.models.operations import SNAPSHOT
-from skerry.models.servers import Server
+from skerry.models.servers import History, Server
 from skerry.runtime.errors import SkerryError
 
 
@@ -48,6 +48,8 @@ class Unfinished:
             may_seal = sum(is_arriving for is_arriving, _ in answers)
             if count < LEAST_COPIES and (is_awaited or may_seal >= LEAST_COPIES):
                 return False
+            if file is None and may_seal and self._may_be_stored(image):
+                return False
             if file is None:
                 await end_upload(homes, image, None, None)
             elif count < LEAST_COPIES and file.size <= free_bytes(homes.local, image.owner):
@@ -62,6 +64,17 @@ class Unfinished:
             await self._copy.catch_up(home_of(homes.topology, image.id))
             return True
         return False
+
+    def _may_be_stored(self, image: Image) -> bool:
+        """Whether a snapshot's host may have been told so. A client still has its own file."""
+        if not (image.upload and image.upload.server_id):
+            return False
+        server = self._homes.local.get(Server, image.upload.server_id)
+        if server is None or server.snapshot_id != image.id:
+            return server is None or server.snapshot_id is not None
+        history = self._homes.local.get(History, server.id)
+        past = reversed(history.actions if history else ())
+        return not next((each.error for each in past if each.action == "createImage"), None)
 
     async def _have_copied(self, node: str, file: ImageFile) -> None:
         with suppress(SkerryError):
