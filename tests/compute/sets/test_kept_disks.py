@@ -6,6 +6,7 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.fleet.sets import template
+from skerry.compute.sets import stand_ins
 from skerry.mapper import replace
 from skerry.models.server_sets import Template
 from tests.compute.sets.owner import OwnedSet
@@ -82,6 +83,21 @@ def test_a_server_that_is_added_beside_a_stand_in_is_not_one(site, replaces_anot
     site.switch_on(silent.host)
     site.world.run_for(30)
     assert web.ids() == before - {stand_in}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unmarked-stand-in.md")
+def test_a_stand_in_of_the_last_release_goes_when_its_server_is_back(site, monkeypatch):
+    web = OwnedSet(site.tenant).whole()
+    other, silent = web.members()
+    with monkeypatch.context() as as_before:
+        as_before.setattr(stand_ins, "place_to_fill", lambda *_: "")
+        stand_in_for(site, web, silent)
+    site.tenant.act(other.id, "os-stop").expect(202)
+    web.change()
+    site.world.run_for(5)
+    site.switch_on(silent.host)
+    site.world.run_for(30)
+    assert web.ids() == {other.id, silent.id}
 
 
 def test_a_server_whose_guest_comes_back_stopped_is_started_and_keeps_its_place(site):
