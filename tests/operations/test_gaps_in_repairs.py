@@ -1,8 +1,6 @@
-"""Bugs of the operator's tools. An open one has a mark, which names its entry in the journal."""
+"""The operator's tools lose no image or address, and leave no snapshot unfinished."""
 
 from contextlib import suppress
-
-import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.fleet.fleet import PASSWORD
@@ -19,10 +17,6 @@ from tests.images.test_snapshots import snapshot
 from tests.operations.simulated import by_restore
 
 SITE, REGION = "site-001", "region-01"
-
-
-def open_bug(entry, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{entry}.md")
 
 
 def site_to_retire(fleet):
@@ -61,7 +55,6 @@ def test_replacing_a_lone_sites_nodes_in_turn_keeps_its_images(make_office):
     assert holders(fleet, image)
 
 
-@open_bug("restored-site-gives-out-another-sites-addresses")
 def test_a_restored_site_gives_out_no_address_of_another_site(make_office):
     office = make_office(sites=2)
     fleet, hosts = office.fleet, HostAdmin(office.crew.operator.homes)
