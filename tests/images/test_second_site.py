@@ -101,7 +101,8 @@ def test_a_stored_snapshot_waits_for_the_silent_node_that_has_its_last_copy(flee
     fleet.world.run_until(lambda: loses.program)
     loses.program.shelf.room_bytes = lambda: 0
     fleet.world.run_for(20)
-    assert len(holders(fleet, image_id := made.json["image_id"])) == 1
+    image_id = made.json["image_id"]
+    assert len(holders(fleet, image_id)) == 1
     keeps.kill()
     fleet.world.run_for(200)
     keeps.start()
