@@ -113,3 +113,11 @@ def test_ports_that_a_restore_brings_back_count_at_every_site(site, neutron, lim
     for port in old[:2]:
         neutron.delete("port", port).expect(204)
     assert fill(neutron, NEAR) == 1
+
+
+def test_a_port_with_no_address_comes_back(site, neutron):
+    backup = back_up(site)
+    port = neutron.port(neutron.make("network", name="bare"), availability_zone_hints=[FAR])
+    site.world.run_for(1)
+    go_back(site, backup)
+    assert neutron.show("port", port)["fixed_ips"] == []

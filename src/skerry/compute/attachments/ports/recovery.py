@@ -87,7 +87,7 @@ def _take_back_port(tx: Transaction, project_id: str, port: Port, server_id: str
     elif port.is_on_site_network:
         if not _makes_way(tx, port.address, port.id):
             return
-    elif rival := port_at(tx, port.network_id, port.address):
+    elif port.address and (rival := port_at(tx, port.network_id, port.address)):
         if rival.id > port.id:
             return
         drop(tx, rival)
