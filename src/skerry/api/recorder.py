@@ -73,7 +73,9 @@ class Recorder:
         series: Series = "admins" if caller and caller.is_admin else "tenants"
         self._trail.add(series, change)
         # A login writes to no store, so it has no receipt.
-        return self._trail.synced(series) if "X-Subject-Token" in response.headers else None
+        if "X-Subject-Token" in response.headers:
+            return self._trail.synced(series)
+        return self._trail.written()
 
     def _write_log(self, request: Request, response: Response, took_s: float) -> None:
         status, caller = response.status, request.authenticated

@@ -7,6 +7,7 @@ They stand in for the entries that a power cut or a lost disk takes from the nod
 
 import re
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
@@ -41,12 +42,13 @@ class Receipts:
     def shelve(self) -> None:
         held, self._held = self._held, []
         for series, is_admin in zip(RECEIPTS, (True, False), strict=True):
-            if not (own := [each for each in held if each[2].asker.is_admin == is_admin]):
-                continue
-            if series not in self._found:
-                self._found[series] = _last_revision(self._trail.shelf, series)
-            if entries := [self._entry(*each) for each in own if each[0] > self._found[series]]:
-                self._trail.append(series, entries)
+            if own := [self._entry(*each) for each in held if each[2].asker.is_admin == is_admin]:
+                self._trail.append(series, own, partial(self._is_new, series))
+
+    def _is_new(self, series: Series, entry: Entry) -> bool:
+        if series not in self._found:
+            self._found[series] = _last_revision(self._trail.shelf, series)
+        return entry.revision > self._found[series]
 
     async def secure(self) -> None:
         self.shelve()

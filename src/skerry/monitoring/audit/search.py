@@ -106,8 +106,8 @@ class Searches:
             raise Overloaded("Too many searches of the audit trail are under way.")
         self._running += 1
         try:
-            await self._trail.settle()
             self._receipts.shelve()
+            await self._trail.settle()
             return await self._homes.runtime.offload(_scan, self._trail.shelf, request[1])
         except OSError as error:
             raise Unavailable(f"Cannot read the audit trail: {error}.") from None

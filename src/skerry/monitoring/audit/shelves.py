@@ -23,7 +23,7 @@ BLOCKS_IN_MEMORY = 4096
 
 
 class Shelf(Protocol):
-    """Only `append` and `tail` are quick enough for the event loop."""
+    """Any call may block, if it has a disk."""
 
     def append(self, series: Series, lines: bytes) -> None: ...
 

@@ -8,6 +8,7 @@ import asyncio
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -22,12 +23,11 @@ from skerry.monitoring.audit.entries import (
     peer_entry,
     timestamp,
 )
+from skerry.monitoring.audit.scribe import PATIENCE_S, Scribe
 from skerry.monitoring.audit.shelves import FileShelf, MemoryShelf, Series, Shelf
 
 # Tenants' entries share their syncs, which would else compete with the store's.
 SYNC_GAP_S: dict[Series, float] = {"admins": 0.0, "tenants": 1.0}
-# A disk that is slower than this counts as broken.
-SYNC_WAIT_S = 1.0
 
 _SYNCING = "sync the audit trail"
 
@@ -49,6 +49,8 @@ class Trail:
         self._turns = defaultdict[Series, asyncio.Lock](asyncio.Lock)
         self._kept_synced: set[Series] = set()
         self._is_failing = False
+        self._scribe = Scribe(homes.runtime, self._lose)
+        self.written = self._scribe.written_or_late
 
     def keep_in(self, directory: Path) -> None:
         self.shelf, self.directory, self.hand_on = FileShelf(directory), directory, None
@@ -72,14 +74,22 @@ class Trail:
         """Return once all that was added is on the shelf, or is counted as lost."""
         if self.hear_workers and not self.directory:
             await self.hear_workers()
+        await self._scribe.drain()
 
-    def append(self, series: Series, entries: list[Entry]) -> None:
-        try:
-            self.shelf.append(series, _encode(entries))
-            self._appends[series] += 1
-        except OSError as error:
-            self._runtime.counts["audit_entries_lost"] += len(entries)
-            self._report(error)
+    def append(
+        self, series: Series, entries: list[Entry], is_new: Callable[[Entry], bool] | None = None
+    ) -> None:
+        """`is_new` is called where the entries are written, so it may read the shelf."""
+
+        def write() -> None:
+            if new := list(filter(is_new, entries)):
+                self.shelf.append(series, _encode(new))
+
+        self._appends[series] += 1
+        if self.directory:
+            self._scribe.add(write, len(entries))
+        else:
+            write()
 
     async def sync(self, series: Series) -> None:
         """All that was appended before the call. Callers share their syncs."""
@@ -87,6 +97,7 @@ class Trail:
         async with self._turns[series]:
             if self.directory and self._synced.get(series, -1) < wanted:
                 covered = self._appends[series]
+                await self._scribe.drain()
                 try:
                     await self._runtime.offload(self.shelf.sync, series)
                     self._is_failing = False
@@ -98,7 +109,7 @@ class Trail:
         """For a reply to wait for. None if there is no disk."""
 
         async def wait() -> None:
-            await asyncio.wait([spawn(self.sync(series), _SYNCING)], timeout=SYNC_WAIT_S)
+            await asyncio.wait([spawn(self.sync(series), _SYNCING)], timeout=PATIENCE_S)
 
         spawn = self._runtime.spawn
         return spawn(wait(), _SYNCING) if self.directory else None
@@ -114,6 +125,10 @@ class Trail:
             await self.sync(series)
             await asyncio.sleep(SYNC_GAP_S[series])
         self._kept_synced.remove(series)
+
+    def _lose(self, error: OSError, count: int) -> None:
+        self._runtime.counts["audit_entries_lost"] += count
+        self._report(error)
 
     def _report(self, error: OSError) -> None:
         if not self._is_failing:

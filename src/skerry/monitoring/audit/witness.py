@@ -58,7 +58,8 @@ class Witness:
     async def _record(
         self, peer: Identity, action: str, origin: str | None, argument: Any, work: Awaitable[Any]
     ) -> Any:
-        error: SkerryError | None = OutcomeUnknown("It was interrupted.")
+        interrupted = OutcomeUnknown("It was interrupted.")
+        error: SkerryError | None = interrupted
         try:
             reply = await work
             error = reply.refusal.unpack() if isinstance(reply, Outcome) and reply.refusal else None
@@ -79,6 +80,8 @@ class Witness:
                 # An operator's change has no receipt.
                 if not (origin or error) and (synced := self._trail.synced("admins")):
                     await synced
+                elif error is not interrupted and (written := self._trail.written()):
+                    await written
 
     def _write_log(self, origin: str, change: PeerChange, error: SkerryError | None) -> None:
         fields = {"peer": change.peer, "procedure": change.action, "outcome": change.outcome}
