@@ -199,7 +199,7 @@ class Copy:
     async def read_to_the_end(self, home: Group) -> None:
         """Of that one region's log."""
         if home.name not in self._next_round:
-            self._homes.runtime.spawn(self._run_rounds(home), f"catch up with {home.name}")
+            self._homes.runtime.keep(f"catch up with {home.name}", self._run_rounds, home)
         outcome = self._next_round.get(home.name) or asyncio.get_running_loop().create_future()
         self._next_round[home.name] = outcome
         await asyncio.wait([outcome], timeout=CATCH_UP_TIMEOUT_S)

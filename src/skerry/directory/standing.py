@@ -65,7 +65,7 @@ class Standing:
         if not homes.is_worker:
             self._replica.on_resuming(self._must_look.set)
             homes.watch(Recovery, self._look_afresh)
-            homes.runtime.spawn(self._look_when_due(), "catch up with the regions")
+            homes.runtime.keep("catch up with the regions", self._look_when_due)
         self.acceptance = Acceptance(homes)
 
     def is_level(self) -> bool:

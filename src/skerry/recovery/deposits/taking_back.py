@@ -189,7 +189,7 @@ class TakingBack:
         everybody = dict.fromkeys([*first, *(site.name for site in topology.enrolled_sites())])
         for site in first if first and waited_s < OTHERS_AFTER_S else everybody:
             if site not in self._asked:
-                self._asked[site] = homes.runtime.spawn(self._ask(site), "ask for a deposit")
+                self._asked[site] = homes.runtime.keep("ask for a deposit", self._ask, site)
         silent = everybody.keys() - self._shown.keys()
         if not any(held.trustees for held in self._shown.values()):
             silent -= self._outdated
@@ -236,7 +236,7 @@ class TakingBack:
         try:
             found = await read_copy(homes, source)
         except SkerryError:
-            self._asked[site] = homes.runtime.spawn(self._ask(site, RETRY_S), "ask for a deposit")
+            self._asked[site] = homes.runtime.keep("ask for a deposit", self._ask, site, RETRY_S)
             return None
         self._shown[site] = source.head if found else Deposit(region=homes.group)
         return found
