@@ -221,6 +221,27 @@ def test_a_host_that_returns_while_no_node_leads_stays_up(site):
     assert not store_of(site).query(QuietHost).all()
 
 
+def test_a_site_whose_disks_are_full_shows_no_dead_hosts_power(site):
+    nodes = site.fleet.nodes(site.name)
+    for node in nodes:
+        node.drive.full = True
+    site.agent.kill()
+    site.world.run_for(20)
+    clients = [site.tenant.at(name) for name in site.fleet.sites]
+    assert {c.show(site.ids[0]).server["OS-EXT-STS:power_state"] for c in clients} == {0}
+    site.world.run_for(5)
+    for client in clients:
+        reply = client.get(f"{COMPUTE}/servers/detail").expect(200, 503)
+        assert reply.status == 503 or {row["status"] for row in reply.json["servers"]} == {
+            "UNKNOWN"
+        }
+    for node in nodes:
+        node.drive.full = False
+    site.agent.start()
+    site.world.run_for(30)
+    assert shown(site) == RUNNING
+
+
 def test_a_healthy_site_stores_no_count(site):
     for _ in range(200):
         site.world.run_for(0.2)

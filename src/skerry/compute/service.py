@@ -248,7 +248,8 @@ class Compute:
     async def show(self, caller: Caller, server_id: str) -> Server:
         while self.may_read_here(server_id):
             try:
-                return actions.visible_server(await self._homes.sync(), caller, server_id)
+                server = actions.visible_server(await self._homes.sync(), caller, server_id)
+                return actions.as_known(self._homes, server)
             except Unavailable:
                 if self._homes.replica.is_stuck:
                     break

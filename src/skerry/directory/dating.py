@@ -80,7 +80,7 @@ class Dates:
         self._wanted_at = self._now()
         if not self._is_asking:
             self._is_asking, self._began_at = True, self._now()
-            self._homes.runtime.spawn(self._keep_asking(), "date the directory")
+            self._homes.runtime.keep("date the directory", self._keep_asking)
         while (left_s := self._began_at + patience_s - self._now()) > 0 and not is_ready():
             with suppress(TimeoutError):
                 # The copy may catch up meanwhile, which brings no news here.
@@ -89,16 +89,14 @@ class Dates:
 
     async def _keep_asking(self) -> None:
         homes = self._homes
-        try:
-            while (began_at := self._now()) < self._wanted_at + ASK_FOR_S:
-                if homes.rpc.identity.role == "site":
-                    asked = self._begin("", self._ask_region)
-                    await asyncio.wait([asked], timeout=REGIONS_PATIENCE_S)
-                for name in self._unheard():
-                    self._begin(name, partial(self._ask_home, name))
-                await asyncio.sleep(began_at + ASK_EVERY_S - self._now())
-        finally:
-            self._is_asking = False
+        while (began_at := self._now()) < self._wanted_at + ASK_FOR_S:
+            if homes.rpc.identity.role == "site":
+                asked = self._begin("", self._ask_region)
+                await asyncio.wait([asked], timeout=REGIONS_PATIENCE_S)
+            for name in self._unheard():
+                self._begin(name, partial(self._ask_home, name))
+            await asyncio.sleep(began_at + ASK_EVERY_S - self._now())
+        self._is_asking = False
 
     def _unheard(self) -> list[str]:
         names, since = (h.name for h in self._homes.topology.homes()), self._now() - RECENT_S

@@ -121,7 +121,7 @@ class Copier:
             self._homes.runtime.spawn(self._undo_if_unused(project_id), "await a first port")
         await self._homes.write_now(lambda tx: shares.join(tx, project_id, readiness.for_ports))
         if (project_id, kind) not in self._next_rounds:
-            self._homes.runtime.spawn(self._run_rounds(project_id, kind), "prepare for a project")
+            self._homes.runtime.keep("prepare for a project", self._run_rounds, project_id, kind)
         waiter = _Waiter(token, deadline)
         self._next_rounds.setdefault((project_id, kind), []).append(waiter)
         if refusal := await asyncio.shield(waiter.outcome):
@@ -350,7 +350,7 @@ class Copier:
             for project_id in await self._every_project() if "" in noted else noted:
                 if project_id not in self._busy and self._is_due(project_id):
                     self._busy.add(project_id)
-                    homes.runtime.spawn(self._see_to(project_id), "copy a project's plan")
+                    homes.runtime.keep("copy a project's plan", self._see_to, project_id)
             await self._has_news.wait()
 
     def _note(self, changes: list[RecordChange[Any]] | None) -> None:

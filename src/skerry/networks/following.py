@@ -53,7 +53,7 @@ class Follower:
             for project_id in await self._take_noted():
                 if project_id not in self._busy and self._is_due(project_id):
                     self._busy.add(project_id)
-                    homes.runtime.spawn(self._see_to(project_id), "follow a project's plan")
+                    homes.runtime.keep("follow a project's plan", self._see_to, project_id)
             await self._has_news.wait()
             await asyncio.sleep(PAUSE_S)  # A burst of launches shares one look.
 
@@ -76,14 +76,12 @@ class Follower:
     async def _see_to(self, project_id: str) -> None:
         """Only its first try takes a turn, so a silent region holds up no other's projects."""
         backoff = Backoff(self._homes.runtime.random, 0.2, 2.0)
-        try:
-            async with self._first_tries:
-                await self._try(project_id)
-            while self._homes.is_leader and self._is_due(project_id):
-                await backoff.pause()
-                await self._try(project_id)
-        finally:
-            self._busy.remove(project_id)
+        async with self._first_tries:
+            await self._try(project_id)
+        while self._homes.is_leader and self._is_due(project_id):
+            await backoff.pause()
+            await self._try(project_id)
+        self._busy.remove(project_id)
 
     async def _try(self, project_id: str) -> None:
         with suppress(SkerryError):

@@ -51,7 +51,7 @@ class Doubts:
             if site != homes.site and homes.local.row(NetworkNames, project_id):
                 if (region := project_region(homes.topology, project_id)) not in self._due:
                     self._due[region] = {}
-                    homes.runtime.spawn(self._settle(region), "ask who shares a network")
+                    homes.runtime.keep("ask who shares a network", self._settle, region)
                 self._due[region][project_id, site] = None
 
     async def _settle(self, region: str) -> None:

@@ -237,6 +237,10 @@ class LocalReplica(Protocol):
     def working_since(self) -> float:
         """Since when it has seen its group commit with no break but an election. inf in a break."""
 
+    @property
+    def has_stalled(self) -> bool:
+        """Its group has long committed nothing. It may confirm reads, but stores no host's news."""
+
     def on_resuming(self, notify: Callable[[], None]) -> None:
         """Call `notify` at the end of each break, of which this process's start is the first."""
 

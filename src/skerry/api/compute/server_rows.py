@@ -1,5 +1,6 @@
 """A listing's rows as JSON text, which an index node can render for any endpoint to join."""
 
+import re
 from itertools import compress, count, repeat
 from operator import not_
 
@@ -18,6 +19,8 @@ from skerry.runtime.batches import until_full
 LAYOUT = 7
 
 _AFTER_ID = len('{"id":"00000000-0000-0000-0000-000000000000",')
+# No tenant's text can match, as its quotes are escaped and a value of metadata is no number.
+_POWER = re.compile(rb'("OS-EXT-STS:power_state":)\d+')
 _STATUS = b'"status":'
 _PLACEHOLDER = ANY_ENDPOINT.encode()
 _encode = msgspec.json.Encoder().encode
@@ -91,5 +94,6 @@ def _as_unknown(row: bytes) -> bytes:
     """A brief row has no status until now. A deleted server stays so, whatever its site does."""
     if row.startswith(_STATUS + b'"DELETED"', _AFTER_ID):
         return row
+    row = _POWER.sub(rb"\g<1>0", row)
     rest_at = row.index(b",", _AFTER_ID) + 1 if row.startswith(_STATUS, _AFTER_ID) else _AFTER_ID
     return b'%b"status":"UNKNOWN",%b' % (row[:_AFTER_ID], row[rest_at:])

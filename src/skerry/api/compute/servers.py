@@ -20,7 +20,7 @@ from skerry.api.messages import Response, json_response
 from skerry.api.network import groups
 from skerry.api.routing import Access
 from skerry.compute.orders import Action, Edit
-from skerry.compute.servers.actions import visible_server
+from skerry.compute.servers.actions import as_known, visible_server
 from skerry.compute.service import SHOW_TIMEOUT_S
 from skerry.compute.site.settings import stays_current
 from skerry.mapper.ages import BOUND_MS, EXACT, Age, Freshness
@@ -100,12 +100,12 @@ def glance(call: Call) -> Callable[[], Response] | None:
     homes = call.services.homes
 
     def render() -> bytes:
-        server = visible_server(homes.local, caller, server_id)
+        server = as_known(homes, visible_server(homes.local, caller, server_id))
         row = shared_view(request.base_url, call.version, False).single(server)
         return json_response({"server": row}).body
 
     def answer() -> Response:
-        if not (commons := homes.runtime.commons):
+        if not (commons := homes.runtime.commons) or homes.replica.has_stalled:
             return Response(200, render(), _CURRENT.copy())
         local = homes.local
         # A restore brings back rows that were once current, and their answers must not come too.
@@ -174,7 +174,7 @@ async def _show_last_known(call: Call, why: Unavailable) -> Response:
             server = await call.services.compute.show(request.caller, known.server.id)
             return await _show_current(call, server)
     row = view_for(call).single(known.server)
-    row.status = "UNKNOWN"
+    row.status, row.power_state = "UNKNOWN", 0
     if host_statuses.is_shown(call):
         row.host_status = "UNKNOWN"
     moment = now()

@@ -102,6 +102,11 @@ def visible_server(reader: Reader, caller: Caller, server_id: str) -> Server:
     return server
 
 
+def as_known(homes: Homes, server: Server) -> Server:
+    """A site that stores nothing cannot mark a dead host's servers, so it shows none's power."""
+    return replace(server, silent_host=server.host) if homes.replica.has_stalled else server
+
+
 def _recorded_server(reader: Reader, caller: Caller, server_id: str) -> Server:
     """After a restore, it may be as the backup had it."""
     server = reader.get(Server, server_id)
@@ -119,7 +124,7 @@ class Actions:
         self._tokens, self._books = tokens, books
 
     def serve(self, homes: Homes) -> None:
-        homes.serve_read(SHOW, self._show, any_node)
+        homes.serve_read(SHOW, lambda *asked: as_known(homes, self._show(*asked)), any_node)
         homes.serve_read(USER_DATA, self._user_data, any_node)
         homes.serve_read(HISTORY, self._history, any_node)
         homes.serve_write(ACT, self.act, any_node)

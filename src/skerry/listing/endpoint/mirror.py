@@ -64,16 +64,17 @@ class Mirror:
     async def sync(self, since: float) -> float | None:
         """A time before which all that was acknowledged is now applied here. None without a quorum.
 
-        A recent read that somebody else began after `since` serves as well as a new one.
+        A recent read that somebody else began after `since` serves as well as a new one. A site
+        that stores nothing vouches for no row, as it could not have marked a dead host's.
         """
         now, shared = self._clock.monotonic(), self._homes.replica.synced_from
-        if shared > max(since, now - SHARE_READ_FOR_S):
-            return shared
-        try:
-            await self._homes.sync(SYNC_TIMEOUT_S)
-        except Unavailable:
-            return None
-        return now
+        if shared <= max(since, now - SHARE_READ_FOR_S):
+            try:
+                await self._homes.sync(SYNC_TIMEOUT_S)
+            except Unavailable:
+                return None
+            shared = now
+        return None if self._homes.replica.has_stalled else shared
 
     async def refresh(self, since: float = math.inf, query: ListQuery | None = None) -> bool:
         """Make it hold all that was acknowledged before `since` or now. False without a quorum.

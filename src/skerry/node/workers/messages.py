@@ -121,6 +121,7 @@ class Condition(Struct, array_like=True, gc=False):
     # Whether the node may answer from its copy of the directory.
     has_standing: bool
     is_short_handed: bool
+    has_stalled: bool = False
 
 
 class Lent(_Message):
