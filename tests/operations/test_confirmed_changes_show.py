@@ -155,7 +155,6 @@ def test_word_of_a_later_edit_confirms_nothing_that_a_restore_undid(make_office,
     assert shown.description == "kept"
 
 
-@pytest.mark.xfail(strict=True, reason="A full transaction keeps no more replaced entries.")
 def test_an_unconfirmed_large_cascade_hides_no_confirmed_record(make_office, monkeypatch):
     office = make_office(sites=4)
     admin, tenant = office.fleet.admin, office.fleet.new_tenant("web")
