@@ -1,0 +1,1 @@
+"""The checks, which read only the record."""

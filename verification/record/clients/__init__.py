@@ -1,0 +1,1 @@
+"""The clients, which reach the lab only through its HTTP API."""

@@ -1,0 +1,1 @@
+"""The self-check: spoils a good record in many ways, to show that each check can fail."""
