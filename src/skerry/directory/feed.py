@@ -108,6 +108,8 @@ class _Subscription:
     """None for this site's region, whichever that is by now."""
     heard_at: float
     stood_in_at: float = 0.0
+    unstored_since: float = math.inf
+    """Since then there has been news, and none of it could be stored."""
 
     @property
     def answered_at(self) -> float:
@@ -208,6 +210,7 @@ class FeedReader:
                     read = partial(homes.read, region, READ_LOG, timeout_s=POLL_TIMEOUT_S)
                     await self._pull(subscription, read)
                     continue
+                subscription.unstored_since = math.inf
             await self._pause()
 
     async def _ask_survivors(self, subscription: _Subscription) -> None:
@@ -288,12 +291,23 @@ class FeedReader:
         """Previews take turns with the entries in order, so that neither holds the other up."""
         for wants_preview in (True, False):
             if not (batches := await read(self._copy.cursors(subscription.origins, wants_preview))):
+                subscription.unstored_since = math.inf
                 return
-            await self._copy.store(batches)
+            await self._store(subscription, batches)
             if batches[-1].settled is not None and not any(map(self._was_cut_short, batches)):
                 return await asyncio.sleep(PACE_S)
             if not any(batch.early for batch in batches):
                 return
+
+    async def _store(self, subscription: _Subscription, batches: list[LogBatch]) -> None:
+        try:
+            await self._copy.store(batches)
+        except SkerryError as error:
+            if subscription.unstored_since == math.inf:
+                subscription.unstored_since = self._now()
+                logger.warning("cannot store %s's feed: %s", self._source(subscription), error)
+            raise
+        subscription.unstored_since = math.inf
 
     def _was_cut_short(self, batch: LogBatch) -> bool:
         """A site stores only as many unconfirmed changes at once as fit in a transaction."""
@@ -304,9 +318,13 @@ class FeedReader:
         await asyncio.sleep(RETRY_S * self._homes.runtime.random.uniform(0.5, 1.5))
 
     def _silence_s(self) -> float:
-        """On a leader: how long since the quietest source, or its stand-in, answered."""
+        """On a leader: how long since the quietest source, or its stand-in, answered.
+
+        An answer that cannot be stored counts as none.
+        """
         now = self._now()
-        return now - min((each.answered_at for each in self._subscriptions), default=now)
+        fed_at = (min(each.answered_at, each.unstored_since) for each in self._subscriptions)
+        return now - min(fed_at, default=now)
 
     def _now(self) -> float:
         return self._homes.runtime.clock.monotonic()
