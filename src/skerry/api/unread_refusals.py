@@ -36,4 +36,4 @@ def made_plain(request: Request, refusal: Response) -> Response:
         return refusal
     (fault,) = msgspec.json.decode(refusal.body).values()
     location = f"skerry:{status}+{quote_plus(fault['message'], safe=',:')}"
-    return Response(303, refusal.body, {"Location": location})
+    return Response(303, refusal.body, refusal.headers | {"Location": location})
