@@ -10,6 +10,10 @@
 
 **A failed try.** That alone gave 504. To confirm any change, a site caught up with the heirs of all its home's moving slots. A change or a look-up by id now needs only the heir of its own slot.
 
-**Cost.** None. A region that is giving up every slot, to a dead heir with no third region, still has nowhere to store an ending.
+**Cost.** None.
+
+**Still open.** A region that is giving up every slot, to a dead heir with no third region, has nowhere to store an ending. The answer is 503, and the token works until the heir is back and the revocation is repeated.
+Moving one slot last would only shorten the window, as the heir can die during that step too. A fix needs an ending that is homed with a region and not with a slot, which was not tried.
+`test_a_home_that_gives_every_slot_to_a_dead_heir_takes_a_revocation` is expected to fail.
 
 **Test.** `test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move` in `tests/directory/test_pending_endings.py`.

@@ -20,4 +20,5 @@ carries none.
 
 Each piece, and the end of an upload, first asks the local copy whether the token was ended. That costs a few local reads a piece.
 A token that only runs out of time ends no transfer, or a long one over a thin link could never finish.
-A piece that is already being sent still goes. `tests/images/test_ended_downloads.py` covers downloads.
+A piece that is already being sent still goes. `tests/images/test_ended_transfers.py` has further cases.
+The first fix [let a client finish with the file's tail](ended-upload-resumed-with-its-tail.md), and [overlooked withdrawn keys](transfers-outlasted-a-withdrawn-key.md).

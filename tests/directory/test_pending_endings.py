@@ -191,15 +191,57 @@ def test_a_site_that_missed_the_enabling_does_not_call_a_later_token_ended(scene
     scene.host.at("site-004").get(FLAVORS).expect(401)
 
 
-def test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move(scene):
-    fleet, operator, host = scene.fleet, scene.fleet.operator.program, scene.host
+def lose_the_heir_of(fleet, record_id, slots_kept=8):
+    operator = fleet.operator.program
     slots = operator.topology.slots
-    moving = {*slots.of(HOME)[8:], slots.slot_of(host.user_id)}
+    moving = {*slots.of(HOME)[slots_kept:], slots.slot_of(record_id)}
     fleet.operator.run(operator.write(OTHER, INHERIT, Order(tuple(sorted(moving)))))
     fleet.world.run_until(lambda: fleet.leader(HOME).program.homes.local.query(Closure).first())
     for node in fleet.nodes(OTHER):
         node.kill()
     fleet.world.run_for(10)
+
+
+def test_a_removal_in_a_stuck_move_hides_the_credentials_that_it_ends(scene):
+    host, role = scene.host, f"{scene.project}/users/{scene.host.user_id}/roles/reader"
+    scene.admin.put(role).expect(204)
+    make_credential(host, name="ci").expect(201)
+    lose_the_heir_of(scene.fleet, host.project_id)
+    listed = f"{V3}/users/{host.user_id}/application_credentials"
+    assert scene.admin.get(listed).json["application_credentials"]
+    scene.admin.delete(role).expect(204)
+    assert not scene.admin.get(listed).json["application_credentials"]
+
+
+def test_a_disabling_in_a_stuck_move_voids_a_credentials_token(scene):
+    fleet, host = scene.fleet, scene.host
+    job = host.logged_in(use_credential(fleet.anonymous, make_credential(host, name="ci")))
+    lose_the_heir_of(fleet, host.user_id)
+    disabled = {"user": {"enabled": False}}
+    scene.admin.request("PATCH", f"{V3}/users/{host.user_id}", disabled).expect(200)
+    fleet.world.run_for(5)
+    assert statuses(fleet, job) == {401}
+
+
+class TokenStillWorks(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TokenStillWorks, reason="journal/bugs/revocation-refused-in-a-stuck-move.md"
+)
+def test_a_home_that_gives_every_slot_to_a_dead_heir_takes_a_revocation(scene):
+    fleet, host = scene.fleet, scene.host
+    lose_the_heir_of(fleet, host.user_id, slots_kept=0)
+    host.delete(trusts.TOKENS, {"x-subject-token": host.token}).expect(204, 503)
+    fleet.world.run_for(5)
+    if 200 in statuses(fleet, host):
+        raise TokenStillWorks
+
+
+def test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move(scene):
+    fleet, host = scene.fleet, scene.host
+    lose_the_heir_of(fleet, host.user_id)
     host.delete(trusts.TOKENS, {"x-subject-token": host.token}).expect(204)
     fleet.world.run_for(5)
     assert statuses(fleet, host) == {401}

@@ -61,4 +61,8 @@ def _went_with_a_role(
         return False
     # A copy that is behind the credential's maker may only lack the role that it was made with.
     held = home_position(topology, reader, project_id)
-    return min(held.settled, held.confirmed) >= max(made_at, 1)
+    known = min(held.settled, held.confirmed)
+    # A position proves nothing while the slot is moving, but the two records date themselves.
+    if grant and (project := reader.get(Project, project_id)):
+        known = max(known, grant.sequence, project.sequence)
+    return known >= max(made_at, 1)

@@ -45,7 +45,7 @@ from skerry.models.directory import (
 from skerry.models.endings import Ending
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity, group_of
-from skerry.runtime.errors import Unauthenticated, Unavailable
+from skerry.runtime.errors import Forbidden, Unauthenticated, Unavailable
 
 MAX_CACHED_TOKENS = 8192
 MAX_DOUBTED_TOKENS = 1024
@@ -171,8 +171,19 @@ class Tokens:
                 raise
 
     def require_not_ended(self, caller: Caller) -> None:
-        """For a transfer under way, which may outlast its token's time but not its access."""
-        self._require_not_ended(caller, "")
+        """For a transfer under way, which may outlast its token's time but not its access.
+
+        It raises Forbidden. After a 401, stock clients log in again and repeat an upload with what
+        they have yet to read, which nothing tells from a whole file if it comes from a pipe.
+        """
+        keys, entry = self._keys_for(caller.claims), self._verified.get(caller.token)
+        key = entry.public_key if entry else token_format.parse(caller.token).signing_key(keys)
+        try:
+            if key not in keys:
+                raise _withdrawn()
+            self._require_not_ended(caller, "")
+        except Unauthenticated as refusal:
+            raise Forbidden(f"{refusal.message} Then transfer the whole file anew.") from None
 
     def is_local(self, caller: Caller) -> bool:
         """Whether its token is good only at this site, which signed it as no region answered."""
@@ -238,7 +249,7 @@ class Tokens:
         local, claims = self._homes.local, entry.caller.claims
         proof = claims.proof
         if entry.public_key not in self._keys_for(claims):
-            raise Unauthenticated("The token's signing key was withdrawn. Log in again.")
+            raise _withdrawn()
         if proof and ticks.count_of(local, proof.tick_id) > proof.last_tick:
             raise _expired()
         self._require_not_ended(entry.caller, shown_at)
@@ -401,7 +412,7 @@ class Tokens:
                     break
                 held = home_position(self._homes.topology, local, key[0])
                 is_older = record and max(record.sequence, whole_to(held)) < version
-                if is_older and ending.effect != "delete":
+                if is_older and not _is_for_good(local, ending, claims):
                     raise NotYetCopied(
                         "This node does not know yet whether the token's access was given again. "
                         "Try again.",
@@ -457,6 +468,13 @@ def _whole_and_confirmed(held: LogPosition) -> int:
     return min(held.settled, held.confirmed)
 
 
+def _is_for_good(reader: Reader, ending: Ending, claims: Claims) -> bool:
+    """A disabling deletes a user's credentials, and no later one is copied before the enabling."""
+    if ending.kind == User.schema.name and ending.effect == "disable" and claims.credential_id:
+        return reader.row(ApplicationCredential, claims.credential_id) is not None
+    return ending.effect == "delete"
+
+
 def _came_after(claims: Claims, ended: _Basis | None) -> bool:
     """Whether it is a login with the roles that are left. A credential ends with any role."""
     is_own, known = claims.credential_id is None, claims.withdrawals if claims.proof else 0
@@ -476,6 +494,10 @@ def _secret_of(
 
 def _expired() -> Unauthenticated:
     return Unauthenticated("The token has expired. Log in again.")
+
+
+def _withdrawn() -> Unauthenticated:
+    return Unauthenticated("The token's signing key was withdrawn. Log in again.")
 
 
 def _good_only_at(site: str) -> Unauthenticated:

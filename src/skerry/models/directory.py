@@ -441,9 +441,9 @@ class DuePurge(Record, kw_only=True, frozen=True):
 
 @model("directory_cascade", home="region", key=("user_id", "project_id"))
 class DueCascade(Record, kw_only=True, frozen=True):
-    """Another region has changed this user's grant at `sequence`, or with no project deleted them.
+    """This user's grant changed at `sequence`, and what that ends has yet to be erased.
 
-    It waits until this region may write its own log.
+    With no project, the user was deleted or disabled. With no user, the project was deleted.
     """
 
     user_id: str
