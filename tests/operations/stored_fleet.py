@@ -18,7 +18,7 @@ from unittest.mock import patch
 import msgspec
 
 from simulation.fleet import Fleet, Layout
-from simulation.fleet.client import COMPUTE, Client
+from simulation.fleet.client import COMPUTE, IMAGE_ID, Client
 from simulation.world import World
 from skerry.agent.fake import FakeHypervisor, Faults
 from skerry.agent.record import FILE_NAME
@@ -27,12 +27,17 @@ from skerry.mapper.schema import decode_record
 from skerry.store.frames import FORMAT_VERSION
 from skerry.store.interface import View
 from skerry.store.operations import download_backup
+from tests.compute.test_usage import USAGE, between, live, now_ms
+from tests.images.owner import uploaded
+from tests.networks.neutron import SSH, Neutron, on, path_of
 
 STORED = Path(__file__).with_name("stored")
 LAYOUT = Layout(sites=2, hosts=2)
 SITE, OTHER_SITE = "site-001", "site-002"
 TENANT, CORES = "keeper", 12
 LAUNCH_KEY = "launched-once"
+# Data sets from 0.7.0 on have this project.
+BUILDER = "builder"
 
 
 class Cores(NamedTuple):
@@ -61,7 +66,8 @@ def make(path: Path, records: Path) -> None:
         with patch.multiple("skerry.store.compaction", MIN_LOG_FILE_BYTES=1000):
             _leave_other_states(fleet.start())
         tenants = _spread_quota(fleet)
-        facts = _use(fleet) | {"format": FORMAT_VERSION}
+        built = _build(fleet)
+        facts = _use(fleet) | {"format": FORMAT_VERSION, BUILDER: built}
         _leave_a_limit_pending(fleet, tenants["pending"])
         operator = fleet.operator
         backup = operator.run(download_backup(operator.runtime, operator.program.rpc, SITE))
@@ -72,7 +78,8 @@ def make(path: Path, records: Path) -> None:
             guests = {host.name: hypervisor.guests(host.name) for host in hypervisor.hosts}
             files[f"{site}/guests.json"] = msgspec.json.encode(guests)
             files[f"{site}/{FILE_NAME}"] = (records / site / FILE_NAME).read_bytes()
-        for node in (node for group in fleet.groups for node in fleet.nodes(group)):
+        nodes = (node for group in fleet.groups for node in fleet.nodes(group))
+        for node in (*nodes, *map(fleet.agent, fleet.sites)):
             files |= {f"{node.name}/{name}": data for name, data in node.drive.image().items()}
         for name, data in files.items():
             archive.writestr(zipfile.ZipInfo(name), data, zipfile.ZIP_LZMA)
@@ -99,7 +106,7 @@ def _by_name(value: Any) -> Any:
         case msgspec.Struct():
             return _by_name(msgspec.structs.asdict(value))
         case dict():
-            return {_by_name(key): _by_name(part) for key, part in value.items()}
+            return {str(_by_name(key)): _by_name(part) for key, part in value.items()}
         case list() | tuple():
             return list(map(_by_name, value))
     return value.hex() if isinstance(value, bytes) else value
@@ -129,6 +136,27 @@ def _spread_quota(fleet: Fleet) -> dict[str, Client]:
 def _leave_a_limit_pending(fleet: Fleet, tenant: Client) -> None:
     fleet.cut(OTHER_SITE)
     fleet.admin.set_limits(tenant.project_id, cores=QUOTAS["pending"].last).expect(504)
+
+
+def _build(fleet: Fleet) -> dict[str, object]:
+    """Leaves networks, ports, a set, an image's data and usage, and returns what they show."""
+    tenant, began_ms = fleet.new_tenant(BUILDER), now_ms(fleet)
+    neutron = Neutron(tenant)
+    neutron.router(network := neutron.network(site=SITE))
+    neutron.allow(neutron.make("security_group", name="ssh"), **SSH).expect(201)
+    neutron.floating(port_id=neutron.port(network, name="free")["id"]).expect(201)
+    tenant.boot(1, SITE, **on(network))
+    live(tenant, 5, site=SITE)
+    server = {"flavorRef": "c1", "imageRef": IMAGE_ID, "tags": ["web", "edge"]}
+    wish = {"server_set": {"name": "web", "sites": fleet.sites, "per_site": 1, "server": server}}
+    tenant.post("/fleet/v1/server-sets", wish).expect(201)
+    image_id = uploaded(tenant, BUILDER.encode())
+    period = between(began_ms, now_ms(fleet))
+    fleet.world.run_for(30)
+
+    kinds = "network", "subnet", "router", "security_group", "port", "floatingip"
+    urls = [*map(path_of, kinds), f"{USAGE}/{tenant.project_id}?{period}", f"{COMPUTE}/servers"]
+    return {"image": image_id, "views": {url: tenant.get(url).expect(200).json for url in urls}}
 
 
 def _use(fleet: Fleet) -> dict[str, object]:

@@ -18,7 +18,9 @@ from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology
 from skerry.store import open_store, restore_replica, restored_revision
 from skerry.store.frames import FORMAT_VERSION
+from tests.images.owner import download
 from tests.operations.stored_fleet import (
+    BUILDER,
     LAUNCH_KEY,
     LAYOUT,
     OTHER_SITE,
@@ -55,6 +57,7 @@ def open_fleet(world, archive, from_backup):
         for host, guests in stored_guests(archive, site).items():
             for guest in guests:
                 fleet.operator.run(hypervisor.apply(host, guest))
+        put_disk_back(fleet.agent(site), archive)
         fleet.agent(site).start()
     for group in fleet.groups:
         voters = [node.name for node in fleet.nodes(group)]
@@ -166,7 +169,7 @@ def test_a_stored_fleet_shows_what_it_did_and_goes_on(world, path, from_backup):
 
     admin = fleet.anonymous.login("admin", PASSWORD, "admin")
     for url, stored in facts["views"].items():
-        view = as_shown_today(stored)
+        view = stored if BUILDER in facts else as_shown_today(stored)
         assert cut_to(view, with_launch_time_like(view, admin.get(url).expect(200).json)) == view
     for site in fleet.sites:
         assert fleet.operator.run(HostAdmin(fleet.operator.program).cross_check(None, site)) == []
@@ -188,6 +191,22 @@ def later_world():
     """With the data set's own seed, new requests would draw the ids of stored ones."""
     with World(seed=2) as world:
         yield world
+
+
+@pytest.mark.parametrize("from_backup", [False, True], ids=["disks", "a backup"])
+def test_stored_networks_sets_images_and_usage_are_whole(later_world, from_backup):
+    with zipfile.ZipFile(STORED / "release-8608fc88.zip") as archive:
+        facts = json.loads(archive.read("facts.json"))
+        later_world.run_for(facts["now"] + 10)
+        fleet = open_fleet(later_world, archive, from_backup)
+
+    later_world.run_for(60)  # In which a set would have begun to roll.
+    tenant, built = fleet.anonymous.login(BUILDER, PASSWORD, BUILDER), facts[BUILDER]
+    for url, view in built["views"].items():
+        for server in view.get("tenant_usage", {}).get("server_usages", ()):
+            del server["uptime"]
+        assert cut_to(view, tenant.get(url).expect(200).json) == view
+    assert download(tenant, built["image"]).expect(200).body == BUILDER.encode()
 
 
 def with_quotas():
