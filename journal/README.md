@@ -58,6 +58,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A silent home's keepers pass its changes on, under a region's signature](design/keepers-pass-changes-on.md)
 - [The operator's machine carries the directory to a site that it restores in a cut](design/carried-directory.md)
 - [A copy that proves nothing is still kept, and still used](design/salvage.md)
+- [One way to hand hosts what a restore will need](design/notes-for-a-restore.md)
 
 ## Quota
 
@@ -147,6 +148,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Nova's fields that a server's row lacks](design/fields-that-rows-lack.md)
 - [A small answer is given only where it is true](design/small-answers.md)
 - [A change notes what it ends, and the leader erases that in steps](design/cascades-in-steps.md)
+- [Dating the directory's copy](design/dated-copies.md)
 
 ## Speed
 
@@ -223,6 +225,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A console that says only what it knows](design/console.md)
 - [An audit trail that a launch does not wait for](design/audit.md)
 - [A group shuts older releases out](design/formats.md)
+- [What a failed background job costs](design/failed-jobs.md)
 
 ## The lab
 

@@ -26,6 +26,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A cut site awaited a dead host after a power cut](cut-site-awaited-a-dead-host.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
+- [A cut site refused its own servers' groups and networks](cut-site-refused-its-own-servers-groups.md)
 - [A dead region's repair blocks revocations that another region would spread](dead-regions-repair-blocks-revocations.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](deleted-marker.md)
@@ -37,8 +38,10 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A drain ended well while unknown guests ran on its host](drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](drain-counts-unmoved-servers.md)
 - [A failed evacuation split an affinity group over two sites](affinity-split-by-evacuation.md)
+- [A failed rebuild hid a damaged image under a running guest](failed-rebuild-hid-a-damaged-image.md)
 - [A failed rebuild showed a key, user data or image that the guest did not have](failed-rebuild-shows-new-setup.md)
 - [A failed step hid a grown disk from its site](failed-step-hid-a-grown-disk.md)
+- [A fence after a restore made the backup's rows pass for current](fence-made-old-rows-current.md)
 - [A fence freed the quota of a resize that had happened](fence-frees-quota.md)
 - [A fenced host that returned at once started a guest](fenced-host-was-given-a-step.md)
 - [A floating address got 409 with quota free](quota-on-its-way-called-used.md)
@@ -46,6 +49,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
 - [A full endpoint named healthy sites as unavailable](full-endpoint-named-healthy-sites.md)
+- [A gap in usage closed over a wrong bill](usage-gap-closed-over-a-wrong-bill.md)
 - [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
 - [A guest that died before its move was confirmed read as running](dead-guest-awaits-confirmation.md)
 - [A guest that panics without saying so stays ACTIVE](unreported-panic.md)
@@ -57,8 +61,11 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A hard reboot left a disk smaller than its flavor's](hard-reboot-leaves-disk-small.md)
 - [A healthy disk was called damaged while its guest wrote to it](busy-disk-called-damaged.md)
 - [A healthy site's poll was refused as another site's cut ended](polls-refused-at-a-heal.md)
+- [A hinted site got no address of a small subnet](hinted-site-got-no-address.md)
+- [A host gave its former site's usage to its new one](moved-host-billed-its-former-site.md)
 - [A host joined two projects' fragments into one packet](fragments-of-two-projects-were-joined.md)
 - [A host named SITE/x could act for every host of its site](slashed-host-name.md)
+- [A host whose disk had been full forgot a delete](full-host-disk-forgot-a-delete.md)
 - [A host's cache refused an image that could be had](cache-failed-a-sound-image.md)
 - [A host's name was taken as another host's number](host-name-taken-as-a-number.md)
 - [A keyed launch on a host made a twin once that host had moved](keyed-twin-after-a-host-moved.md)
@@ -75,6 +82,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A ledger gave away a reserve whose site had not said what it holds](unheard-reserve-given-away.md)
 - [A limit that came into force late got 504, which blamed a healthy region](late-limit-blames-its-region.md)
 - [A list of ports got 503 from a site that answered](port-list-failed-on-a-long-link.md)
+- [A list of ports was older than its age](port-list-older-than-its-age.md)
 - [A listing that waited out a cut gave a quarter of its rows](short-page-at-a-heal.md)
 - [A login that raced a change got a lasting token for a disabled project](token-for-disabled-project.md)
 - [A login with an admin's trust refused the trustee's new password](trustees-new-password-refused.md)
@@ -89,8 +97,10 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A moment of late timers refused launches for a minute](late-timers-refused-for-a-minute.md)
 - [A move at a cut site waited for a deleted image](move-waited-for-a-deleted-image.md)
 - [A move erased the only disk, as the other copy still had its record](record-taken-for-a-disk.md)
+- [A move's old copy brought a deleted server back](old-copy-revived-a-deleted-server.md)
 - [A moved guest was not announced to its site's switches](moved-guest-not-announced.md)
 - [A named site's servers were missing from a listing](named-sites-rows-missing.md)
+- [A network with many subnets stopped a site](many-subnets-stopped-a-site.md)
 - [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
 - [A new port got its network's settings from before a confirmed edit](new-port-misses-a-confirmed-edit.md)
 - [A node could sign a token that was too long to read](longest-token-was-malformed.md)
@@ -100,6 +110,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
 - [A page's ages left out the time that it took to render](ages-left-out-the-rendering.md)
+- [A paused node's refusal lost its request id](redirected-refusal-lost-its-request-id.md)
 - [A pending limit blamed healthy sites](pending-limit-blames-healthy-sites.md)
 - [A plan of networks was lost together with its deposits](plan-lost-with-its-deposits.md)
 - [A planted bug did not always strike](planted-deadline-bug-missed.md)
@@ -110,6 +121,8 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A power cut that took the leader last needed a vouch](staggered-power-cut-needed-a-vouch.md)
 - [A qcow2 file that was cut inside its last cluster became active](qcow2-cut-in-its-last-cluster.md)
 - [A re-homing dropped networks that three trustees still held](rehoming-ignored-the-copies-that-were-left.md)
+- [A read by id got 404 for its query](read-by-id-applies-its-query.md)
+- [A reboot stopped a guest that could not start again](reboot-stranded-a-guest.md)
 - [A rebooted region waited for a site that its projects never used](rebooted-region-waits-for-a-cut-site.md)
 - [A rebuild accepted a host that a launch would refuse](rebuild-chose-by-other-rules.md)
 - [A refusal blamed sites that were only late](late-sites-were-blamed.md)
@@ -128,6 +141,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A region's leader that alone lost another region hid revocations from its sites](region-leader-hides-revocations.md)
 - [A region's restore dropped a limit that had just been confirmed](restore-drops-a-fresh-limit.md)
 - [A region's restore dropped a reserve that had just been confirmed](restore-drops-a-fresh-reserve.md)
+- [A removed directory of images killed its node](lost-image-directory-killed-its-node.md)
 - [A removed host came back with guests that had been deleted](removed-host-returns.md)
 - [A replacement lost its outer addresses, and a cut site stopped a rotation](replacement-and-rotation-stumble.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](strange-and-unreadable-files.md)
@@ -137,26 +151,34 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restart left waiting requests unanswered](restart-left-requests-unanswered.md)
 - [A restarted node of a cut site refused a poll of its own zone](cut-site-refuses-own-poll.md)
 - [A restore began below an earlier loss, and so did not count as one](restore-below-a-shown-loss.md)
+- [A restore billed a resize that had been reverted](restore-billed-a-reverted-resize.md)
 - [A restore brought back every server that was deleted since its backup](restore-undid-deletes.md)
 - [A restore did not wait for a revoked host](restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](restore-discards-a-group-that-came-back.md)
+- [A restore forgot where a rebuilt server's image is kept](restore-forgot-where-an-image-is-kept.md)
 - [A restore gave half of all projects back to a retired region](restore-gave-slots-to-a-retired-region.md)
+- [A restore lost free ports, and brought deleted ones back](restore-lost-free-ports.md)
 - [A restore reused the numbers of instructions](restore-reuses-numbers.md)
 - [A restore that asked a lagging site first erased what the other sites held](lagging-site-hid-later-changes.md)
 - [A restore that failed left its disks full](failed-restore-fills-disks.md)
+- [A restore undid a delete whose host was down, and forgot keys](restore-undid-a-delete-on-a-down-host.md)
+- [A restored entry site let one key make two servers](restored-entry-site-made-a-twin.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](restored-ledger.md)
 - [A restored region forgot where keyed launches had gone](restore-forgets-claims.md)
 - [A restored region minted under an old limit as the site with the new one returned](recount-ends-before-take-back.md)
 - [A restored region undid what only a silent site held](restore-undoes-what-a-silent-site-holds.md)
 - [A restored region undid what other groups still held](restore-undoes-what-others-hold.md)
+- [A restored set deleted a locked server](restored-set-deleted-a-locked-server.md)
 - [A restored site blamed a host that had not had time to reconnect](restored-site-blamed-its-hosts.md)
 - [A restored site did not wait for a home that its backup lacked](restored-site-skipped-a-new-home.md)
+- [A restored site forgot a live server's key](restored-key-was-swept.md)
 - [A restored site goes back to a network that another site now has](restored-site-gives-out-another-sites-addresses.md)
 - [A restored site removed a host that it had not heard](unheard-host-removed.md)
 - [A restored site showed its backup's servers as current](restored-site-showed-old-servers.md)
 - [A restored site showed ports that had left, and denied ports that existed](restored-site-showed-old-ports.md)
 - [A restored site trusted the fences in its backup](restore-trusts-old-fences.md)
 - [A retired site's snapshot stays saving](snapshot-of-a-retired-site-is-saving-for-ever.md)
+- [A retirement said that a keeper of 0.7.0 lacked its copy](retire-called-an-old-keepers-copy-lost.md)
 - [A retirement waits for a site that has no leader](retire-waits-for-a-leaderless-site.md)
 - [A returning host cost another server of the set its disk](stand-in-ousted-another-server.md)
 - [A revert returned the disk, and then said that it had failed](revert-took-effect-and-denied-it.md)
@@ -164,6 +186,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A revert that had failed erased the good copy, as its guest could not be stopped](failed-revert-taken-for-done.md)
 - [A revert that had failed still cost the server its newer disk](newer-disk-erased-after-a-failed-revert.md)
 - [A revert, a confirmation or a failed evacuation erased the only copy within reach](only-copy-erased.md)
+- [A revoked host stayed in tenants' networks](revoked-host-stayed-in-tenant-networks.md)
 - [A revoked or retired site stayed in tenants' networks](retired-site-stayed-in-tenant-networks.md)
 - [A revoked token could be exchanged for one that was good everywhere](exchange-outlives-revocation.md)
 - [A revoked token worked at other sites if its region failed just afterwards](revocation-stayed-at-its-homes-sites.md)
@@ -178,10 +201,12 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A second evacuation started a stopped server](evacuation-starts-stopped-server.md)
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
+- [A set erased an added server in place of a stand-in](added-server-was-erased-as-a-stand-in.md)
 - [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
 - [A site could resume without acknowledged writes](one-witness-could-spoil-a-resumption.md)
 - [A site keeps no rows for a project whose first launch there was bulky](bulky-first-launch-is-never-kept.md)
 - [A site missed a short loss that its host had seen](short-loss-at-a-site.md)
+- [A site said that a group or a tag did not exist, just after its 201](false-404-for-networks.md)
 - [A site that had missed a change denied it with 404](false-404-from-a-copy.md)
 - [A site that was restored while cut took tokens that had been revoked](restored-site-takes-revoked-token.md)
 - [A site was retired though the other copies of its image had rotted](retired-beside-a-rotten-copy.md)
@@ -189,14 +214,19 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site whose disks had gone back paid out rights that it had spent](site-pays-before-its-hosts-are-heard.md)
 - [A site whose leader alone lost the WAN never heard of revocations](leader-without-uplink.md)
 - [A site with fast clocks refuses its own tokens once all its nodes restart](fast-site-forgets-its-lead.md)
+- [A site with full disks showed a dead host's servers as running](full-disks-showed-a-dead-hosts-power.md)
 - [A site with no server kept a project's whole quota](empty-site-keeps-the-quota.md)
 - [A site with no server kept half of the spare quota](empty-site-keeps-half.md)
 - [A site's founders were told different voters](founders-told-different-voters.md)
 - [A site's restore changed its usage reports](restore-changed-usage.md)
+- [A small image made an agent take gigabytes](small-image-swelled-the-agent.md)
 - [A snapshot at a host that missed an upgrade vanished](snapshot-at-an-old-host.md)
 - [A snapshot copied a bad sector of its guest's image](snapshot-copied-a-damaged-image.md)
 - [A snapshot made a power cut pass for a loss of writes](snapshot-shows-a-false-loss.md)
 - [A snapshot took a round trip for each piece](snapshot-took-a-round-trip-a-piece.md)
+- [A snapshot was deleted while the node with its last copy was silent](snapshot-dropped-while-its-node-was-silent.md)
+- [A sound image marked hosts as failing](image-marked-hosts-failing.md)
+- [A stand-in that 0.7.0 launched can cost another server its disk](unmarked-stand-in.md)
 - [A starved follower went on calling its dead leader](late-follower-kept-a-dead-leader.md)
 - [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
 - [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
@@ -207,8 +237,11 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A test's port was taken before its node started](test-lost-its-port.md)
 - [A token could not be revoked while its user's slot was stuck in a move](revocation-refused-in-a-stuck-move.md)
 - [A token that a lost change had ended was good again after the take-back](regiven-role-revived-a-token.md)
+- [A transfer went on after its token's key was withdrawn](transfers-outlasted-a-withdrawn-key.md)
 - [A walk by id markers skipped servers once a marker's old place was lost](second-listing-moves-a-page-end.md)
+- [A whole qcow2 file with zstd was refused as cut short](whole-zstd-image-was-refused.md)
 - [A wrong date brought revoked tokens back](revoked-token-returns-after-clock-jump.md)
+- [After a limit was lowered, a cut site could not reuse its own ports](overdraft-outlived-its-cause.md)
 - [After a restore, a confirmation erased a server's only live disk](restore-erases-live-disk.md)
 - [After a restore, an order outranked a guest that the site had never seen](orders-outrank-unheard-guests.md)
 - [After a restore, any action could grow a guest unchecked](restored-guest-grows.md)
@@ -225,6 +258,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An election in the only region gave an admin a token for one site](local-admin-token-after-election.md)
 - [An empty page ended a stock client's listing](empty-page-with-a-link.md)
 - [An ended token froze every node that saw it](ended-token-froze-its-node.md)
+- [An ending in a stuck move left a credential listed, and its token in doubt](endings-half-showed-in-a-stuck-move.md)
 - [An endpoint acknowledged a tag, and then listed without it](repeated-tag-not-listed.md)
 - [An endpoint did not show its own writes](endpoint-forgets-writes.md)
 - [An endpoint listed only part of a batch that it had forwarded](old-endpoint-lists-one-of-a-batch.md)
@@ -242,8 +276,11 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An old operator's directory could found a group twice](group-founded-twice.md)
 - [An outdated limit passed for a current one](old-limit-passed-for-current.md)
 - [An upgrade broke the moves of guests whose flavor has no disk](upgrade-breaks-zero-disk-revert.md)
+- [An upgrade cut short the wait before a fence](upgrade-cut-short-the-wait-before-a-fence.md)
 - [An upload became active with only a part of its file](upload-shorter-than-stated.md)
+- [An upload whose token ended became active with the file's tail](ended-upload-resumed-with-its-tail.md)
 - [Another project's guest passed for a member of a group](stranger-passed-for-a-group-member.md)
+- [Ansible leaves a rule that was made in capitals](ansible-misses-a-rule-in-capitals.md)
 - [Ansible left a rule that it was told to remove](filter-misses-another-spelling.md)
 - [Ansible skipped a start after a stop that it had waited for](start-skipped-after-waited-stop.md)
 - [At a cut site, a worker accepts a launch that its node refuses](worker-launches-with-groups-it-cannot-learn.md)
@@ -253,6 +290,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Connections that never began TLS locked everybody out of a node](silent-connections.md)
 - [Deleting a project stopped another region's feed](deleted-project-stopped-a-feed.md)
 - [Disks that all went back let launches in before guests were compared](launch-after-rollback.md)
+- [Draining a large affinity group deposed one leader after another](drain-of-a-group-deposed-the-leader.md)
 - [Failures on machines that were short of CPU](starved-fleet.md)
 - [Faults showed tenants their host's paths](faults-showed-host-paths.md)
 - [Four commands acted on a state that had passed](commands-go-by-an-earlier-state.md)
@@ -261,6 +299,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Healthy index nodes refused polls while most sites were out](polls-refused-while-most-sites-are-out.md)
 - [Hosts stayed with a revoked leader](hosts-stayed-with-a-revoked-leader.md)
 - [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](large-aggregates-and-feeds.md)
+- [Lists from an old copy claimed to be current](copies-passed-for-the-truth.md)
 - [Losing one rack of two stopped a site](one-rack-of-two-stopped-a-site.md)
 - [Mixed versions passed quotas, and only the changelog warned](mixed-versions.md)
 - [On a full disk, a stop started the guest again](stop-on-a-full-disk.md)
@@ -271,6 +310,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [One project's many networks stalled another's filters](many-networks-stalled-a-hosts-filters.md)
 - [One project's requests for console URLs filled a leader's core](console-urls-filled-a-leaders-core.md)
 - [One project's rules stopped its region, and never reached a far site](whole-plans-choked-a-region.md)
+- [One reader's survey deposed a site's leader](survey-of-pins-deposed-the-leader.md)
 - [One site that lost its large packets stopped every listing](narrow-path-stopped-listings.md)
 - [One slow page named a healthy site](slow-page-named-a-site.md)
 - [One tenant's logins got other tenants' logins refused](login-storm.md)
@@ -286,6 +326,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Ports that a restore brought back were not counted](restored-ports-were-not-counted.md)
 - [Publishing never ended against a region on 0.5.0](publish-loops-beside-old-region.md)
 - [Re-addressing a fleet's only site loses its images](re-addressing-loses-a-lone-sites-images.md)
+- [Reads did not wait for hosts after a power cut](reads-did-not-wait-after-a-power-cut.md)
 - [Real guests took disk that no claim counted](disk-that-no-claim-counted.md)
 - [Removing a role twice ended the tokens of the role that was left](repeated-removal-ended-new-tokens.md)
 - [Retiring a region undid a command that ran meanwhile](retirement-undid-another-command.md)
@@ -301,6 +342,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The audit trail lacks the ids of batches and snapshots](audit-lacks-ids-of-what-was-made.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
 - [The console said untrue things](console-untruths.md)
+- [The doctor found no problem while a region could not store its feed](doctor-missed-a-stuck-feed.md)
 - [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
@@ -319,6 +361,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Two pulls of one copy ended each other for ever](pulls-end-each-other.md)
 - [Two replaced nodes came back and served as their site](replaced-nodes-return-and-serve.md)
 - [Two sites gave out one address](overlapping-networks.md)
+- [Usage showed a deleted server as active](deleted-server-was-active-in-usage.md)
 - [User data with a no-break space was accepted, and failed on its host](user-data-with-a-no-break-space.md)
 - [Whether a site had enrolled was guessed](enrolment-was-guessed.md)
 - [With any site cut, a list of ports that had a limit failed](paged-ports-end-in-503.md)
@@ -326,6 +369,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [With several links broken, a node that reached a majority refused](several-broken-links-refused-calls.md)
 - [Withdrawing old token keys missed a node that had been replaced](withdrawal-misses-replaced-node.md)
 - [Workers could not read HTTPS files that their node had accepted](workers-misread-https-files.md)
+- [`freshness=true` listed no ports while the region was silent](freshness-listed-no-ports-without-the-region.md)
 - [`openstack role remove` exited with 0 though the access stayed](role-remove-hides-refusal.md)
 - [`openstack role remove` exits with 0 at a paused node, and the role stays](paused-node-hides-a-refused-role-removal.md)
 - [openstacksdk could not page role assignments or services](role-assignments-cannot-be-paged.md)
