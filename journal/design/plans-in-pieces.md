@@ -34,5 +34,6 @@ A site takes its plan and its blocks in one transaction. So an answer that leave
 - The directory's record of the plan still has 8 bytes for each item, and goes to every site at each edit. Those marks are what lets a region
   that has lost everything trust sites' copies rule by rule. They are counted when the project is [paced](bulky-changes.md).
 - Deleting a group whose rules are spread through the plan rewrites every piece that had one.
-- A site stores its copy whole, which crosses only its own LAN. It also sends it whole to a region that has lost its trustees' copies.
+- A site stores its copy whole, which crosses only its own LAN. At first it also sent it whole to a region that had lost its trustees' copies,
+  which [was a mistake](../bugs/large-plans-never-returned-from-a-far-site.md).
 - A plan that 0.7.0 stored is cut at its first edit after the upgrade has ended.

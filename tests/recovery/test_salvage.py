@@ -15,7 +15,8 @@ from skerry.recovery.deposits.sender import Sender
 from skerry.recovery.deposits.service import REVIEW_EVERY_S
 from skerry.runtime.errors import Unavailable
 from tests.directory.test_moves import ONE, TWO, Holdings, make_fleet, run  # noqa: F401
-from tests.networks.neutron import Neutron
+from tests.networks.neutron import Neutron, in_groups
+from tests.networks.test_large_plans import GROUP, RULE, add_rules
 from tests.quota.test_restored_projects import by_restore, tenant_homed_in
 from tests.recovery.test_deposits import each_node, reboot, store_of, trustees
 
@@ -124,6 +125,30 @@ def test_a_region_with_a_dead_node_has_trustees_again_after_a_power_cut(fleet, n
     router = neutron.make("router")
     repair()
     check_kept(neutron, router)
+
+
+def by_starting(fleet, region):
+    return lambda: reboot(fleet, region)
+
+
+@pytest.mark.parametrize("prepare", [by_restore, by_rehoming, by_starting])
+def test_large_plans_return_over_thin_links(make_fleet, prepare):  # noqa: F811
+    fleet = make_fleet(sites=2, regions=2, founders=2)
+    repair = prepare(fleet, ONE)
+    tenants = [Neutron(tenant_homed_in(fleet, ONE, name)) for name in ("a", "b")]
+    groups = {each: each.make(GROUP, name="web") for each in tenants}
+    for neutron, web in groups.items():
+        add_rules(neutron, web, 9)
+        for site in fleet.sites:
+            neutron.client.boot(site=site, **in_groups("web"))
+    fleet.world.run_for(3)
+    fleet.world.internet.thin_sites.update(dict.fromkeys(fleet.sites, 70_000))
+    lose_region(fleet, fleet.sites)
+    repair()
+    fleet.world.run_for(120)
+    for neutron, web in groups.items():
+        assert len(neutron.show(GROUP, web)[f"{RULE}s"]) == 902
+        neutron.make("router")
 
 
 def head_at(fleet, site):

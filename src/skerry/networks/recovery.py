@@ -6,13 +6,14 @@ A copy is taken whole only if the directory has its digest, so no site can forge
 import hashlib
 from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
-from itertools import takewhile
+from itertools import chain, repeat, takewhile
 
 import msgspec
 
 from skerry.directory import log, project_region
 from skerry.directory.home import require_restored
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import (
     Blocks,
     FoundPlan,
@@ -32,6 +33,7 @@ from skerry.networks import lost_moves, moves, remains, storage
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import holding
 from skerry.networks.blocks.grants import apart_from, with_blocks
+from skerry.networks.pieces import PARCEL_BYTES, Parcel, Pieces, head_of
 from skerry.networks.shares import as_join, deleted_at, names_in
 from skerry.recovery import DEPOSITS, Deposits, Found, Resource, Taking, recover
 from skerry.runtime.batches import until_full
@@ -55,7 +57,12 @@ class _Held(msgspec.Struct, frozen=True, array_like=True):
     deleted: tuple[PackedId, ...]
 
 
-# It takes the project after which to go on.
+# Each copy is only a head. The last may need more parcels.
+_Page = list[tuple[_Held, Parcel]]
+
+# It takes the project after which to go on, and the pieces that the region has of the next one.
+_PARCELS = Procedure[tuple[str, bytes], _Page]("networks.share_parcels", tuple[str, bytes], _Page)
+# With whole plans, until the fleet is upgraded.
 _SHARES = Procedure[str, list[_Held]]("networks.shares", str, list[_Held])
 SHARES_AT_ONCE = 100
 
@@ -139,24 +146,56 @@ def serve_shares(homes: Homes, require_all_known: Callable[[Reader], None]) -> N
             replace(join, blocks=blocks, doubted=doubted, rank=rank), copy, is_sure, deleted
         )
 
-    def shares(reader: Reader, after: str) -> list[_Held]:
+    def held_after(reader: Reader, after: str) -> Iterator[_Held]:
         require_all_known(reader)
         region = reader.peer.name.partition("/")[0]
         later = reader.query(Share).where(project_id__gt=after).limit(SHARES_AT_ONCE)
         its_own = later.keep(lambda s: project_region(homes.topology, s.project_id) == region)
-        held = (held_in(reader, share) for share in its_own)
-        return list(until_full(held, lambda each: len(msgspec.msgpack.encode(each))))
+        return (held_in(reader, share) for share in its_own)
+
+    def shares(reader: Reader, after: str) -> list[_Held]:
+        return list(until_full(held_after(reader, after), _size_of, PARCEL_BYTES))
+
+    def parcels(reader: Reader, asked: tuple[str, bytes]) -> _Page:
+        after, names = asked
+        cut = map(_in_a_parcel, held_after(reader, after), chain([names], repeat(b"")))
+        return list(until_full(cut, _size_of, PARCEL_BYTES))
 
     homes.serve_read(_SHARES, shares, regions)
+    homes.serve_read(_PARCELS, parcels, regions)
+
+
+def _size_of(message: object) -> int:
+    return len(msgspec.msgpack.encode(message))
+
+
+def _in_a_parcel(held: _Held, names: bytes) -> tuple[_Held, Parcel]:
+    return replace(held, copy=held.copy and head_of(held.copy)), Pieces(held.copy).parcel_for(names)
+
+
+async def _shares_at(homes: Homes, site: str) -> AsyncIterator[list[_Held]]:
+    """An answer that its link could not carry in time would be asked for again without end."""
+    after, pieces = "", Pieces()
+    if not fleet_uses(homes.local, V0_8):
+        while whole := await homes.read(site, _SHARES, after):
+            after = whole[-1].join.project_id
+            yield whole
+        return
+    while page := await homes.read(site, _PARCELS, (after, pieces.names)):
+        whole = []
+        for held, parcel in page:
+            if (copy := pieces.take(held.copy or Plan(), parcel)) is None:
+                break
+            whole.append(replace(held, copy=held.copy and copy))
+            after, pieces = held.join.project_id, Pieces()
+        yield whole
 
 
 def recover_plans(homes: Homes, deposits: Deposits) -> None:
     """For region nodes."""
 
     async def collect(site: str) -> AsyncIterator[list[_Held]]:
-        after = ""
-        while page := await homes.read(site, _SHARES, after):
-            after = page[-1].join.project_id
+        async for page in _shares_at(homes, site):
             yield [
                 h for h in page if project_region(homes.topology, h.join.project_id) == homes.group
             ]

@@ -19,6 +19,7 @@ RIGHTS = {
     "networks.state": SITES,
     "networks.copy": SITES,
     "networks.peers": SITES,
+    "networks.share_parcels": REGIONS,
     "networks.shares": REGIONS,
     # A site is shown a project's ports only if its region has named the two as peers.
     "compute.far_ports": SITES | PEER,
