@@ -24,6 +24,17 @@ def test_a_withdrawal_voids_the_tokens_of_a_node_that_was_replaced_and_has_no_su
     eventually(lambda: client.get(FLAVORS).status == 401)
 
 
+@pytest.mark.slow
+def test_a_dead_regions_repair_holds_up_no_withdrawal_that_has_another_home(make_desk):
+    desk, dead = make_desk(sites=2, regions=2), "region-02"
+    client = desk.fleet.admin.at(desk.fleet.api("site-001")).log_in(**desk.lab.cluster["demo"])
+    desk.lab.kill(dead)
+    desk.run("group", "replace", f"{dead}/node-1", "--yes")
+    client.get(FLAVORS).expect(200)
+    desk.run("rotate", "token-keys", "site-001", "--withdraw-old")
+    eventually(lambda: client.get(FLAVORS).status == 401)
+
+
 def test_a_rotation_does_not_bring_back_the_key_of_a_node_that_is_revoked_meanwhile(
     world, monkeypatch
 ):

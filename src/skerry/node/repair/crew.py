@@ -108,10 +108,15 @@ class Crew:
         news = Learn(self.register.groups() if whole_map else groups)
         return (await self.order_all(nodes, news))[1]
 
-    async def publish(self) -> None:
+    async def publish(self, *needed: str) -> None:
+        """If groups are named, it is no failure that others' changes must wait."""
         try:
             await self.operator.publish()
         except SkerryError as error:
+            left = {group.name for group in self.register.groups(unpublished=True)}
+            is_outage = isinstance(error, Unavailable | OutcomeUnknown)
+            if needed and is_outage and left.isdisjoint(needed):
+                return
             if error.details.get("is_restoring"):
                 # It may await a site that has just been retired, or sites that refuse its new node.
                 await self.brief(whole_map=True)

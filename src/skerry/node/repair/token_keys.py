@@ -25,7 +25,7 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
     full = {} if withdraw_old else without_room(groups)
     due = [node for node in nodes if node.name not in full]
     offers, failures = await crew.order_all(due, MakeTokenKey())
-    failures |= await _publish_keys(crew, offers, signing_with)
+    failures |= await _publish_keys(crew, groups, offers, signing_with)
     offers = {name: offer for name, offer in offers.items() if name not in failures}
     await _until_fleet_knows(crew)
 
@@ -36,7 +36,8 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
     crew.tell(f"{len(switched)} of {len(nodes)} nodes sign with a new key")
     if withdraw_old:
         _withdraw_lapsing(crew, groups)
-    late |= await _publish_keys(crew, switched, only_signing_with if withdraw_old else signing_with)
+    with_keys = only_signing_with if withdraw_old else signing_with
+    late |= await _publish_keys(crew, groups, switched, with_keys)
     return full | failures | late
 
 
@@ -66,7 +67,7 @@ def without_room(groups: list[Group]) -> Failures:
 
 
 async def _publish_keys(
-    crew: Crew, reports: dict[str, Report], with_keys: Callable[..., Member]
+    crew: Crew, groups: list[Group], reports: dict[str, Report], with_keys: Callable[..., Member]
 ) -> Failures:
     """A node that was revoked or replaced since its report is left out, keys and all."""
 
@@ -82,7 +83,7 @@ async def _publish_keys(
                 left_out[name] = "It was revoked or replaced meanwhile, so its keys were left out."
             else:
                 crew.save(group.changing(name, as_reported))
-    await crew.publish()
+    await crew.publish(*(group.name for group in groups))
     return left_out
 
 
