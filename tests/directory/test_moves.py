@@ -142,6 +142,18 @@ def test_later_regions_take_their_share_and_then_end_access_for_the_first(make_f
     thief.list().expect(401)
 
 
+def test_the_last_region_whose_index_runs_is_not_retired(make_fleet):
+    fleet = make_fleet(sites=2, regions=2, founders=2)
+    keepers = {member.name for member in fleet.groups[TWO].members if member.keeps_index}
+    (keeper,) = (node for node in fleet.nodes(TWO) if node.name in keepers)
+    keeper.kill()
+    fleet.world.run_for(3)
+    with pytest.raises(Conflict, match="listing index"):
+        once(fleet, homes.retire, ONE)
+    keeper.start()
+    run(fleet, homes.retire, ONE)
+
+
 def test_changes_wait_out_a_planned_move(make_fleet):
     fleet = make_fleet(founders=1)
     tenants, calls = [fleet.new_tenant(f"t{n}") for n in range(5)], []
@@ -222,6 +234,32 @@ def test_a_region_that_is_lost_with_its_sites_is_recounted(make_fleet):
         run(fleet, removal.retire, site)
     fleet.world.run_for(40)
     held.check(limit=7)
+
+
+@pytest.mark.parametrize("is_trusted", [True, False])
+def test_a_rehoming_undoes_no_change_of_a_live_site_unasked(make_fleet, is_trusted):
+    fleet = make_fleet(sites=7, regions=2, founders=2)
+    absent, gone = (fleet.groups[region].housing for region in (ONE, TWO))
+    (plain,) = {*fleet.sites} - {*absent, *gone}
+    tenant = tenant_homed_in(fleet, TWO, "web").at(gone[0])
+    path = f"{PROJECTS}/{tenant.project_id}"
+    fleet.world.run_for(20)
+    each_node(fleet, [ONE, *absent], "kill")
+    for number in range(80):  # More than a site keeps with a region's signature.
+        key = {"name": f"k{number}", "public_key": f"{PUBLIC_KEY} {'x' * 3800}"}
+        tenant.post(KEY_PAIRS, {"keypair": key}).expect(200, 201)
+    fleet.admin.at(gone[0]).request("PATCH", path, {"project": {"enabled": False}}).expect(200)
+    fleet.world.run_for(20)
+    each_node(fleet, [TWO, *gone], "kill")
+    each_node(fleet, [ONE, *absent], "start")
+    fleet.world.run_for(10)
+    crew = fleet.desk.crew(lambda _: None)
+    crew.patience_s = 15
+    with pytest.raises(OutcomeUnknown, match=f"{plain}.*--trust"):
+        fleet.operator.run(homes.rehome(crew, [TWO], None, gone), 60)
+    word = (gone, [plain]) if is_trusted else ([*gone, plain], [])
+    run(fleet, homes.rehome, [TWO], None, *word)
+    assert fleet.admin.get(path).expect(200).json["project"]["enabled"] is not is_trusted
 
 
 def test_two_lost_regions_are_named_together(make_fleet):

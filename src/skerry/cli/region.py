@@ -116,6 +116,16 @@ def retire(fleet_dir: Path, as_json: bool, yes: bool, patience_s: int, name: str
     multiple=True,
     help="Do not wait for this site, and undo the changes that only such sites hold.",
 )
+# It keeps changes that only that site holds. It is off because a stolen site could make anybody an
+# admin. Give it when the command names a site that you know to be safe
+# (journal/bugs/rehoming-undid-what-a-live-site-held.md).
+@click.option(
+    "--trust",
+    "trusted",
+    metavar="SITE",
+    multiple=True,
+    help="Believe this site's later changes, though no region's node is there.",
+)
 def rehome(
     fleet_dir: Path,
     as_json: bool,
@@ -124,6 +134,7 @@ def rehome(
     names: tuple[str, ...],
     to: str | None,
     given_up: tuple[str, ...],
+    trusted: tuple[str, ...],
 ) -> None:
     """Give a lost REGION's projects and users a new home, and retire it. It needs no backup.
 
@@ -131,7 +142,7 @@ def rehome(
     """
     confirm(yes, f"Is {listed(names)} lost for good?")
     await_turn(fleet_dir, "move")
-    with_crew(fleet_dir, lambda crew: homes.rehome(crew, names, to, given_up), patience_s)
+    with_crew(fleet_dir, lambda crew: homes.rehome(crew, names, to, given_up, trusted), patience_s)
     text = f"Re-homed the projects of {listed(names)}, and retired it. Next: "
     text += "`skerry site retire` for each site that you gave up, and " * bool(given_up)
     finish(as_json, f"{text}`skerry region balance`.", retired=sorted(names))

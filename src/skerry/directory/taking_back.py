@@ -172,15 +172,21 @@ class Search:
                     return
             await asyncio.sleep(RETRY_S)
 
-    async def take_over(self, fenced: list[Group], given_up: Collection[str]) -> set[str]:
-        """One round among those groups. Returns the sites that it cannot do without."""
-        sites = [site for site in self._topology.enrolled_sites() if site.name not in given_up]
+    async def take_over(self, fenced: list[Group], word: Word) -> TakingBack:
+        """One round among those groups. Gives only the sites that it cannot do without."""
+        search = TakingBack(restored_at=0, given_up=word.given_up, trusted=word.trusted)
+        _, sites = self._asked(search)
         others = [group for group in fenced if group.kind == "region"]
         asked = [group for group in fenced if group.kind == "site"]
         await asyncio.gather(*map(self._take_from_region, others), self._locate_all(asked, None))
-        await self._take_from_sites(others, sites, TakingBack(restored_at=0))
+        doubted = await self._take_from_sites(others, sites, search)
         silent = {group.name for group in (*others, *sites)} - self._taken
-        return set() if self._can_spare(silent, sites) else silent
+        # With enough keepers heard, whatever more a site has was never confirmed.
+        if self._can_spare(silent, sites) and not (doubted and self._could_hide_a_change()):
+            return search
+        if doubted and self._can_spare(silent - {*doubted}, sites):
+            return replace(search, doubted=tuple(doubted))
+        return replace(search, silent=tuple(sorted(silent)))
 
     def _stranded(self, search: TakingBack) -> list[str]:
         """Its backup may be older than 0.6.0's restore, so the sites' copies count too."""
@@ -196,11 +202,15 @@ class Search:
         if not has_outlived_old_endpoints(self._homes.local, topology, region.number):
             needed = served
         else:
-            heard = [name for name, share in self._shares.items() if share.is_whole]
-            needed = could_hide_a_change(topology, region, {*self._taken, *due}.intersection(heard))
+            needed = self._could_hide_a_change(due)
         return silent <= {site.name for site in sites} - needed and 2 * len(silent & served) <= len(
             served
         )
+
+    def _could_hide_a_change(self, due: Collection[str] = ()) -> set[str]:
+        topology, region = self._topology, self._topology.group(self._region.name)
+        heard = [name for name, share in self._shares.items() if share.is_whole]
+        return could_hide_a_change(topology, region, {*self._taken, *due}.intersection(heard))
 
     def _asked(self, search: TakingBack) -> tuple[list[Group], list[Group]]:
         others, skipped = self._topology.regions(), {self._region.name, *search.given_up}

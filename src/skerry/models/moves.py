@@ -55,6 +55,8 @@ class Inheritance(Record, kw_only=True, frozen=True):
     """The slots are this region's, and open once their Handover is confirmed."""
     obstacle: str = ""
     """What last held it up, for the operator."""
+    trusted: tuple[str, ...] = ()
+    """Sites whose later changes it takes, though no region's node stands there."""
 
 
 @model("uncounted_slot", home="region", key=("slot",))

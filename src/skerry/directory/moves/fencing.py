@@ -14,7 +14,7 @@ from functools import partial
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.home import require_restored
 from skerry.directory.nearby import unfenced
-from skerry.directory.taking_back import GROUPS_AT_ONCE, Search
+from skerry.directory.taking_back import GROUPS_AT_ONCE, Search, Word
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.ages import some_of
 from skerry.models.moves import Fence, Inheritance
@@ -88,13 +88,16 @@ async def seize(
         await asyncio.gather(*map(fence, sorted(asked.keys() - shown.keys())))
         silent = asked.keys() - shown.keys()
         awaited = {name for name in silent if asked[name].kind == "region"}
-        for search in searches:
-            fenced = [group for name, group in asked.items() if name in shown]
-            awaited |= await search.take_over(fenced, order.given_up)
+        fenced = [group for name, group in asked.items() if name in shown]
+        rounds = [await s.take_over(fenced, Word(order.given_up, order.trusted)) for s in searches]
+        awaited.update(*(each.silent for each in rounds))
         sources = {name: best_source(_copies_of(name, shown), not silent) for name in order.lost}
         awaited |= set() if all(at and at.is_latest for at in sources.values()) else silent
         # Their logs may have told of more sites.
         awaited |= {site.name for site in topology.enrolled_sites()} - skipped - asked.keys()
+        if not awaited and (doubts := [each for each in rounds if each.doubted]):
+            await pause(doubts[0].obstacle)
+            continue
         if not awaited:
             copies = {name: await read(at) if at else None for name, at in sources.items()}
             if all(copies[name] or not at for name, at in sources.items()):

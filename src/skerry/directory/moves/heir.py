@@ -48,6 +48,7 @@ class Order(msgspec.Struct, frozen=True):
     slots: tuple[int, ...] = ()
     lost: tuple[str, ...] = ()
     given_up: tuple[str, ...] = ()
+    trusted: tuple[str, ...] = ()
 
 
 class Standing(msgspec.Struct, frozen=True):

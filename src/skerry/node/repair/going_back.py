@@ -107,7 +107,8 @@ async def finish(crew: Crew, group: Group, word: Word) -> list[str]:
         if not progress.is_done:
             return progress.search.obstacle
         unheard[:] = sorted({*progress.search.silent, *progress.search.given_up})
-        await homes.rehome_retired(crew, group.name, progress.search.given_up)
+        said = Word(progress.search.given_up, progress.search.trusted)
+        await homes.rehome_retired(crew, group.name, said)
         await _publish_what_differs(crew, group)
         return None
 

@@ -81,21 +81,25 @@ async def retire(crew: Crew, name: str) -> None:
         others = [r for r in crew.operator.topology.possible_homes() if r.name != name]
         if not others:
             raise Conflict(f"{name} is the only region. Nothing was changed. Add another first.")
-        if _index_parts(crew, [region]) - _index_parts(crew, others):
+        if _index_parts(crew, _keepers([region])) - await _running_parts(crew, others):
             raise Conflict(
                 f"Only {name} keeps the listing index, or its part of that. Nothing was changed. "
-                "First give another region an index node, with `skerry group add --index`."
+                "First start another region's index node, or add one: `skerry group add --index`."
             )
         await balance(crew, leaving=name)
     await _strike_off(crew, [name])
 
 
 async def rehome(
-    crew: Crew, names: Sequence[str], heir: str | None, given_up: Sequence[str]
+    crew: Crew,
+    names: Sequence[str],
+    heir: str | None,
+    given_up: Sequence[str],
+    trusted: Sequence[str] = (),
 ) -> None:
     topology = crew.operator.topology
     lost = tuple(sorted({name for name in names if not _region(crew, name).retired}))
-    for name in given_up:
+    for name in (*given_up, *trusted):
         crew.site(name)
     if heir and (_region(crew, heir).retired or heir in lost):
         raise Invalid(f"{heir} cannot take the projects, as it is lost or retired. Name another.")
@@ -117,20 +121,20 @@ async def rehome(
         begun = [r for r in able if (coming := found[r.name].coming) and coming.lost]
         heir = heir or topology.nearest(lost[0], begun or able)[0].name
         crew.tell(f"{heir} takes the {len(topology.slots.of(*lost))} slots of {listed(lost)}")
-        await _inherit(crew, heir, Order(lost=lost, given_up=tuple(given_up)))
+        await _inherit(crew, heir, Order(lost=lost, given_up=(*given_up,), trusted=(*trusted,)))
     await _finish_moves(crew)
     await _strike_off(crew, names)
-    if {*topology.index_parts()} - _index_parts(crew, topology.possible_homes()):
+    if {*topology.index_parts()} - _index_parts(crew, _keepers(topology.possible_homes())):
         crew.tell("some listings now have no index node: see `skerry group add --index`")
 
 
-async def rehome_retired(crew: Crew, heir: str, given_up: Collection[str]) -> None:
+async def rehome_retired(crew: Crew, heir: str, word: Word) -> None:
     """After a restore. If every copy of a move was lost, its slots are a retired region's again."""
     if any(group.kind == "region" and group.retired for group in crew.register.groups()):
         await survey(crew)
     if names := sorted(_retired_homes(crew)):
-        sites = [name for name in given_up if crew.group(name).kind == "site"]
-        await rehome(crew, names, heir, sites)
+        sites = [name for name in word.given_up if crew.group(name).kind == "site"]
+        await rehome(crew, names, heir, sites, word.trusted)
 
 
 def _retired_homes(crew: Crew) -> set[str]:
@@ -175,7 +179,8 @@ async def _inherit(crew: Crew, heir: str, order: Order) -> None:
         _learn(crew, [standing])
         table, coming = topology.slots, standing.coming
         if coming and (
-            coming.is_logged or Order(coming.slots, coming.lost, coming.given_up) == order
+            coming.is_logged
+            or Order(coming.slots, coming.lost, coming.given_up, coming.trusted) == order
         ):
             return (last := standing.obstacle) or "It is copying their records."
         has_come = (table.home(slot) == heir and not table.is_moving(slot) for slot in order.slots)
@@ -238,6 +243,15 @@ def _region(crew: Crew, name: str) -> Group:
     return group
 
 
-def _index_parts(crew: Crew, regions: list[Group]) -> set[IndexPart]:
-    keepers = (member for region in regions for member in region.members if member.keeps_index)
-    return {crew.operator.topology.index_part_at(member.name) for member in keepers}
+def _keepers(regions: list[Group]) -> list[str]:
+    return [member.name for region in regions for member in region.members if member.keeps_index]
+
+
+def _index_parts(crew: Crew, keepers: list[str]) -> set[IndexPart]:
+    return {*map(crew.operator.topology.index_part_at, keepers)}
+
+
+async def _running_parts(crew: Crew, regions: list[Group]) -> set[IndexPart]:
+    """A node that is only in the register keeps nothing."""
+    found = await crew.operator.statuses(_keepers(regions))
+    return _index_parts(crew, [name for name in found if not isinstance(found[name], SkerryError)])
