@@ -4,6 +4,7 @@ The round trips are the lab's. Its own relay then carries only the operator's ca
 `WanLab.wan` takes the place of `skerry lab cut`.
 """
 
+import contextlib
 import fcntl
 import heapq
 import itertools
@@ -148,7 +149,8 @@ class WanLab(Lab):
         def proxy() -> None:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             self.orders.close()
-            carry(tun, theirs, places)
+            with contextlib.suppress(EOFError):  # The run is over.
+                carry(tun, theirs, places)
 
         multiprocessing.get_context("fork").Process(target=proxy, daemon=True).start()
         self.wan()
