@@ -31,6 +31,12 @@ def vouched_time(record: Record, call: Line, fields=None):
     )
 
 
+def lacks_a_site(call: Line) -> bool:
+    """A list from a copy of the directory names silent regions too, but that excuses nothing: it
+    must have all that its site had heard, as `Record.heard_to` dates it."""
+    return call["kind"] in AT_SITE and bool(call.get("unavailable"))
+
+
 def gather_things(record: Record) -> None:
     def thing_of(key, call):
         if key not in record.things:
@@ -80,7 +86,7 @@ def gather_things(record: Record) -> None:
         ):
             thing_of(call["key"], call).reads.append(Sighting(call["t0"], call["t1"], None, call))
     for call in record.thing_calls:
-        if call["verb"] == "list" and call["status"] == 200 and not call.get("unavailable"):
+        if call["verb"] == "list" and call["status"] == 200 and not lacks_a_site(call):
             q, since = call["query"], vouched_time(record, call)
             for thing in (
                 record.owned[call["who"], call["kind"]]
@@ -351,7 +357,7 @@ def check_partial_lists(record: Record) -> None:
         if (
             call["verb"] != "list"
             or call["status"] != 200
-            or not call.get("unavailable")
+            or not lacks_a_site(call)
             or call["who"] not in NETS
             or call["query"].keys() - {"freshness"}
         ):

@@ -339,6 +339,11 @@ def own_node_lacks_edit(sample: Sample) -> None:
     fields_in(call)["text"] = "0"
 
 
+@shows("B1 a read lacks a project (list)")
+def silent_region_hides_projects(sample: Sample) -> None:
+    sample.pick_things("project", "list", 200)[-1].update(unavailable=1, saw={})
+
+
 @shows("I7 a free name")
 def free_name_refused(sample: Sample) -> None:
     middle(c for c in sample.pick_things("user", "make", 201) if c["set"]["name"] == c["key"])[
