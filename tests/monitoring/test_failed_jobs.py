@@ -1,17 +1,30 @@
 """A background job that fails costs no node and no other item, and the doctor names it."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 
+from skerry.compute.idempotency import key_life
+from skerry.compute.sets.keeper import SetKeeper
 from skerry.compute.upkeep import ROUND_S, Upkeep
+from skerry.directory.feed import FeedReader
+from skerry.listing.endpoint.keeper import Keeper as RowKeeper
+from skerry.listing.indexing.collection import Collection
+from skerry.listing.indexing.tenant_file import TenantFile
+from skerry.models.servers import LaunchKey
+from skerry.recovery.deposits.sender import Sender
 from skerry.runtime import failed_jobs
 from skerry.runtime.errors import TooLarge
 from skerry.store.compaction import Compaction
+from tests.compute.sets.owner import OwnedSet
 from tests.monitoring.test_doctor import examine
 
 SITE = "site-001"
 ERRORS = pytest.mark.parametrize("kind", [OSError, KeyError, TooLarge])
+STILL_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/failed-job-holds-up-other-work.md"
+)
 
 
 @pytest.fixture
@@ -74,6 +87,67 @@ def test_one_chore_holds_up_no_later_one(fleet, monkeypatch, kind):
     fleet.world.run_for(3 * ROUND_S)
     assert len(rounds) == 3
     assert [subject for subject, message in named(fleet) if "upkeep" in message] == [node.name]
+
+
+@STILL_OPEN
+def test_one_row_holds_up_no_later_one_in_a_sweep(make_fleet, monkeypatch):
+    monkeypatch.setattr(key_life, "KEY_LIFE_S", 6.0)
+    fleet = make_fleet(sites=1)
+    as_in_production(node := fleet.leader(SITE), monkeypatch)
+    for key in "a", "b":
+        fleet.tenant.boot(1, SITE, key=key)
+    monkeypatch.setattr(key_life, "_has_servers", lambda _, row: {"b": False}[row.key])
+    fleet.world.run_for(60)
+    assert [row.key for row in node.program.homes.local.query(LaunchKey)] == ["a"]
+
+
+def failing_once(make_fleet, monkeypatch, owner, loop):
+    """A fleet in which that loop fails as it first begins, and how often each owner began it."""
+    work, starts = getattr(owner, loop), Counter()
+
+    async def planted(self, *arguments):
+        starts[self] += 1
+        await (work if starts[self] > 1 else fail)(self, *arguments)
+
+    fleet = make_fleet(sites=3)
+    OwnedSet(fleet.tenant).whole()
+    monkeypatch.setattr(owner, loop, planted)
+    monkeypatch.setattr(type(fleet.leader(SITE).runtime), "report_bug", lambda *_: None)
+    for node in [node for group in fleet.groups for node in fleet.nodes(group)]:
+        node.kill()
+        node.start()
+    fleet.world.run_for(10)
+    return fleet, starts
+
+
+@pytest.mark.parametrize(
+    ("owner", "loop"),
+    [
+        (FeedReader, "_follow_all"),
+        (SetKeeper, "_keep"),
+        (Sender, "run"),
+        (TenantFile, "_keep"),
+        pytest.param(Collection, "_rebuild", marks=STILL_OPEN),
+    ],
+)
+def test_a_loop_begins_again_with_no_restart_or_election(make_fleet, monkeypatch, owner, loop):
+    _, starts = failing_once(make_fleet, monkeypatch, owner, loop)
+    assert min(starts.values()) > 1
+
+
+def test_a_duty_that_begins_again_leaves_no_half_of_itself_running(make_fleet, monkeypatch):
+    """Each attempt makes a new keeper, so each fails."""
+    fleet, starts = failing_once(make_fleet, monkeypatch, RowKeeper, "_follow")
+    running = [task.get_coro().__name__ for task in asyncio.all_tasks(fleet.leader(SITE).loop)]
+    assert len(starts) > len(fleet.sites) and "_watch_contact" not in running
+
+
+def test_jobs_that_are_tried_again_do_not_hide_one_that_has_stopped():
+    jobs = failed_jobs.FailedJobs(lambda: 0)
+    for number in range(2 * failed_jobs.MOST_SHOWN):
+        jobs.note(f"job {number}", KeyError(), is_tried_again=number > 0)
+    assert len(jobs.messages()) == failed_jobs.MOST_SHOWN
+    assert "has stopped" in jobs.messages()[0]
 
 
 def test_a_job_that_cannot_begin_again_is_named_as_stopped(fleet, monkeypatch):

@@ -21,7 +21,7 @@ class FailedJobs:
         self._latest.pop(name, None)
         self._latest[name] = message, self._now() + SHOWN_FOR_S if is_tried_again else math.inf
         if len(self._latest) > MOST_SHOWN:
-            del self._latest[next(iter(self._latest))]
+            del self._latest[min(self._latest, key=lambda each: self._latest[each][1])]
 
     def messages(self) -> tuple[str, ...]:
         return tuple(message for message, until in self._latest.values() if self._now() < until)

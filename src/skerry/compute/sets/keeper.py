@@ -161,8 +161,8 @@ class SetKeeper:
     def _wake(self, set_id: str) -> _Memory:
         if (memory := self._memories.get(set_id)) is None:
             memory = self._memories[set_id] = _Memory()
-            work = self._keep(set_id, memory)
-            self._tasks[set_id] = self._homes.runtime.spawn(work, "keep a server set")
+            keep = self._homes.runtime.keep
+            self._tasks[set_id] = keep("keep a server set", self._keep, set_id, memory)
         memory.has_news.set()
         return memory
 

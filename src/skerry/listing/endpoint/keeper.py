@@ -115,7 +115,13 @@ class Keeper:
     async def lead(self) -> None:
         contact = self._homes.local.get(IndexContact, self._contact_key)
         self._lapsed_at = -math.inf if contact and contact.lost_at else self._now()
-        await asyncio.gather(self._follow(), self._watch_contact())
+        halves = list(map(asyncio.create_task, (self._follow(), self._watch_contact())))
+        try:
+            await asyncio.gather(*halves)
+        finally:
+            # If one fails, the other would outlive this duty, and even the term.
+            for half in halves:
+                half.cancel()
 
     async def _follow(self) -> None:
         local = self._homes.local

@@ -46,7 +46,7 @@ class TenantFile:
         self.prune: Callable[[], Awaitable[None]] | None = None
         rpc.serve(TENANTS, self._serve_tenants, index_nodes(rpc.topology))
         rpc.serve(ADD_TENANTS, self._serve_add, index_nodes(rpc.topology))
-        rpc.runtime.spawn(self._keep(), "save which projects use each site")
+        rpc.runtime.keep("save which projects use each site", self._keep)
 
     def has(self, project: bytes, site: int) -> bool:
         return bool(self.pairs.get(project, 0) >> site & 1)
@@ -108,7 +108,8 @@ class TenantFile:
             if self._log.is_full and self.prune:
                 await self.prune()
             self._is_wanted.clear()
-            self._writing, self._new = self._new, {}
+            # An attempt that failed has left its own unwritten.
+            self._writing, self._new = self._writing | self._new, {}
             await self._log.add(packed(self._writing), _in_pieces(self.pairs))
             self._writing = {}
             async with self._written:

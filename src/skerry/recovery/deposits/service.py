@@ -262,7 +262,7 @@ class Deposits:
     ) -> Iterator[dict[str, Sender]]:
         homes, on_news = self._homes, self._hear_of_senders
         senders = {s: Sender(homes, self._kinds, s, trustees, on_news, may_count) for s in sites}
-        tasks = [homes.runtime.spawn(each.run(), "keep a deposit") for each in senders.values()]
+        tasks = [homes.runtime.keep("keep a deposit", each.run) for each in senders.values()]
         try:
             yield senders
         finally:
