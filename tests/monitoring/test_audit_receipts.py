@@ -7,8 +7,10 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
+from skerry.monitoring.audit import receipts, scribe
 from skerry.monitoring.audit.search import Search, search_groups
-from skerry.monitoring.audit.trail import SYNC_GAP_S, Trail
+from skerry.monitoring.audit.trail import SYNC_GAP_S
+from skerry.node.wiring import start_node
 from skerry.store import compaction
 from tests.api.compute.test_host_look_ups import register
 from tests.monitoring.test_audit import search
@@ -19,17 +21,15 @@ class AuditDisks:
 
     def __init__(self, root, monkeypatch):
         self.root, self._synced = root, {}
-        start = Trail.__init__
 
-        def start_with_files(trail, homes):
-            start(trail, homes)
-            if not homes.is_worker:
-                trail.keep_in(self.of(homes.rpc.name))
+        def start_with_files(runtime, network, *rest, **named):
+            directory = self.of(network.identity.name)
+            return start_node(runtime, network, *rest, audit_directory=directory, **named)
 
         def sync(file):
             self._synced[os.fstat(file).st_ino] = os.fstat(file).st_size
 
-        monkeypatch.setattr(Trail, "__init__", start_with_files)
+        monkeypatch.setattr("simulation.fleet.fleet.start_node", start_with_files)
         monkeypatch.setattr(os, "fdatasync", sync)
 
     def of(self, node):
@@ -81,6 +81,22 @@ def test_a_power_cut_loses_no_entry_of_a_change_that_was_acknowledged(
         ("demo", f"DELETE {COMPUTE}/servers/{ids[0]}", None),
     }
     assert ("receipt", {"compute.act": "done"}) in [(each.outcome, each.detail) for each in found]
+
+
+def test_a_power_cut_loses_no_receipt_however_many_the_log_holds(disks, make_fleet, monkeypatch):
+    monkeypatch.setitem(SYNC_GAP_S, "tenants", 600)
+    monkeypatch.setattr(scribe, "MOST_WAITING", receipts.BATCH)
+    fleet, count = make_fleet(sites=1), 3 * receipts.BATCH
+    path = f"{COMPUTE}/servers/{fleet.tenant.boot()}"
+    for number in range(count):
+        fleet.tenant.put(path, {"server": {"name": f"name-{number}"}}).expect(200)
+    disks.black_out(fleet)
+    wanted = Search(f"PUT {path}", limit=2 * count)
+    found = fleet.operator.run(search_groups(fleet.operator.program, None, fleet.groups, wanted))
+    assert len(found.entries) == count
+    for node in fleet.nodes("site-001"):
+        (file,) = disks.of(node.name).glob("tenant_receipts-*")
+        assert file.read_text().count(f"PUT {path}") == count
 
 
 def test_a_power_cut_loses_no_login_and_no_change_by_an_operator(disks, make_fleet):

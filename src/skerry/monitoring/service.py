@@ -1,5 +1,7 @@
 """Monitoring as one node holds it. While nobody looks and nothing changes, it does nothing."""
 
+from pathlib import Path
+
 from skerry.directory import Tokens
 from skerry.mapper import Homes
 from skerry.monitoring.access import Onlookers
@@ -17,10 +19,12 @@ from skerry.monitoring.request_log import RequestLog
 
 
 class Monitoring:
-    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+    def __init__(self, homes: Homes, tokens: Tokens, audit_directory: Path | None = None) -> None:
         self.onlookers = onlookers = Onlookers(homes, tokens)
         self.meter = Meter(homes, onlookers)
         self.trail = Trail(homes)
+        if audit_directory:  # Before `Receipts`, which at once shelves those of the replayed log.
+            self.trail.keep_in(audit_directory)
         self.request_log = RequestLog(homes.runtime)
         Witness(homes, self.trail, self.request_log)
         self.receipts = Receipts(homes, self.trail)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -90,11 +91,13 @@ async def start_node(
     on_revoked: Callable[[], None] = lambda: None,
     shelf: Shelf | None = None,
     awaits_all: bool = True,
+    audit_directory: Path | None = None,
 ) -> SiteNode | RegionNode:
     """Start the member that the network's certificate names, listening on its `lan` address.
 
     `withdrawn` is the reason, if any, why its replica must take no part in its group. With no
-    `shelf`, a site's node keeps images on `disk`.
+    `shelf`, a site's node keeps images on `disk`. With no `audit_directory`, the audit trail
+    stays in memory.
     """
     member = topology.member(network.identity.name)
     if member is None:
@@ -112,7 +115,7 @@ async def start_node(
     directory = Directory(homes, tokens, password_cost=password_cost)
     serve_taking_back(homes)
     serve_catalog(homes)
-    monitoring = Monitoring(homes, tokens)
+    monitoring = Monitoring(homes, tokens, audit_directory)
     shared = (store, homes, tokens, directory, monitoring)
     node: SiteNode | RegionNode
     if network.identity.role == "region":

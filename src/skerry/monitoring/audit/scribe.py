@@ -51,7 +51,8 @@ class Scribe:
             self._next = _Batch()
             if self._writing is None:
                 self._runtime.keep("write the audit trail", self._write_all)
-        if self._next.entries >= MOST_WAITING:
+        # With no write under way the disk is not at fault: a replayed log comes all at once.
+        if self._writing and self._next.entries >= MOST_WAITING:
             return self._on_loss(OSError("its disk does not answer"), count)
         self._next.writes.append((write, count))
         self._next.entries += count
