@@ -114,7 +114,7 @@ class Admission:
         self._busy_since = min(self._busy_since, self._now())
         if not self._is_marking:
             self._is_marking = True
-            self._runtime.spawn(self._mark_while_busy(), "mark turns")
+            self._runtime.keep("mark turns", self._mark_while_busy)
 
     def leave(self, ticket: Ticket, failure: BaseException | None = None) -> None:
         if isinstance(failure, Overloaded) and failure.details.get(_FLOOD) and not ticket.was_shed:
