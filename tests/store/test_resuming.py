@@ -329,6 +329,40 @@ def test_clean_stops_are_a_blackout_only_if_the_machines_reboot(site, how, black
     assert (count() > before) == blackouts
 
 
+def restart_while_a_rack_goes(site, restarted, *rack):
+    """Returns its disk as it was when it had stopped."""
+    restarted.run(site.replica(restarted).stop_cleanly())
+    restarted.kill()
+    site.world.run_for(2)
+    for machine in rack:
+        machine.power_off()
+    image = restarted.drive.image()
+    restarted.start()
+    return image
+
+
+@pytest.mark.parametrize("role", [0, 1])
+def test_a_node_that_restarts_with_no_reboot_needs_only_two_witnesses(site, role):
+    nodes = site.roles()
+    restart_while_a_rack_goes(site, nodes[2], nodes[role], *site.hosts[:2])
+    assert site.add_within(5) == 2
+
+
+def test_a_mark_that_two_witnesses_saw_withdrawn_is_spent_though_one_forgets(site):
+    leader, behind, restarted = site.roles()
+    images = {site.hosts[2]: site.hosts[2].drive.image()}
+    images[restarted] = restart_while_a_rack_goes(site, restarted, behind, *site.hosts[:2])
+    assert site.add_within(5) == 2
+    site.lose_power(leader, *images)
+    for machine, image in images.items():
+        machine.drive.restore(image)
+    for machine in (*images, behind, *site.hosts[:2]):
+        machine.start()
+    assert site.add_within(20) is None
+    leader.start()
+    assert site.add_within(5) == 3
+
+
 def test_witnesses_count_by_majority_until_older_replicas_are_shut_out(world, monkeypatch):
     releases = Releases(monkeypatch)
     site = WitnessedSite(world, hosts=6)

@@ -218,7 +218,7 @@ class Recovery:
             return False
         if not panel.is_asking(witnessing):
             panel.ask(witnessing)
-        if left_out is None or not (proof := self._prove(config, left_out)):
+        if not (proof := self._prove(config, left_out)):
             return False
         # A replica that is only a moment late makes the proof needless, and a host may refute it.
         self._proven_since = min(self._proven_since, now)
@@ -226,9 +226,15 @@ class Recovery:
             self.proof = proof
         return self.proof is not None
 
-    def _prove(self, config: Config, left_out: dict[str, int]) -> Proof | None:
+    def _prove(self, config: Config, left_out: dict[str, int] | None) -> Proof | None:
         stable, own = self._stable, self._stable.log.config
         witnessing = in_force(config, stable.state)
+        if stable.state.stop_note and self._panel.is_stored(witnessing):
+            # With no reboot it has forgotten nothing, as after a kill. It only has to withdraw its
+            # mark, and a recovery that would use that mark hears every witness.
+            return "clean_stop"
+        if left_out is None:
+            return None
         if self._panel.latest_since > witnessing.since:
             return None  # A vouch dismissed these witnesses, and no survivor remembers it.
         survivors = {
