@@ -23,6 +23,7 @@ SCENARIOS = (
     "resumption",
     "failover",
     "fleet",
+    "witnessed_fleet",
     "quota",
     "guests",
     "disks",

@@ -15,8 +15,9 @@
 A live majority that commits is a promise, and resuming with no operator is a convenience, so the second pays. The seats moved to the two ends and the middle of the hosts' names.
 That leaves two outside either of two racks, whether they were filled one after another or in turn. A witness that is away now spoils every resumption, so its 10 s of grace went.
 
-**What no design can have.** Suppose that A and B commit while C and every witness are down. Then A dies, B's disk goes back, and the rest return. They hold just what they would
+**What resuming by itself costs.** Suppose that A and B commit while C and every witness are down. Then A dies, B's disk goes back, and the rest return. They hold just what they would
 after a power cut with no such commit. So a site that ever resumes by itself must stop when it loses a replica and all its witnesses at once. If one witness may forget, all but one is enough.
+That binds only a site that resumes after a power cut that kills a node. One with `await_every_replica = false` gives that up, and [outlives any rack](../bugs/rack-with-most-witnesses-stops-a-site.md) once its replicas are all well.
 
 Only the hosts that have found the leader count. Seed 110 of `resumption` lost a rack 2 s after its nodes had come back from a power cut, when three of seven hosts had yet to, and was held up.
 The scenario now requires that the seats come to be spread over all hosts, and takes the rack after that.
@@ -36,4 +37,4 @@ The scenario now requires that the seats come to be spread over all hosts, and t
 A set that 0.7.0 named keeps its rule. Otherwise a node that was stopped for its upgrade could not start beside a dead one.
 
 **Labs.** A lab's agent stands for many hosts, and was one witness. It now offers its first two and last two hosts, each with a file and polls of its own. Killing it together with a node
-still holds its site up, as that is the loss of every host. The `fleet` scenario's sites have two hosts, so only `resumption` storms witnesses now.
+still holds its site up, as that is the loss of every host. The `fleet` scenario's sites have two hosts, so `resumption` and `witnessed_fleet` storm witnesses.

@@ -41,6 +41,12 @@ def test_a_quick_set_of_seeds_breaks_no_promise(scenario, count):
     assert sum(t["writes acknowledged"] + t["answers 202"] for t in tallies) > 10 * count
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("number", range(12))
+def test_a_fleet_whose_sites_have_witnesses_breaks_no_promise(number):
+    assert_passes(Seed("witnessed_fleet", number))
+
+
 @pytest.mark.parametrize("seed", list(failed_seeds()))
 def test_a_seed_that_once_failed_passes(seed):
     assert_passes(seed)

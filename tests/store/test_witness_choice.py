@@ -66,12 +66,53 @@ def test_writes_go_on_within_a_second_of_losing_one_rack_of_two(world, hosts, ra
     assert world.now - lost_at < 1
 
 
+@pytest.mark.parametrize(
+    "awaits_all",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="One witness is left.")),
+    ],
+)
+@pytest.mark.parametrize(("hosts", "rack"), [(4, (0, 1, 2)), (8, (0, 1, 3, 4, 6))])
+def test_writes_go_on_whichever_hosts_share_a_lost_nodes_rack(world, hosts, rack, awaits_all):
+    site = WitnessedSite(world, hosts=hosts, awaits_all=awaits_all)
+    for machine in (site.leader(), *(site.hosts[number] for number in rack)):
+        machine.power_off()
+    assert site.add_within(3) == 2
+
+
 @pytest.mark.parametrize("hosts", [4, 5, 6, 7, 8, 13, 40])
 def test_each_rack_of_two_has_two_witnesses_however_they_were_filled(hosts):
     present = [f"host-{number}#a" for number in range(hosts)]
     seats = set(spread(present))
     for rack in (present[::2], *(present[:size] for size in range(2, hosts - 1))):
         assert len(seats.intersection(rack)) >= 2 and len(seats.difference(rack)) >= 2
+
+
+def test_the_order_in_which_hosts_came_does_not_change_the_witnesses(world):
+    site = WitnessedSite(world, hosts=8)
+    seated, late = witnesses(site), site.hosts[6:]
+    for host in late:
+        host.power_off()
+    world.run_for(15)
+    for host in late:
+        host.start()
+    world.run_for(5)
+    assert witnesses(site) == seated
+
+
+@pytest.mark.parametrize("remedy", ["hosts", "node"])
+@pytest.mark.parametrize("rack", [0, 1, 2])
+def test_a_power_cut_that_kills_a_rack_is_over_once_its_node_or_its_hosts_return(
+    world, rack, remedy
+):
+    site = WitnessedSite(world, hosts=8)
+    node, hosts = site.nodes[rack], site.hosts[3 * rack : 3 * rack + 3]
+    site.lose_power(node, *hosts)
+    assert site.add_within(10) is None
+    for machine in hosts if remedy == "hosts" else [node]:
+        machine.start()
+    assert site.add_within(5) == 2
 
 
 @pytest.mark.parametrize("first", [0, 1])

@@ -70,8 +70,11 @@ def test_a_fleet_keeps_its_promises_through_faults(make_real_fleet, tmp_path):
 
 
 @pytest.mark.slow
-def test_a_site_with_a_dead_node_keeps_its_promises_through_a_reboot(make_real_fleet, tmp_path):
-    lab = make_real_fleet(**SMALL).lab
+@pytest.mark.parametrize("hosts", [2, 4])
+def test_a_site_with_a_dead_node_keeps_its_promises_through_a_reboot(
+    make_real_fleet, tmp_path, hosts
+):
+    lab = make_real_fleet(**SMALL | {"hosts": hosts}).lab
     plan = Plan(seed=1, seconds=5, load=0.2, faults=("reboot_with_one_dead",), refills_hosts=False)
     verdict = run_chaos(lab.folder.path, tmp_path, plan)
     assert verdict.is_clean, str(verdict)

@@ -100,9 +100,11 @@ class Faults:
         return self._nodes(site)
 
     async def reboot_with_one_dead(self, site: int) -> list[str]:
-        """A clean reboot, or a power cut and an old disk. The rest must resume by themselves."""
-        if len(self._run.sites[site].hosts) < FEWEST_SEATS:
-            return await self.kill_minority(site)  # It has no witnesses, and would need a vouch.
+        """A clean reboot, or a power cut and an old disk. The rest must resume by themselves.
+
+        With no witnesses they need the dead, which then return right after them.
+        """
+        has_witnesses = len(self._run.sites[site].hosts) >= FEWEST_SEATS
         levers, dead = self._levers, self._minority(self._nodes(site))
         survivors = [node for node in self._nodes(site) if node not in dead]
         rebooted = [victim := self.random.choice(survivors)]
@@ -110,7 +112,8 @@ class Faults:
             await levers.copy_disk(victim, shelf)
             await levers.kill(dead)
             await self._wait(LONG_S)
-            await levers.wait_until_in_sync(survivors)
+            if has_witnesses:
+                await levers.wait_until_in_sync(survivors)
             await self._witness.write(site, self._numbers(site, [victim]))
             if self._coin():
                 await levers.shut_down(victim)
@@ -119,10 +122,13 @@ class Faults:
                 await levers.kill(rebooted := [name for name in everything if name not in dead])
                 await levers.swap_disk(victim, shelf)
         await levers.start(rebooted, rebooted=True)
+        if not has_witnesses:
+            await levers.start(dead, rebooted=True)
         await levers.wait_until_healthy(survivors)
         await self._witness.read(site, self._numbers(site, survivors))
-        await self._wait(LONG_S)
-        await levers.start(dead, rebooted=True)
+        if has_witnesses:
+            await self._wait(LONG_S)
+            await levers.start(dead, rebooted=True)
         return [*self._nodes(site), *rebooted]
 
     async def late_agent(self, site: int) -> list[str]:
