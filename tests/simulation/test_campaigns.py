@@ -42,7 +42,10 @@ def test_a_quick_set_of_seeds_breaks_no_promise(scenario, count):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("number", range(12))
+@pytest.mark.parametrize(
+    "number",
+    [*range(12), pytest.param(12, marks=pytest.mark.xfail(strict=True, reason="A retire hangs."))],
+)
 def test_a_fleet_whose_sites_have_witnesses_breaks_no_promise(number):
     assert_passes(Seed("witnessed_fleet", number))
 
