@@ -260,7 +260,11 @@ def test_a_script_of_another_release_is_not_believed(site, monkeypatch):
 
 
 @pytest.mark.parametrize("workers", [0, 1])
-def test_reports_go_on_while_a_process_that_rehearses_them_is_frozen(make_site, workers):
+def test_reports_go_on_while_a_process_that_rehearses_them_is_frozen(
+    make_site, workers, monkeypatch
+):
+    # Or the frozen worker's wait for a job may end first, and no report would go to it.
+    monkeypatch.setattr("skerry.compute.prepared.reports.HOLD_S", 30.0)
     site = make_site(workers=workers)
     rehearsers = site.fleet.workers(leader_of(site)) or site.fleet.followers(site.name)
     rehearsers[0].pause()
