@@ -54,6 +54,9 @@ def routes(stage: Stage) -> dict[str, Callable[[str], Prepare]]:
         project = Things(fleet, admin, f"warm-{number}").spare_project
         stage.touch(project)
         stage.projects_at[home_of(fleet.operator.program.topology, project).name] = project
+    # Their copies of the directory are being read, too, so they know how old those are.
+    for node in (*fleet.nodes(stage.entry), *fleet.nodes(SITE)):
+        fleet.tenant.at(node).get(f"{COMPUTE}/flavors").expect(200)
     return {name_of(case): route(case) for case in CASES}
 
 
@@ -133,6 +136,12 @@ SITUATIONS |= {
     "a listing in another order": _listing(f"{COMPUTE}/servers/detail?sort_key=display_name"),
     "the ports of three sites": _listing(f"{NETWORK}/ports?status=ACTIVE"),
 }
+
+
+@situation("a node's first read of a copy")
+def _(stage: Stage) -> Trial:
+    tenant = stage.fleet.tenant.at(stage.third)
+    return asking(stage, tenant, 200, lambda client: client.begin("GET", f"{COMPUTE}/flavors"))
 
 
 @situation("a launch with a key, a host and no site")

@@ -1,6 +1,7 @@
 """No request and no background job waits for more than table.toml allows."""
 
 import gc
+import math
 import os
 import tomllib
 from functools import partial
@@ -66,6 +67,8 @@ def breaches(stage, is_cut):
 )
 def test_nothing_waits_for_more_than_the_table_allows(sites, missing, monkeypatch, request):
     shorten_timers(monkeypatch)
+    # In place of clients that keep reading. The table has its own rows for a first read.
+    monkeypatch.setattr("skerry.directory.dating.ASK_FOR_S", math.inf)
     request.addfinalizer(gc.unfreeze)
     with World(seed=1) as world:
         stage = Stage(world, sites)
