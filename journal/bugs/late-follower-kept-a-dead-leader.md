@@ -8,6 +8,8 @@
 
 **Fix.** A follower that runs late forgets the leader as the connection closes. If the leader lives, its next heartbeat restores it.
 
+**Tried first.** The rule did not ask for the role. In seed 3338 of `store`, a late leader lost its connection to itself, and from then on named no leader.
+
 **Cost.** None known.
 
 **Test.** `test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one`, which failed on 4 of 13 seeds. One of those failed on a change of leader instead, which this fix does not explain.

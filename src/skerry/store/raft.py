@@ -160,7 +160,7 @@ class Raft:
 
     def suspect_leader(self, now: float) -> None:
         self._timer.lose_leader(now)
-        if self.is_late:
+        if self.is_late and not self.leadership:
             # Its next tick may be long in coming, and calls would go to a dead node until then.
             self._set_leader(None)
         self.has_news = True
