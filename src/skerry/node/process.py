@@ -195,8 +195,8 @@ async def _node(
         on_revoked=partial(remember_revocation, config, topology, network),
         shelf=Shelf.at(config.data_dir / "images") if network.identity.role == "site" else None,
         awaits_all=config.await_every_replica,
+        audit_directory=config.data_dir / "audit",
     )
-    node.monitoring.trail.keep_in(config.data_dir / "audit")
     caretaker = NodeCaretaker(node, network, config, path, https, briefings)
     if isinstance(node, SiteNode):
         AgentMailbox(node.homes)
