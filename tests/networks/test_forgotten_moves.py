@@ -5,12 +5,13 @@ from unittest.mock import patch
 
 import pytest
 
+from skerry.agent.deletes import DeleteLog
 from skerry.models.ports import PortRow
 from skerry.networks import copier, moves
 from skerry.runtime.errors import Unavailable
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
-from tests.compute.test_restore import back_up
+from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import address_of, on
 from tests.networks.test_blocks import ALL_OF_SMALL, fill, given, make, region_of
 from tests.networks.test_moving_ports import FIRST, NEXT, THIRD, assert_has_it, stores
@@ -157,3 +158,51 @@ def test_a_deletion_that_no_copy_of_the_plan_shows_counts_if_the_directory_does(
     fleet.world.run_for(20)
     assert_has_it(fleet, neutron, "", kept)
     assert_is_at(fleet, neutron, network, gone, [] if in_directory else [NEXT])
+
+
+def go_back_with_late_hosts(site, backup):
+    """The site has its region's plan before their notes."""
+    site.agent.kill()
+    restore(site, backup)
+    site.world.run_for(10)
+    site.agent.start()
+    site.world.run_for(30)
+
+
+@pytest.mark.parametrize("goes_back", [go_back, go_back_with_late_hosts])
+@pytest.mark.parametrize("edited_at", [NEXT, FIRST])
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_a_port_that_has_come_back_keeps_its_last_edit(
+    fleet, neutron, network, edited_at, is_in_backup, goes_back
+):
+    """Its first site's hosts still have a note of it as it was before it left."""
+    backup = back_up(site := Site(fleet, FIRST))
+    port = neutron.port(network)
+    neutron.destroy(fleet.tenant.boot(site=NEXT, **on(port)))
+    neutron.put("port", port, name=NEXT).expect(200)
+    while fleet.admin.launch(1, FIRST).expect(202, 409).status == 202:
+        pass
+    fleet.tenant.launch(site=FIRST, **on(port)).expect(409)
+    assert site.store.row(PortRow, port["id"])
+    if edited_at == FIRST:
+        neutron.put("port", port, name=FIRST).expect(200)
+    fleet.world.run_for(5)
+    goes_back(site, back_up(site) if is_in_backup else backup)
+    assert neutron.get("port", port).expect(200).json["port"]["name"] == edited_at
+
+
+def test_no_old_note_revives_a_port_that_was_deleted_at_another_site(
+    fleet, neutron, network, monkeypatch
+):
+    def only_its_notes(log, revision, after=DeleteLog.after):
+        return [[n for n in batch if n.server_id == port["id"]] for batch in after(log, revision)]
+
+    fleet.tenant.boot(site=NEXT, **on(neutron.port(network)))
+    backup, port = back_up(site := Site(fleet, FIRST)), neutron.port(network)
+    neutron.destroy(fleet.tenant.boot(site=NEXT, **on(port)))
+    neutron.delete("port", port).expect(204)
+    neutron.delete("port", make(neutron, network, FIRST, address_of(port))).expect(204)
+    monkeypatch.setattr(DeleteLog, "after", only_its_notes)
+    go_back_with_late_hosts(site, backup)
+    neutron.get("port", port).expect(404)
+    assert not site.store.row(PortRow, port["id"])

@@ -5,6 +5,8 @@ import math
 from collections.abc import Callable, Mapping
 from functools import partial
 
+import msgspec
+
 from skerry.compute.agents.boots import Boots
 from skerry.compute.agents.protocol import (
     HOLD_S,
@@ -114,11 +116,19 @@ class Feed:
         return News(local.revision, instructions, ratios, homes.replica.last_written, kept, asks)
 
     def _keepsakes_for(self, session: Session) -> list[Keepsake]:
-        """As many of those that it lacks as suit one reply."""
-        local, taken, room = self._homes.local, [], batches.BATCH_BYTES
-        for key in list(session.unkept):
-            if deleted := session.unkept.pop(key):
+        """As many of those that it lacks as suit one reply.
+
+        Notes have room of their own, so that no pile of them holds a guest's keepsake back.
+        """
+        local, taken = self._homes.local, []
+        room = room_for_notes = batches.BATCH_BYTES
+        for key, deleted in list(session.unkept.items()):
+            if deleted and room_for_notes <= 0:
+                continue
+            del session.unkept[key]
+            if deleted:
                 taken.append(Keepsake(*key, deleted.revision, b"", deleted))
+                room_for_notes -= len(msgspec.msgpack.encode(taken[-1]))
             elif keepsake := keepsakes.keepsake_of(local, *key):
                 taken.append(keepsake)
                 if (room := room - len(keepsake.body)) <= 0:

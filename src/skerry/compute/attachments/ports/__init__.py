@@ -135,7 +135,7 @@ def release(tx: Transaction, server: Server) -> Server:
     if not (server.ports or server.own_groups):
         return server
     for port in server.ports:
-        rows.let_go(tx, server.id, port.id)
+        rows.let_go(tx, server.id, port.id, may_be_redone=True)
     shares.hold(tx, server.project_id, server.id, dict(server.own_groups).keys(), set())
     return replace(server, ports=(), own_groups=())
 

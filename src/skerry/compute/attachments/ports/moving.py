@@ -70,7 +70,7 @@ def settle(site: str, tx: Transaction, project_id: str, old: Plan, plan: Plan) -
 def _receive(tx: Transaction, project_id: str, port: Port, was_frozen: bool) -> None:
     """After a restore, a host may have told of it, or of a younger port with its address."""
     if rival := port_at(tx, port.network_id, port.address):
-        is_outdated = was_frozen or (rival.revision < tx.restored_at and not rival.server_id)
+        is_outdated = was_frozen or _is_from_before_its_move(tx, rival, port)
         if rival.id > port.id or (rival.id == port.id and not is_outdated):
             return
         drop(tx, rival)
@@ -78,3 +78,9 @@ def _receive(tx: Transaction, project_id: str, port: Port, was_frozen: bool) -> 
     rows.put_port(tx, project_id, replace(port, changed_at=0))
     for item_id in sorted(rows.uses_of(port)):
         shares.look_again(tx, project_id, item_id)
+
+
+def _is_from_before_its_move(tx: Transaction, row: PortRow, moved: Port) -> bool:
+    """Whether a backup, or a host's note, has brought a free port back as it was before it left."""
+    is_old_note = row.port.changed_at < tx.restored_at and row.port.updated_at < moved.updated_at
+    return not row.server_id and (row.revision < tx.restored_at or is_old_note)

@@ -15,7 +15,7 @@ from skerry.models.deletions import RecalledDelete
 from skerry.models.hosts import Address, Guest
 from skerry.models.ports import Floating, FloatingRow, Outlet, Port, PortRow
 from skerry.models.servers import Server
-from skerry.networks import shares
+from skerry.networks import moves, shares
 from skerry.networks.blocks.holding import covers, surely_held
 
 
@@ -52,10 +52,21 @@ def take_back(tx: Transaction, server: Server, kept: Server) -> Server:
 def take_back_free_port(tx: Transaction, noted: PortRow) -> None:
     if (row := tx.get(PortRow, noted.id)) and row.port.changed_at >= noted.port.changed_at:
         return
+    if _region_knows_more(tx, noted):
+        return
     _take_back_port(tx, noted.project_id, noted.port, "")
     shares.join(tx, noted.project_id, for_ports=True)
     for item_id in sorted(rows.uses_of(noted.port)):
         shares.look_again(tx, noted.project_id, item_id)
+
+
+def _region_knows_more(tx: Transaction, noted: PortRow) -> bool:
+    """It has since moved, and was changed or deleted at another site, which told no host here."""
+    if (plan := shares.copy_of(tx, noted.project_id)) is None:
+        return False  # `moving.settle` decides when the plan comes.
+    if moved := plan.moved.get(noted.id):
+        return moved.port.updated_at > noted.port.updated_at
+    return moves.packed(noted.id) in plan.deleted
 
 
 def take_back_free_floating(tx: Transaction, noted: FloatingRow) -> None:

@@ -43,12 +43,17 @@ def delete_port(tx: Transaction, row: PortRow) -> None:
     tx.delete(row)
 
 
-def let_go(tx: Transaction, server_id: str, port_id: str) -> None:
+def let_go(tx: Transaction, server_id: str, port_id: str, may_be_redone: bool = False) -> None:
     """For a port that its server no longer lists."""
     row = tx.get(PortRow, port_id)
     if row and row.server_id == server_id:
         if row.port.is_lasting:
-            put_port(tx, row.project_id, stamped(tx, row.port))
+            port = stamped(tx, row.port)
+            if may_be_redone and row.port.changed_at < tx.restored_at:
+                # The delete may be an old one, done again. It outranks only the account that it
+                # ends, as another host may yet tell what became of the port.
+                port = replace(port, changed_at=row.port.changed_at + 1)
+            put_port(tx, row.project_id, port)
         else:
             delete_port(tx, row)
 
@@ -110,7 +115,8 @@ def free_address(tx: Transaction, address: str, holder_id: str) -> None:
 
 
 def stamped(tx: Transaction, port: Port) -> Port:
-    return replace(port, updated_at=tx.now_ms, changed_at=tx.revision)
+    """Its time rises whatever the clock says, as only that orders changes at different sites."""
+    return replace(port, updated_at=max(tx.now_ms, port.updated_at + 1), changed_at=tx.revision)
 
 
 def uses_of(port: Port) -> set[str]:

@@ -1,0 +1,50 @@
+"""What a restore still undoes, as no host was told of it."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from simulation.fleet.racks import RackHost
+from skerry.compute.site.settings import settings_of
+from tests.compute.sites import HOST_1
+from tests.compute.test_adoption import go_back
+from tests.compute.test_recalled_deletes import boot, delete
+from tests.compute.test_restore import back_up
+from tests.compute.test_restored_guests import do
+
+pytestmark = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/restore-undoes-what-no-host-was-told.md",
+)
+
+
+def test_a_new_leader_hands_out_a_delete_that_has_ended(site):
+    server_id, backup = boot(site), back_up(site)
+    site.agent.kill()
+    site.world.run_for(40)
+    site.change(HOST_1, fenced=True)
+    delete(site, server_id)
+    (leader := site.fleet.leader(site.name)).kill()
+    site.world.run_for(5)
+    leader.start()
+    RackHost(site.fleet, site.name, 1, 16).start()
+    site.world.run_for(30)
+    go_back(site, backup)
+    site.admin.show(server_id).expect(404)
+
+
+def test_a_restore_keeps_a_servers_actions(site):
+    server_id, backup = boot(site), back_up(site)
+    do(site, server_id, "os-stop", status="SHUTOFF")
+    path = f"{COMPUTE}/servers/{server_id}/os-instance-actions"
+    before = site.admin.get(path).json
+    go_back(site, backup)
+    assert site.admin.get(path).json == before
+
+
+def test_a_restore_keeps_a_sites_settings(site):
+    backup = back_up(site)
+    site.configure(confirm_resize_after_s=600)
+    site.world.run_for(5)
+    go_back(site, backup)
+    assert settings_of(site.store, site.name).confirm_timer_s == 600

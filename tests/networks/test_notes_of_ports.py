@@ -1,0 +1,118 @@
+"""The notes that hosts keep of free ports, when hosts are away or come back in any order."""
+
+import pytest
+
+from simulation.fleet.racks import RackHost
+from skerry.agent import deletes
+from skerry.compute.agents.feed import Feed
+from skerry.compute.agents.protocol import Deleted
+from skerry.models.hosts import Host
+from skerry.runtime import batches
+from tests.compute.sites import Site
+from tests.compute.test_adoption import go_back
+from tests.compute.test_restore import back_up, restore
+from tests.networks.neutron import on
+
+FAR = "site-004"
+
+
+@pytest.fixture
+def site(fleet):
+    return Site(fleet, FAR)
+
+
+@pytest.fixture
+def flat(neutron):
+    return neutron.named("network", FAR)
+
+
+def test_notes_that_have_piled_up_come_in_batches(site, neutron, flat, monkeypatch):
+    def measured(feed, session, real=Feed._keepsakes_for):
+        taken = real(feed, session)
+        sizes.append(sum(len(each.deleted.port) for each in taken if each.deleted))
+        return taken
+
+    backup, sizes = back_up(site), []
+    site.agent.kill()
+    ports = [neutron.port(flat, description="x" * 255) for _ in range(30)]
+    with monkeypatch.context() as small:
+        small.setattr(batches, "BATCH_BYTES", 2000)
+        small.setattr(Feed, "_keepsakes_for", measured)
+        site.agent.start()
+        site.world.run_for(5)
+    assert 0 < max(sizes) < 3000
+    go_back(site, backup)
+    assert {each["id"] for each in neutron.listed("port")} == {each["id"] for each in ports}
+
+
+@pytest.mark.parametrize("is_used_again", [False, True])
+def test_a_delete_that_is_done_again_undoes_no_later_change_to_its_port(
+    site, neutron, flat, is_used_again
+):
+    """The deleted server's host is heard first, and has none of the port's notes."""
+    rack, port = RackHost(site.fleet, FAR, 1, 16), neutron.port(flat)
+    site.agent.kill()
+    rack.agent.start()
+    site.world.run_for(40)
+    first = site.tenant.boot(1, FAR, **on(port))
+    site.agent.start()
+    site.world.run_for(5)
+    backup = back_up(site)
+    neutron.destroy(first)
+    rack.agent.kill()
+    log = rack._keepsakes.deletes
+    log._unsaved = [note for note in log._unsaved if not note.port]
+    site.world.run_for(40)
+    neutron.put("port", port, name="later").expect(200)
+    holder = site.tenant.boot(1, FAR, **on(port)) if is_used_again else ""
+    site.world.run_for(2)
+
+    site.agent.kill()
+    restore(site, backup)
+    for agent in rack.agent, site.agent:
+        agent.start()
+        site.world.run_for(15)
+    shown = neutron.get("port", port).expect(200).json["port"]
+    assert (shown["name"], shown["device_id"]) == ("later", holder)
+
+
+def still_open(entry):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
+
+
+@still_open("restore-undoes-what-no-host-was-told")
+def test_a_new_leader_hands_out_the_notes_that_the_last_one_owed(site, neutron, flat):
+    backup = back_up(site)
+    site.agent.kill()
+    port = neutron.port(flat)
+    (leader := site.fleet.leader(FAR)).kill()
+    site.world.run_for(5)
+    leader.start()
+    site.agent.start()
+    site.world.run_for(30)
+    go_back(site, backup)
+    neutron.get("port", port).expect(200)
+
+
+@still_open("restore-undoes-what-no-host-was-told")
+def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat):
+    backup, port = back_up(site), neutron.port(flat)
+    site.world.run_for(2)
+    site.agent.kill()
+    restore(site, backup)
+    site.world.run_for(40)
+    for host in site.store.query(Host).all():
+        site.change(host.name, fenced=True)
+    neutron.port(flat)
+    site.agent.start()
+    site.world.run_for(30)
+    neutron.get("port", port).expect(200)
+
+
+@still_open("notes-of-ports-fill-a-hosts-disk")
+def test_edits_of_one_port_take_bounded_room_on_a_host(tmp_path, monkeypatch):
+    monkeypatch.setattr(deletes, "FILE_BYTES", 64_000)
+    log = deletes.DeleteLog(tmp_path / "deletes")
+    for revision in range(100):
+        log.add([Deleted("port", revision, port=bytes(50_000))])
+    assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 50 * deletes.FILE_BYTES
