@@ -35,7 +35,7 @@ def test_each_stage_is_ended_by_the_release_that_did_not_begin_it(make_old_desk,
             crew = Crew(operator, print)
             for machine in crew.machines([crew.site(SITE)]):
                 if machine.name in names:
-                    await RollingRestart(crew)._restart(machine)
+                    await RollingRestart(crew)._restart(machine, list(await crew.statuses(SITE)))
 
     config = load_config(path := desk.folder.config(AGENT), AgentConfig)
     save_config(path, replace(config, faults=Faults(**dict.fromkeys(DELAYS, STAGE_MS))))

@@ -1,4 +1,4 @@
-"""A node that missed the upgrade leads its site for a while, and no set or room is lost by that."""
+"""A node that missed the upgrade cannot lead its site, and no set or room is lost through it."""
 
 import pytest
 
@@ -10,7 +10,7 @@ SETS, SITE, LATE = "/fleet/v1/server-sets", "site-002", "site-002/node-3"
 
 @pytest.mark.slow
 @pytest.mark.timeout(400)
-def test_a_site_gets_the_set_and_the_room_that_its_old_leader_passed_over(make_old_desk):
+def test_a_site_gets_the_set_and_the_room_though_an_old_node_returns(make_old_desk):
     desk = make_old_desk(sites=2, hosts=2)
     desk.install_present()
     desk.run("restart", "site-001", "region-01")
@@ -31,16 +31,19 @@ def test_a_site_gets_the_set_and_the_room_that_its_old_leader_passed_over(make_o
     eventually(lambda: admin.send("PUT", reserve, room).status == 200)
     desk.lab.kill(LATE)
     desk.lab.start(LATE)  # On the code that the lab began with.
-    desk.until_well(SITE)
-    desk.run("group", "hand-over", SITE, "--to", LATE)
+    eventually(lambda: "counts as down" in " ".join(desk.attempt("doctor").stdout.split()))
+    assert "could not take over" in desk.refusal("group", "hand-over", SITE, "--to", LATE)
     tenant.at("site-001").send("POST", SETS, wish).expect(201)
     admin.send("DELETE", reserve).expect(204)
     later = desk.fleet.new_tenant("later")
     later.delete(SITE, later.boot(SITE))
-    assert desk.fleet.leader(SITE) == LATE and tenant.statuses(SITE) == {}
+    eventually(lambda: list(tenant.statuses(SITE).values()) == ["ACTIVE"] * 2)
+    eventually(lambda: fits() == when_empty - 2)
+    servers = tenant.statuses(SITE)
 
     desk.run("restart", SITE)
-    eventually(lambda: list(tenant.statuses(SITE).values()) == ["ACTIVE"] * 2)
+    desk.run("group", "hand-over", SITE, "--to", LATE)
+    assert tenant.statuses(SITE) == servers
     eventually(lambda: fits() == when_empty - 2)
 
 
