@@ -124,7 +124,7 @@ def test_a_node_with_no_idle_moment_refuses_within_100_ms(fleet):
 def test_a_starved_node_accepts_or_refuses_each_launch(fleet):
     launches, _ = starve(fleet, 40)
     fleet.core.runnable -= 4 * OTHER_PROGRAMS
-    assert share(launches, 202, 429) == 1
+    assert share(launches, 202) and share(launches, 202, 429) == 1
 
 
 def test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one(fleet):
