@@ -2,7 +2,7 @@
 
 **Decision.** [Making room](short-of-cpu.md) and its rests are gone. A node refuses work for want of CPU only while its own timers are late, and the slighter that lateness is, the longer it may stand.
 
-**Result.** A crowded node that keeps up refuses nothing, on all 13 seeds of `tests/overload/test_short_of_cpu.py`. A starved fleet serves far less than it did. `verification/one_machine` still fails.
+**Result.** A crowded node that keeps up refuses nothing, on all 13 seeds of `tests/overload/test_short_of_cpu.py`. A starved fleet serves far less than it did, is late with what it acknowledged, and does not recover at once. `verification/one_machine` still fails.
 
 ## The problem
 
@@ -46,6 +46,57 @@ It lost 11 to 33% of its CPU to the host throughout, and the hottest site's node
 | 120 | 503 to reads, 6 to 9 s after that site's power cut, as it had yet to hear its hosts |
 | 3 | Slow listings at the same node |
 
+## What it costs a starved fleet
+
+Such a fleet may serve less, but it must finish what it acknowledged, and recover at once. **This change broke both, and we have not mended it.**
+
+These are three runs of each commit, in turn, of `benchmarks/collapse.py --cores 0,1,2,3,4,5,6,7,8,9 --squeeze-to 3 --warmup-s 6 --overload-s 40 --after-s 16 --seed 913207`.
+A step is *late* if a read showed it unfinished 15 s after it was acknowledged.
+
+| Code | Served, % | Of launches, % | Late steps | Normal after, s | A 429's p50, ms | Its p99, s | Elections |
+|---|---|---|---|---|---|---|---|
+| `8608fc88`, which makes room | 39, 62, 72 | 3, 14, 22 | 19, 0, 0 | 10, 2, 2 | 137, 67, 55 | 10.8, 5.7, 3.5 | 1, 0, 0 |
+| `f0e6fcad`, which does not | 26, 29, 36 | 10, 11, 15 | 110, 166, 107 | 14, 14, 10 | 1,212, 1,249, 1,920 | 17, 24.6, 22.9 | 1, 1, 1 |
+
+The host took 100 s from the cores in the first run of `8608fc88`. One run of `f0e6fcad` counted a wrong answer, for a resize that was unfinished after 30 s.
+The hottest nodes build queues of 20 s in the kernel, while the quiet ones keep their equal share of the cores.
+
+We then tried remedies that refuse only for a node's own lateness.
+
+- **Sooner and all.** A crowded node sheds as soon as two timers in a row are 0.4 s late. Its share grows from 90% to all at a second of lateness.
+- **Rests.** A crowded node rests as it did in 0.7.0, with no other sign. They refuse nothing, and do not count as lateness.
+- **Batch.** Every node runs under `SCHED_BATCH` throughout, and one that is shedding takes no rest.
+
+Three labs ran side by side on a virtual machine of 32 cores, each on eight cores with two more for its load, with `--squeeze-to 3 --warmup-s 4 --before-s 4 --overload-s 30 --after-s 16`.
+The squeeze is shorter, so compare these rows only with each other. Each is one run. The host took at most 17 s from the cores in any, and no answer was wrong.
+
+| Remedies | Seed | Served, % | Of launches, % | Late steps | Normal after, s | A 429's p50; p99, s | Elections |
+|---|---|---|---|---|---|---|---|
+| None | 913207 | 32 | 8 | 2 | over 14 | 1.0; 17.5 | 1 |
+| | 913523 | 32 | 11 | 41 | over 14 | 1.4; 14.6 | 1 |
+| Sooner and all | 913207 | 28 | 7 | 69 | over 14 | 1.0; 9.8 | 4 |
+| | 913207 | 33 | 10 | 40 | over 14 | 1.0; 15.4 | 2 |
+| Rests of 75 ms | 913207 | 33 | 9 | 41 | over 14 | 1.8; 15.8 | 4 |
+| Sooner and all, rests of 75 ms | 913207 | 33 | 8 | 56 | over 14 | 1.2; 9.1 | 0 |
+| | 913207 | 31 | 7 | 52 | 14 | 1.2; 10.5 | 4 |
+| Sooner and all, rests of 200 ms but none while shedding | 913207 | 43 | 12 | 64 | 10 | 2.6; 12.0 | 3 |
+| | 913207 | 34 | 9 | 8 | 12 | 1.5; 19.7 | 1 |
+| Sooner and all, batch | 913523 | 36 | 11 | 9 | over 14 | 1.2; 13.4 | 2 |
+| Sooner and all, batch, rests of 75 ms | 913207 | 44 | 14 | 18 | 10 | 1.3; 11.7 | 2 |
+| | 913523 | 49 | 16 | 38 | 12 | 1.1; 12.5 | 0 |
+| | 913523 | 44 | 14 | 71 | over 14 | 1.1; 16.0 | 1 |
+| Sooner and all, batch, rests of 200 ms | 913523 | 37 | 9 | 36 | 12 | 1.8; 19.5 | 0 |
+| | 913523 | 41 | 15 | 69 | over 14 | 2.0; 19.7 | 2 |
+
+**We kept none.** Every run had late steps, and none was normal in under 10 s. All three remedies together, with rests of 75 ms, served 44 to 49% against 32%, but that is not what had to be mended.
+Without `SCHED_BATCH`, which the simulator does not model, those rules also failed `test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one` on 2 of 13 seeds. We did not trace that.
+
+Refusals took 9 s or more at p99 even where a late node refused all that it could. So an equal share of the cores is probably too little for the hottest nodes even to refuse their calls,
+[as it was on two cores](short-of-cpu.md#the-problem). Making room gave them more by having the quiet nodes refuse.
+
 ## What remains
 
-That site's two nodes do have a queue then. Whether it would have drained without the refusals is not known.
+A starved fleet is late with acknowledged steps, and takes 10 s or more to recover. We did not trace what it does in those seconds.
+`test_a_starved_node_finishes_what_it_acknowledged_and_recovers_at_once` passes, so only the benchmark shows this.
+
+In `verification/one_machine`, the hottest site's two nodes do have a queue when they refuse. Whether it would have drained without the refusals is not known.
