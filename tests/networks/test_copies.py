@@ -7,6 +7,7 @@ from skerry.directory.copy import Copy
 from skerry.directory.placement import project_region
 from skerry.networks import shares
 from skerry.networks.copier import Copier
+from skerry.networks.fetching import HeldPlans
 from skerry.networks.home import FIRST_GRANT
 from skerry.runtime.errors import Unavailable
 from tests.networks.neutron import ROOT, SSH, in_groups, on, path_of
@@ -131,6 +132,48 @@ def test_a_site_with_no_copy_serves_what_needs_none(fleet, neutron):
         far.get(kind, {"id": name}).expect(404)
         assert far.show(kind, far.named(kind, name))["name"] == name
         far.client.get(path_of(kind)).expect(503)
+
+
+@pytest.mark.parametrize("is_last", [False, True], ids=["first made", "last deleted"])
+def test_a_site_that_is_cut_as_a_plan_begins_or_ends_goes_on(fleet, neutron, monkeypatch, is_last):
+    async def lose(*_):
+        raise Unavailable("It was lost.")
+
+    def has_heard():
+        local = fleet.leader(FAR).program.homes.local
+        return bool(shares.names_in(local, fleet.tenant.project_id).groups) != is_last
+
+    far = neutron.at(FAR)
+    far.client.boot(site=FAR, networks="auto")
+    only = neutron.make(GROUP, name="only") if is_last else None
+    fleet.world.run_for(3)
+    before = far.ids(GROUP)
+    monkeypatch.setattr(HeldPlans, "fetch", lose)
+    sent = fleet.tenant.begin("DELETE", path_of(GROUP, only)) if only else neutron.begin(GROUP)
+    fleet.world.run_until(has_heard)
+    cut(fleet, after_s=0, for_s=0)
+    monkeypatch.undo()
+    sent.result().expect(201, 204)
+    fleet.world.run_for(6)
+    reply = far.client.get(path_of(GROUP)).expect(200)
+    assert (far.ids(GROUP), header(reply, "unavailable-regions")) == (before, "region-01")
+    fleet.heal()
+    fleet.world.run_for(10)
+    cut(fleet)
+    assert far.ids(GROUP) == neutron.ids(GROUP) != before
+
+
+def test_a_site_that_never_got_an_older_plan_does_not_show_it_as_empty(fleet, neutron, monkeypatch):
+    async def lose(*_):
+        raise Unavailable("It was lost.")
+
+    neutron.make(GROUP, name="old")
+    fleet.world.run_for(3)
+    monkeypatch.setattr(HeldPlans, "fetch", lose)
+    fleet.tenant.at(FAR).boot(site=FAR, networks="auto")
+    neutron.make(GROUP, name="new")
+    cut(fleet)
+    fleet.tenant.at(FAR).get(path_of(GROUP)).expect(503)
 
 
 def test_a_site_that_is_cut_between_a_version_and_its_plan_goes_on(fleet, neutron, monkeypatch):
