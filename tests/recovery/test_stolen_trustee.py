@@ -12,7 +12,7 @@ from skerry.networks.pieces import Pieces, each_name, head_of
 from skerry.recovery.deposits import trustee
 from skerry.recovery.deposits.seals import Digest, seal
 from skerry.recovery.deposits.sender import Sender
-from skerry.recovery.deposits.taking_back import Found, in_tables
+from skerry.recovery.deposits.taking_back import Found, TakingBack, in_tables
 from skerry.runtime.errors import Conflict, Unavailable
 from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import SSH, Neutron
@@ -88,8 +88,22 @@ def check_a_rule_outlives(region, theft):
 
 @pytest.mark.parametrize("stolen", [FIRST, "site-003"])
 @pytest.mark.parametrize("forge", [widen, widen_and_claim_more, widen_and_sign, hide])
-def test_one_trustee_cannot_change_a_tenants_rule(region, forge, stolen):
+def test_one_trustee_cannot_change_a_tenants_rule(region, monkeypatch, forge, stolen):
+    """The region hears all but one of its trustees, and that one must not be the thief."""
+
+    async def ask(taking, site, after_s=0, honest=TakingBack._ask):
+        await honest(taking, site, after_s + 2 * (site == "site-004"))
+
+    async def read(taking, source, honest=TakingBack._read):
+        sources.append(source.site)
+        return await honest(taking, source)
+
+    sources = []
+    monkeypatch.setattr(TakingBack, "_ask", ask)
+    monkeypatch.setattr(TakingBack, "_read", read)
     check_a_rule_outlives(region, lambda: write_at(region.fleet, stolen, forge))
+    if forge in (widen, hide):  # The others' heads give them away before any read.
+        assert sources[0] == FIRST
 
 
 @pytest.mark.parametrize("is_endless", [False, True], ids=["refused", "endless"])
