@@ -153,5 +153,6 @@ async def show_row(services: Services, kind: str, source: Source, request: Reque
     wanted = request.params["id"]
     for row in await source(services, unfiltered(request), wanted):
         if row["id"] == wanted:
+            select(request, [row])  # A bad query is still refused.
             return json_response({kind: trim(request, row)})
     raise edits.not_found(kind.replace("_", " "), wanted)
