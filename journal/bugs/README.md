@@ -23,11 +23,15 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A credential or a grant outlived the deletion that should have ended it](cascade-skipped.md)
 - [A credential was deleted for a role that was lost before it was made](credential-deleted-by-an-earlier-removal.md)
 - [A crowded node refused calls that it had time for](crowded-node-refused-with-no-queue.md)
+- [A cut during a project's first edit hid all its groups](cut-during-a-first-edit-hid-all-groups.md)
 - [A cut site awaited a dead host after a power cut](cut-site-awaited-a-dead-host.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
 - [A cut site refused its own servers' groups and networks](cut-site-refused-its-own-servers-groups.md)
+- [A cut site whose agents are all down takes no write](cut-site-without-agents-takes-no-write.md)
 - [A dead region's repair blocks revocations that another region would spread](dead-regions-repair-blocks-revocations.md)
+- [A dead region's repair stopped the withdrawal of another home's token keys](dead-regions-repair-stopped-a-rotation.md)
+- [A delete that a restored site did again undid later changes to its port](redone-delete-undid-its-ports-edits.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](deleted-marker.md)
 - [A deleted server's spare copy shared its address with a new server](address-of-a-spare-copy.md)
@@ -37,7 +41,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A down host's server showed its power](down-hosts-server-showed-its-power.md)
 - [A drain ended well while unknown guests ran on its host](drain-passed-over-unknown-guests.md)
 - [A drain or an evacuation exited with 0 while servers were down or unmoved](drain-counts-unmoved-servers.md)
+- [A failed boot does not try the hosts that keep room for it](failed-boot-ignores-its-kept-room.md)
 - [A failed evacuation split an affinity group over two sites](affinity-split-by-evacuation.md)
+- [A failed job holds up other work](failed-job-holds-up-other-work.md)
 - [A failed rebuild hid a damaged image under a running guest](failed-rebuild-hid-a-damaged-image.md)
 - [A failed rebuild showed a key, user data or image that the guest did not have](failed-rebuild-shows-new-setup.md)
 - [A failed step hid a grown disk from its site](failed-step-hid-a-grown-disk.md)
@@ -66,19 +72,24 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A host joined two projects' fragments into one packet](fragments-of-two-projects-were-joined.md)
 - [A host named SITE/x could act for every host of its site](slashed-host-name.md)
 - [A host whose disk had been full forgot a delete](full-host-disk-forgot-a-delete.md)
+- [A host whose disk was full forgets its site's new nodes](full-host-disk-forgets-its-nodes.md)
 - [A host's cache refused an image that could be had](cache-failed-a-sound-image.md)
 - [A host's name was taken as another host's number](host-name-taken-as-a-number.md)
+- [A host's old note undid the edits of a port that had come back](old-note-undid-a-returned-ports-edits.md)
 - [A keyed launch on a host made a twin once that host had moved](keyed-twin-after-a-host-moved.md)
 - [A keyed launch that named no site made a twin through another site](keyed-twin-through-another-site.md)
+- [A keyed launch with `near` does not go on to its reserve](keyed-near-launch-403-beside-its-reserve.md)
 - [A keyed repeat got 409 once its affinity group had moved](keyed-repeat-after-group-moved.md)
 - [A keyed repeat was refused under a leader of 0.5.0](repeat-refused-under-old-leader.md)
 - [A large page hid every other site](large-page-hides-sites.md)
+- [A launch stops at the first site that its network hints](launch-409-though-second-hinted-site-has-room.md)
 - [A launch that had run was refused after its site lost the commit](refusal-after-a-lost-commit.md)
 - [A launch that ran out of time named no cause](late-launch-named-no-cause.md)
 - [A launch that was shed on its way to a site got 503](shed-launch-got-503.md)
 - [A leader of 0.6.0 passed over sets, room and networks for good](old-leader-passed-sets-over.md)
 - [A leader that alone lost one group stalled quota with it](leader-loses-some-groups.md)
 - [A leader's clock that was ahead for a second goes on failing writes](mended-clock-costs-every-later-write.md)
+- [A leader's death fails network calls at other sites](leaders-death-fails-network-calls-at-other-sites.md)
 - [A ledger gave away a reserve whose site had not said what it holds](unheard-reserve-given-away.md)
 - [A limit that came into force late got 504, which blamed a healthy region](late-limit-blames-its-region.md)
 - [A list of ports got 503 from a site that answered](port-list-failed-on-a-long-link.md)
@@ -118,8 +129,11 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A poll can lack both a server and its deletion](poll-lacks-a-server-and-its-deletion.md)
 - [A poll lost a change for good](polls-lose-changes.md)
 - [A port passed for a member that had its address on another network](port-passed-for-a-member-with-its-address.md)
+- [A power cut lost the receipts that the log still held](power-cut-lost-replayed-receipts.md)
 - [A power cut that took the leader last needed a vouch](staggered-power-cut-needed-a-vouch.md)
 - [A qcow2 file that was cut inside its last cluster became active](qcow2-cut-in-its-last-cluster.md)
+- [A rack with all witnesses but one stops its site](rack-with-most-witnesses-stops-a-site.md)
+- [A re-homing brought back a user whose deletion a live site held](rehoming-undid-what-a-live-site-held.md)
 - [A re-homing dropped networks that three trustees still held](rehoming-ignored-the-copies-that-were-left.md)
 - [A read by id got 404 for its query](read-by-id-applies-its-query.md)
 - [A reboot stopped a guest that could not start again](reboot-stranded-a-guest.md)
@@ -143,12 +157,18 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A region's restore dropped a reserve that had just been confirmed](restore-drops-a-fresh-reserve.md)
 - [A removed directory of images killed its node](lost-image-directory-killed-its-node.md)
 - [A removed host came back with guests that had been deleted](removed-host-returns.md)
+- [A repeated launch is refused once its hinted network is gone](keyed-repeat-refused-once-hinted-network-is-gone.md)
+- [A repeated launch with `near` gets 409 while its server runs](keyed-near-repeat-409-through-other-site.md)
 - [A replacement lost its outer addresses, and a cut site stopped a rotation](replacement-and-rotation-stumble.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](strange-and-unreadable-files.md)
 - [A request with a bare line feed was read in two ways](known-head-with-a-bare-line-feed.md)
+- [A reserve is refused the room that its servers already have](reserve-of-room-refused-for-servers-that-run.md)
+- [A reserve keeps its room twice after its servers are replaced](reserve-keeps-room-twice-after-replacements.md)
 - [A resize or a move that failed late discarded what its guest had written](failed-step-discarded-writes.md)
 - [A resize that a kill and a fence interrupted left a guest larger than its server](interrupted-resize-unlisted.md)
+- [A restart beside a dead node needed every witness](restart-needed-every-witness.md)
 - [A restart left waiting requests unanswered](restart-left-requests-unanswered.md)
+- [A restart skips a site with a node that was never promoted](restart-skips-a-site-with-an-unprepared-spare.md)
 - [A restarted node of a cut site refused a poll of its own zone](cut-site-refuses-own-poll.md)
 - [A restore began below an earlier loss, and so did not count as one](restore-below-a-shown-loss.md)
 - [A restore billed a resize that had been reverted](restore-billed-a-reverted-resize.md)
@@ -157,11 +177,13 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore discarded a group that had come back](restore-discards-a-group-that-came-back.md)
 - [A restore forgot where a rebuilt server's image is kept](restore-forgot-where-an-image-is-kept.md)
 - [A restore gave half of all projects back to a retired region](restore-gave-slots-to-a-retired-region.md)
+- [A restore gives the spare a vote](restore-gives-the-spare-a-vote.md)
 - [A restore lost free ports, and brought deleted ones back](restore-lost-free-ports.md)
 - [A restore reused the numbers of instructions](restore-reuses-numbers.md)
 - [A restore that asked a lagging site first erased what the other sites held](lagging-site-hid-later-changes.md)
 - [A restore that failed left its disks full](failed-restore-fills-disks.md)
 - [A restore undid a delete whose host was down, and forgot keys](restore-undid-a-delete-on-a-down-host.md)
+- [A restore undoes what no host was told](restore-undoes-what-no-host-was-told.md)
 - [A restored entry site let one key make two servers](restored-entry-site-made-a-twin.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](restored-ledger.md)
 - [A restored region forgot where keyed launches had gone](restore-forgets-claims.md)
@@ -179,8 +201,10 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restored site trusted the fences in its backup](restore-trusts-old-fences.md)
 - [A retired site's snapshot stays saving](snapshot-of-a-retired-site-is-saving-for-ever.md)
 - [A retirement said that a keeper of 0.7.0 lacked its copy](retire-called-an-old-keepers-copy-lost.md)
+- [A retirement took away the only index that ran](retirement-counted-an-unbuilt-index-node.md)
 - [A retirement waits for a site that has no leader](retire-waits-for-a-leaderless-site.md)
 - [A returning host cost another server of the set its disk](stand-in-ousted-another-server.md)
+- [A returning node never learns of a leader that was added in its absence](returning-node-never-learns-of-new-leader.md)
 - [A revert returned the disk, and then said that it had failed](revert-took-effect-and-denied-it.md)
 - [A revert that crossed a leader of 0.5.0 went on as a migration](revert-lost-its-direction.md)
 - [A revert that had failed erased the good copy, as its guest could not be stopped](failed-revert-taken-for-done.md)
@@ -194,6 +218,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A rotation of token keys gave a revoked node its key back](rotation-unrevokes-tokens.md)
 - [A row of the table of waits passed by luck](recount-row-counted-handshakes.md)
 - [A saving image's last good copy was erased](last-seal-was-erased.md)
+- [A search for room finds no fake host for an uploaded image](uploaded-image-409-while-other-sites-are-empty.md)
 - [A search found a name free by rows that were not the last](name-free-by-old-rows.md)
 - [A search found a name free on the word of processes that had restarted](name-free-after-restarts.md)
 - [A search said that a name was free](name-wrongly-free.md)
@@ -202,6 +227,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
 - [A set erased an added server in place of a stand-in](added-server-was-erased-as-a-stand-in.md)
+- [A set with dedicated CPUs lands on one host](pinned-set-lands-on-one-host.md)
 - [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
 - [A site could resume without acknowledged writes](one-witness-could-spoil-a-resumption.md)
 - [A site keeps no rows for a project whose first launch there was bulky](bulky-first-launch-is-never-kept.md)
@@ -226,6 +252,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A snapshot took a round trip for each piece](snapshot-took-a-round-trip-a-piece.md)
 - [A snapshot was deleted while the node with its last copy was silent](snapshot-dropped-while-its-node-was-silent.md)
 - [A sound image marked hosts as failing](image-marked-hosts-failing.md)
+- [A staged copy is not asked while both keepers are cut](staged-copy-is-never-asked.md)
 - [A stand-in that 0.7.0 launched can cost another server its disk](unmarked-stand-in.md)
 - [A starved follower went on calling its dead leader](late-follower-kept-a-dead-leader.md)
 - [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
@@ -242,6 +269,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A whole qcow2 file with zstd was refused as cut short](whole-zstd-image-was-refused.md)
 - [A wrong date brought revoked tokens back](revoked-token-returns-after-clock-jump.md)
 - [After a limit was lowered, a cut site could not reuse its own ports](overdraft-outlived-its-cause.md)
+- [After a power cut, a far site's large plans kept a whole region's networks down](large-plans-never-returned-from-a-far-site.md)
 - [After a restore, a confirmation erased a server's only live disk](restore-erases-live-disk.md)
 - [After a restore, an order outranked a guest that the site had never seen](orders-outrank-unheard-guests.md)
 - [After a restore, any action could grow a guest unchecked](restored-guest-grows.md)
@@ -262,10 +290,12 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An endpoint acknowledged a tag, and then listed without it](repeated-tag-not-listed.md)
 - [An endpoint did not show its own writes](endpoint-forgets-writes.md)
 - [An endpoint listed only part of a batch that it had forwarded](old-endpoint-lists-one-of-a-batch.md)
+- [An evacuation strands the server that needs a device](evacuation-strands-the-server-with-devices.md)
 - [An evacuation trusted a fence that came with a backup](evacuation-trusted-the-backups-fence.md)
 - [An id as a marker still skipped rows, whatever a site remembered](markers-with-no-state.md)
 - [An image could be confirmed, or left, with its data at one site](image-with-one-copy.md)
 - [An image's upload leaves no receipt](upload-leaves-no-receipt.md)
+- [An import puts a site in a retired region](import-accepts-a-retired-region.md)
 - [An incomplete body removed a gateway, or opened every port](incomplete-bodies-did-something-else.md)
 - [An index dropped a replica's first push, and waited a round for the next](first-push-overtook-its-answer.md)
 - [An index node's troubles named healthy sites](index-troubles-named-healthy-sites.md)
@@ -279,6 +309,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An upgrade cut short the wait before a fence](upgrade-cut-short-the-wait-before-a-fence.md)
 - [An upload became active with only a part of its file](upload-shorter-than-stated.md)
 - [An upload whose token ended became active with the file's tail](ended-upload-resumed-with-its-tail.md)
+- [Another project takes a reserve's room after a resize](other-project-takes-kept-room-after-resize.md)
 - [Another project's guest passed for a member of a group](stranger-passed-for-a-group-member.md)
 - [Ansible leaves a rule that was made in capitals](ansible-misses-a-rule-in-capitals.md)
 - [Ansible left a rule that it was told to remove](filter-misses-another-spelling.md)
@@ -296,15 +327,21 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Four commands acted on a state that had passed](commands-go-by-an-earlier-state.md)
 - [Four refusals of a launch were wrong](wrong-refusals-of-launches.md)
 - [Guards were checked by the command, and not where its change was made](guards-checked-too-early.md)
+- [Guests with shared CPUs overfill one NUMA node](numa-guests-overfill-one-nodes-cpus.md)
 - [Healthy index nodes refused polls while most sites were out](polls-refused-while-most-sites-are-out.md)
 - [Hosts stayed with a revoked leader](hosts-stayed-with-a-revoked-leader.md)
 - [Large aggregates broke a site's list of hosts, and feeds had no bound in bytes](large-aggregates-and-feeds.md)
 - [Lists from an old copy claimed to be current](copies-passed-for-the-truth.md)
 - [Losing one rack of two stopped a site](one-rack-of-two-stopped-a-site.md)
 - [Mixed versions passed quotas, and only the changelog warned](mixed-versions.md)
+- [New names stay refused after a region that was given up returns](names-stay-closed-after-given-up-heir-returns.md)
+- [Nodes that have yet to enrol stop a site's quota](added-nodes-stop-a-sites-quota.md)
+- [Notes of ports can fill a host's disk](notes-of-ports-fill-a-hosts-disk.md)
+- [Notes that had piled up overflowed an agent's news](piled-up-notes-overflowed-an-agents-news.md)
 - [On a full disk, a stop started the guest again](stop-on-a-full-disk.md)
 - [One broken link, or a deaf leader, refused calls](one-broken-link-refused-calls.md)
 - [One change freezes a node whose disk hangs](hung-disk-freezes-its-node.md)
+- [One full node keeps an image from its whole site](one-full-node-speaks-for-its-site.md)
 - [One host could stop its site for good](false-witness.md)
 - [One index node with a wrong date makes sites list as if they were cut](one-index-clock-stops-listings.md)
 - [One project's many networks stalled another's filters](many-networks-stalled-a-hosts-filters.md)
@@ -313,6 +350,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [One reader's survey deposed a site's leader](survey-of-pins-deposed-the-leader.md)
 - [One site that lost its large packets stopped every listing](narrow-path-stopped-listings.md)
 - [One slow page named a healthy site](slow-page-named-a-site.md)
+- [One tenant's image keeps other images off a host](one-tenants-image-blocks-the-hosts.md)
 - [One tenant's logins got other tenants' logins refused](login-storm.md)
 - [OpenTofu replaced an application credential at every apply](credential-replaced-at-every-apply.md)
 - [Other sites did not list an aggregate that was made during its site's cut](aggregate-made-in-a-cut-not-listed.md)
@@ -329,9 +367,13 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Reads did not wait for hosts after a power cut](reads-did-not-wait-after-a-power-cut.md)
 - [Real guests took disk that no claim counted](disk-that-no-claim-counted.md)
 - [Removing a role twice ended the tokens of the role that was left](repeated-removal-ended-new-tokens.md)
+- [Retiring a region can give a tenant 403](retiring-a-region-gives-tenants-403.md)
+- [Retiring a region ends some members' tokens](region-retire-ends-members-tokens.md)
 - [Retiring a region undid a command that ran meanwhile](retirement-undid-another-command.md)
+- [Retiring a site is refused long after a storm](retire-awaits-a-restoring-region.md)
 - [Revocations arrived late, behind a tenant's images or a silent region](late-revocations.md)
 - [Revoking a node and a host stopped a healthy site](revoke-held-a-site-up.md)
+- [Room stays held on a host that its flavor can no longer use](kept-room-is-held-where-its-flavor-cannot-go.md)
 - [Saved memory and cached images were trusted without a check](stale-memory-and-damaged-images.md)
 - [Small breaks of the API's rules](small-api-rules.md)
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
