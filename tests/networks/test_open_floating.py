@@ -1,0 +1,84 @@
+"""Open bugs of floating addresses and routers' outlets."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.compute.sites import Site
+from tests.compute.test_filters import told
+from tests.compute.test_real_hosts import SOUND, real_image, set_drivers
+from tests.monitoring.test_doctor import troubles
+from tests.networks.neutron import on
+from tests.networks.test_host_filters import ENDS
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(sites=1)
+
+
+@pytest.fixture
+def site(fleet):
+    site = Site(fleet)
+    set_drivers(site, *(replace(SOUND, tunnel_address=end) for end in ENDS))
+    return site
+
+
+@pytest.fixture
+def network(neutron):
+    neutron.router(network := neutron.network())
+    return network
+
+
+def boot(site, port):
+    return site.tenant.boot(1, site.name, imageRef=real_image(site), **on(port))
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="journal/bugs/floating-address-cannot-leave-a-dead-host.md",
+)
+def test_a_floating_address_can_leave_a_fenced_host(site, neutron, network):
+    port, standby = neutron.port(network), neutron.port(network)
+    host = site.host_of(boot(site, port))
+    site.change(host, disabled=True)
+    boot(site, standby)
+    floating = neutron.floating(port_id=port["id"]).expect(201).json["floatingip"]
+    site.switch_off(host)
+    site.world.run_for(30)
+    site.change(host, fenced=True, gives_up_disks=False)
+    site.world.run_for(20)
+    neutron.put("floatingip", floating, port_id=standby["id"]).expect(200)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="journal/bugs/full-site-network-silently-cuts-a-guest-off.md",
+)
+def test_a_guest_gets_a_way_out_or_somebody_is_told(site, neutron):
+    site.configure(network="192.0.2.0/29")
+    router = neutron.router(network := neutron.network())
+    for _ in range(5):
+        neutron.floating().expect(201)
+    image, before = real_image(site), troubles(site.fleet)
+    launch = site.tenant.launch(1, site.name, imageRef=image, **on(network)).expect(202, 409)
+    if launch.status == 202:
+        site.tenant.wait_for(launch.id, "ACTIVE")
+        told(site, host := site.host_of(launch.id))
+        site.world.run_for(30)
+        (copy,) = told(site, host).filters.routers.values()
+        is_shown = neutron.show("router", router)["status"] != "ACTIVE"
+        assert copy.outside or is_shown or troubles(site.fleet) - before
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    strict=True,
+    reason="journal/bugs/ansible-takes-a-floating-address-from-a-live-server.md",
+)
+def test_a_floating_address_shows_the_server_that_has_it(site, neutron, network):
+    server_id = boot(site, port := neutron.port(network))
+    floating = neutron.floating(port_id=port["id"]).expect(201).json["floatingip"]
+    details = neutron.show("floatingip", floating).get("port_details") or {}
+    assert details.get("device_id") == server_id
