@@ -1,0 +1,26 @@
+"""An open bug of a restored site's usage."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from simulation.fleet.racks import add_rack
+from tests.compute.test_adoption import go_back
+from tests.compute.test_restore import back_up
+from tests.compute.test_usage import ALWAYS, core_seconds
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/restored-usage-lacks-a-newer-host.md"
+)
+def test_a_report_is_refused_or_has_the_usage_of_a_host_that_is_newer_than_the_backup(site):
+    backup = back_up(site)
+    (host,) = add_rack(site.fleet, site.name, 1)
+    server_id = site.admin.boot(1, f"{site.name}:{host.name}")
+    site.world.run_for(30)
+    site.admin.destroy(server_id).expect(204)
+    site.world.run_for(30)
+    used = core_seconds(site.admin)
+    host.power_off()
+    go_back(site, backup)
+    reply = site.admin.get(f"{COMPUTE}/os-simple-tenant-usage?{ALWAYS}").expect(200, 503)
+    assert reply.status == 503 or core_seconds(site.admin) == pytest.approx(used, abs=0.1)
