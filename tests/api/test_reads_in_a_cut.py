@@ -81,6 +81,8 @@ def test_each_read_is_refused_or_says_that_it_may_be_old(replies):
         headers = {name.lower(): value for name, value in reply.headers.items()}
         if case.path in IN_THE_BODY:
             return IN_THE_BODY[case.path] in reply.body
+        if case.path == "/fleet/v1/sites":  # With no flavor, it asks no site.
+            return headers.get("skerry-unavailable-regions") == "region-01"
         if case.role == "anyone" or case.path in OF_THE_ENDPOINT or reply.status >= 300:
             return reply.status in (case.status, 503)
         is_named = int(headers.get("skerry-unavailable-sites", 0)) > 0

@@ -2,7 +2,7 @@
 
 import pytest
 
-from simulation.fleet.client import COMPUTE
+from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.directory.copy import Copy
 from skerry.directory.placement import project_region
 from skerry.networks import shares
@@ -52,6 +52,31 @@ def test_a_read_of_the_directory_names_only_the_silent_home_and_only_meanwhile(m
         node.start()
     fleet.world.run_for(10)
     assert silent() is None
+
+
+@pytest.mark.parametrize("is_home", [False, True])
+def test_a_dead_region_makes_no_answer_about_sites_name_healthy_ones(make_fleet, is_home):
+    fleet = make_fleet(sites=6, regions=2)
+    client, groups = fleet.tenant.at("site-001"), f"{COMPUTE}/os-server-groups"
+    group = client.post(groups, {"server_group": {"name": "g", "policy": "anti-affinity"}})
+    server = {"flavorRef": "c1", "imageRef": IMAGE_ID}
+    wish = {"name": "s", "sites": [FAR], "per_site": 0, "server": server}
+    made = client.post("/fleet/v1/server-sets", {"server_set": wish}).expect(201).json
+    fleet.world.run_for(3)
+    home = project_region(fleet.operator.program.topology, client.project_id)
+    (dead,) = (region for region in fleet.regions if (region == home) == is_home)
+    for node in fleet.nodes(dead):
+        node.kill()
+    fleet.world.run_for(12)
+    for path in (
+        f"{groups}/{group.expect(200).json['server_group']['id']}?freshness=true&complete=true",
+        f"/fleet/v1/server-sets/{made['server_set']['id']}",
+        "/fleet/v1/sites?flavor=c1",
+    ):
+        reply = client.get(path).expect(200)
+        assert header(reply, "unavailable-sites") == "0"
+        assert header(reply, "unavailable-regions") == dead
+    client.get(f"{groups}?complete=true").expect(503 if is_home else 200)
 
 
 def test_an_age_covers_what_the_site_has_just_missed(fleet, neutron):

@@ -48,20 +48,26 @@ def sites_housing(services: Services, region: str) -> set[str]:
     return housing - {services.homes.site} or housing
 
 
-def with_copies(services: Services, request: Request, freshness: Freshness) -> Freshness:
-    """Together with that of the copies which the request has read at this site."""
+def with_copies(
+    services: Services, request: Request, freshness: Freshness, is_about_sites: bool = False
+) -> Freshness:
+    """Together with that of the copies which the request has read at this site.
+
+    An answer that `is_about_sites` lacks no row for a silent region, so it names only that region.
+    """
     if (read := basis.current.get()) is None:
         return freshness
     now, read.is_stated = services.homes.runtime.clock.monotonic(), True
     age_ms, silent = read.age_at(now)
-    if silent and wants_every_site(request):
+    lacked = [] if is_about_sites else silent
+    if lacked and wants_every_site(request):
         raise Unavailable(
             f"Nothing recent is known of {some_of(silent)}. Leave out complete=true to get what "
             "this site last heard."
         )
     if silent:
         request.reply_headers[SILENT_REGIONS] = ", ".join(silent)
-    named = set(freshness.unavailable_sites).union(*(sites_housing(services, r) for r in silent))
+    named = set(freshness.unavailable_sites).union(*(sites_housing(services, r) for r in lacked))
     return Freshness(max(freshness.at(now).age_ms, age_ms), BOUND_MS, tuple(sorted(named)), now)
 
 
@@ -94,9 +100,10 @@ def aged_response(
     body: dict[str, Any],
     freshness: Freshness,
     more_headers: dict[str, Age] | None = None,
+    is_about_sites: bool = False,
 ) -> Response:
     """The body may hold an Age anywhere."""
-    freshness = with_copies(services, request, freshness)
+    freshness = with_copies(services, request, freshness, is_about_sites)
 
     def render(moment: float) -> Response:
         aged = freshness.at(moment)

@@ -12,6 +12,7 @@ from skerry.api.compute.fields import Count, Fields, Key, Name, Numeral, Text, n
 from skerry.api.messages import Response, json_response
 from skerry.api.network.selection import next_link
 from skerry.api.routing import Access
+from skerry.directory import basis, project_region
 from skerry.mapper.ages import some_of
 from skerry.mapper.conditions import MAX_VALUES
 from skerry.mapper.fleet import FleetReader
@@ -65,6 +66,8 @@ async def list_groups(call: Call) -> Response:
     all_projects = switch(filters.all_projects, "all_projects")
     if all_projects:
         caller.require("admin")
+    else:
+        basis.rest_on(project_region(call.services.homes.topology, caller.project_id))
     # The first page's offset is repeated beside each marker.
     start = filters.offset if filters.marker is None else 0
     end = start + min(filters.limit or MAX_PAGE_ROWS, MAX_PAGE_ROWS)
@@ -112,7 +115,8 @@ async def show(call: Call) -> Response:
     (row,), freshness = await fleet_for(call.services, request).answer(
         partial(_rows, call, [group])
     )
-    return aged_response(call.services, request, {"server_group": row}, freshness)
+    body = {"server_group": row}
+    return aged_response(call.services, request, body, freshness, is_about_sites=True)
 
 
 async def delete(call: Call) -> Response:

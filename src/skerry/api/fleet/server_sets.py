@@ -117,7 +117,9 @@ class SetRoutes:
         is_whole = not paused and all(each.is_whole and not each.reason for each in found)
         rows = [with_age(asdict(each), freshness.dated_at) for each in found]
         body = _whole(request, wish) | {"paused": paused, "is_whole": is_whole, "status": rows}
-        return aged_response(self._services, request, {"server_set": body}, freshness)
+        return aged_response(
+            self._services, request, {"server_set": body}, freshness, is_about_sites=True
+        )
 
     async def _update(self, request: Request) -> Response:
         fields = await self._fields(request, request.json(_Body).server_set)

@@ -32,4 +32,4 @@ async def list_sites(services: Services, request: Request) -> Response:
     )
     age = Age(freshness.age_ms, began_at)
     sites = [asdict(row) | {"age_ms": None if row.fits is None else age} for row in rows]
-    return aged_response(services, request, {"sites": sites}, freshness)
+    return aged_response(services, request, {"sites": sites}, freshness, is_about_sites=True)
