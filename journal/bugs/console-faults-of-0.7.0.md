@@ -1,0 +1,16 @@
+# Ten faults of the web console
+
+**Found by** a model, trying the console in Chromium as a new user would, on a lab of four sites. Each was seen once. **All are open,** with no test and no fix tried yet.
+
+| | steps | expected | got |
+|---|---|---|---|
+| 1 | Make the sets `web` (3 a site) and `web-canary` (2). Open `web`, and click a tile that says "3 of 3". | Those three servers | Five, as the link is a search by name. Each leads to a Delete button. |
+| 2 | Cut a site, change a set through another, and open the set at the cut site. | A warning that this is the set as last heard | The old counts, "3 of 3, 0.0 s", and no warning, also in the list of sets |
+| 3 | Kill a site's agent, wait 35 s, and search for a server there. | The caution that its own page has | A plain ACTIVE, 0.5 s old |
+| 4 | Launch with three spaces as the name. | A refusal, or a link | A link of no size, so no click reaches its Delete |
+| 5 | Search, open the launch form and log out. Log in as another user, and go Back. | Nothing of the first user's | Their search text, and their project's name in the address |
+| 6 | As an admin, open a tenant's server and press Delete. | The owner, on the page or in the question | Only the admin's own project, in the header |
+| 7 | Press Launch, leave before the answer, and reopen the form after it. Or lose the answer, find the server, delete it, and reopen the form. | An empty form | "It is not known whether…", and Try again leads to an empty page. |
+| 8 | Use the console in a cut. | The form's own words; a mark on a cut site | Errors about a "zone", a "key" and `availability_zone`; the cut site offered as "156 ms away" |
+| 9 | Search for names as they appear: two spaces, a combining accent, `İstanbul`. | A match | None |
+| 10 | Enter a name of 256 characters; open a paused server; have the token revoked on the launch form; open a set on a phone. | A plain message; a hint; the typed text kept; a whole title | A decoder's message; two disabled buttons; an empty form; "we / b" |
