@@ -4,6 +4,7 @@ One entry for each bug of 0.5.0 or later. [The README](../../README.md#known-iss
 An entry describes its own time, so a case that it calls open, or a test that it expects to fail, may have been mended since.
 
 - [A 409 named a stage of a revert that no read shows](refusal-named-a-reverts-stage.md)
+- [A BMC is accepted with a probe to which the nodes have no route](bmc-accepted-with-unroutable-probe.md)
 - [A backup of a revert that had lost its former disk could not be restored](restore-of-a-half-lost-revert.md)
 - [A batch made 4 servers where 72 fitted](batch-in-a-cut.md)
 - [A begun move and its giver's recovery waited for each other](move-and-recovery-waited-for-each-other.md)
@@ -28,7 +29,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
 - [A cut site refused its own servers' groups and networks](cut-site-refused-its-own-servers-groups.md)
+- [A cut site that never learnt the fleet's time can hide changes from a poller](site-without-the-fleets-time-hides-changes.md)
 - [A cut site whose agents are all down takes no write](cut-site-without-agents-takes-no-write.md)
+- [A dead region made a group's members name healthy sites](dead-region-named-healthy-sites.md)
 - [A dead region's repair blocks revocations that another region would spread](dead-regions-repair-blocks-revocations.md)
 - [A dead region's repair stopped the withdrawal of another home's token keys](dead-regions-repair-stopped-a-rotation.md)
 - [A delete that a restored site did again undid later changes to its port](redone-delete-undid-its-ports-edits.md)
@@ -50,11 +53,14 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A fence after a restore made the backup's rows pass for current](fence-made-old-rows-current.md)
 - [A fence freed the quota of a resize that had happened](fence-frees-quota.md)
 - [A fenced host that returned at once started a guest](fenced-host-was-given-a-step.md)
+- [A floating address cannot leave a dead host](floating-address-cannot-leave-a-dead-host.md)
 - [A floating address got 409 with quota free](quota-on-its-way-called-used.md)
+- [A floating address that moves within a host drops steady traffic](rebound-floating-address-drops-steady-traffic.md)
 - [A follower failed the reads that met its disk filling up](reads-at-a-filling-disk.md)
 - [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
 - [A full endpoint named healthy sites as unavailable](full-endpoint-named-healthy-sites.md)
+- [A full site network cuts a guest off in silence](full-site-network-silently-cuts-a-guest-off.md)
 - [A gap in usage closed over a wrong bill](usage-gap-closed-over-a-wrong-bill.md)
 - [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
 - [A guest that died before its move was confirmed read as running](dead-guest-awaits-confirmation.md)
@@ -76,6 +82,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A host's cache refused an image that could be had](cache-failed-a-sound-image.md)
 - [A host's name was taken as another host's number](host-name-taken-as-a-number.md)
 - [A host's old note undid the edits of a port that had come back](old-note-undid-a-returned-ports-edits.md)
+- [A hung libvirt daemon stalls a guest whose console is open](hung-daemon-stalls-guest-with-console.md)
 - [A keyed launch on a host made a twin once that host had moved](keyed-twin-after-a-host-moved.md)
 - [A keyed launch that named no site made a twin through another site](keyed-twin-through-another-site.md)
 - [A keyed launch with `near` does not go on to its reserve](keyed-near-launch-403-beside-its-reserve.md)
@@ -110,6 +117,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A move erased the only disk, as the other copy still had its record](record-taken-for-a-disk.md)
 - [A move's old copy brought a deleted server back](old-copy-revived-a-deleted-server.md)
 - [A moved guest was not announced to its site's switches](moved-guest-not-announced.md)
+- [A named site's server is in one listing and not in the next](named-sites-server-comes-and-goes.md)
 - [A named site's servers were missing from a listing](named-sites-rows-missing.md)
 - [A network with many subnets stopped a site](many-subnets-stopped-a-site.md)
 - [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
@@ -140,8 +148,10 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A rebooted region waited for a site that its projects never used](rebooted-region-waits-for-a-cut-site.md)
 - [A rebuild accepted a host that a launch would refuse](rebuild-chose-by-other-rules.md)
 - [A refusal blamed sites that were only late](late-sites-were-blamed.md)
+- [A refusal names a host to a tenant](refusal-names-a-host-to-a-tenant.md)
 - [A refusal said that its own site did not answer](refusal-blamed-its-own-site.md)
 - [A refused agent kept some of its hosts up](refused-agent-keeps-hosts-up.md)
+- [A refused first port leaves its site joined to the project](refused-port-leaves-its-site-joined.md)
 - [A refused first port left a note behind](refused-port-left-a-note.md)
 - [A refused launch left its key's route or its group's pin behind](refused-launch-binds.md)
 - [A region of an older release looked leaderless to its own sites](old-region-looks-leaderless.md)
@@ -159,9 +169,12 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A removed host came back with guests that had been deleted](removed-host-returns.md)
 - [A repeated launch is refused once its hinted network is gone](keyed-repeat-refused-once-hinted-network-is-gone.md)
 - [A repeated launch with `near` gets 409 while its server runs](keyed-near-repeat-409-through-other-site.md)
+- [A repeated upload from a pipe becomes active with only its tail](piped-upload-resumes-with-its-tail.md)
+- [A replaced serial console ends its successor](replaced-console-ends-its-successor.md)
 - [A replacement lost its outer addresses, and a cut site stopped a rotation](replacement-and-rotation-stumble.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](strange-and-unreadable-files.md)
 - [A request with a bare line feed was read in two ways](known-head-with-a-bare-line-feed.md)
+- [A rescued server stays down after one failed boot](ha-server-stays-down-after-one-failed-boot.md)
 - [A reserve is refused the room that its servers already have](reserve-of-room-refused-for-servers-that-run.md)
 - [A reserve keeps its room twice after its servers are replaced](reserve-keeps-room-twice-after-replacements.md)
 - [A resize or a move that failed late discarded what its guest had written](failed-step-discarded-writes.md)
@@ -198,11 +211,14 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restored site removed a host that it had not heard](unheard-host-removed.md)
 - [A restored site showed its backup's servers as current](restored-site-showed-old-servers.md)
 - [A restored site showed ports that had left, and denied ports that existed](restored-site-showed-old-ports.md)
+- [A restored site starts a set's server that was stopped](restore-starts-a-sets-stopped-server.md)
 - [A restored site trusted the fences in its backup](restore-trusts-old-fences.md)
+- [A restored site's usage lacks a silent host that is newer than the backup](restored-usage-lacks-a-newer-host.md)
 - [A retired site's snapshot stays saving](snapshot-of-a-retired-site-is-saving-for-ever.md)
 - [A retirement said that a keeper of 0.7.0 lacked its copy](retire-called-an-old-keepers-copy-lost.md)
 - [A retirement took away the only index that ran](retirement-counted-an-unbuilt-index-node.md)
 - [A retirement waits for a site that has no leader](retire-waits-for-a-leaderless-site.md)
+- [A retiring API worker breaks long uploads and downloads](retiring-worker-breaks-uploads.md)
 - [A returning host cost another server of the set its disk](stand-in-ousted-another-server.md)
 - [A returning node never learns of a leader that was added in its absence](returning-node-never-learns-of-new-leader.md)
 - [A revert returned the disk, and then said that it had failed](revert-took-effect-and-denied-it.md)
@@ -214,8 +230,11 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A revoked or retired site stayed in tenants' networks](retired-site-stayed-in-tenant-networks.md)
 - [A revoked token could be exchanged for one that was good everywhere](exchange-outlives-revocation.md)
 - [A revoked token worked at other sites if its region failed just afterwards](revocation-stayed-at-its-homes-sites.md)
+- [A roll to more and smaller servers never starts](roll-to-smaller-servers-never-starts.md)
 - [A rotation of the authority gave up on an agent that it had itself cut off](rotation-gave-up-on-an-agent.md)
 - [A rotation of token keys gave a revoked node its key back](rotation-unrevokes-tokens.md)
+- [A router does not reach a port that has moved to another site](moved-port-is-unreachable-through-router.md)
+- [A router does not reach a virtual address on another host](virtual-address-is-unreachable-through-router.md)
 - [A row of the table of waits passed by luck](recount-row-counted-handshakes.md)
 - [A saving image's last good copy was erased](last-seal-was-erased.md)
 - [A search for room finds no fake host for an uploaded image](uploaded-image-409-while-other-sites-are-empty.md)
@@ -227,6 +246,8 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
 - [A set erased an added server in place of a stand-in](added-server-was-erased-as-a-stand-in.md)
+- [A set never restarts a crashed server that has a long history](set-never-restarts-a-server-with-a-long-history.md)
+- [A set stays short when the host to which its server is moving dies](set-stays-short-when-a-moves-host-dies.md)
 - [A set with dedicated CPUs lands on one host](pinned-set-lands-on-one-host.md)
 - [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
 - [A site could resume without acknowledged writes](one-witness-could-spoil-a-resumption.md)
@@ -247,8 +268,12 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site's restore changed its usage reports](restore-changed-usage.md)
 - [A small image made an agent take gigabytes](small-image-swelled-the-agent.md)
 - [A snapshot at a host that missed an upgrade vanished](snapshot-at-an-old-host.md)
+- [A snapshot boots a guest that has just halted](snapshot-boots-a-halted-guest.md)
 - [A snapshot copied a bad sector of its guest's image](snapshot-copied-a-damaged-image.md)
+- [A snapshot fails if libvirt's daemon is away for a minute](hung-daemon-fails-a-snapshot.md)
 - [A snapshot made a power cut pass for a loss of writes](snapshot-shows-a-false-loss.md)
+- [A snapshot shows the properties of an image that has become private](snapshot-reads-a-private-images-properties.md)
+- [A snapshot that loses the last quota vanishes with no cause](snapshot-vanishes-with-no-cause.md)
 - [A snapshot took a round trip for each piece](snapshot-took-a-round-trip-a-piece.md)
 - [A snapshot was deleted while the node with its last copy was silent](snapshot-dropped-while-its-node-was-silent.md)
 - [A sound image marked hosts as failing](image-marked-hosts-failing.md)
@@ -265,8 +290,11 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A token could not be revoked while its user's slot was stuck in a move](revocation-refused-in-a-stuck-move.md)
 - [A token that a lost change had ended was good again after the take-back](regiven-role-revived-a-token.md)
 - [A transfer went on after its token's key was withdrawn](transfers-outlasted-a-withdrawn-key.md)
+- [A trustee cannot exchange a token for an admin's trust](trustee-cannot-use-admins-trust-with-a-token.md)
+- [A trustee's change pauses a set](trustees-put-pauses-a-set.md)
 - [A walk by id markers skipped servers once a marker's old place was lost](second-listing-moves-a-page-end.md)
 - [A whole qcow2 file with zstd was refused as cut short](whole-zstd-image-was-refused.md)
+- [A withdrawal of token keys that failed says that it is in the register](failed-withdrawal-says-it-is-registered.md)
 - [A wrong date brought revoked tokens back](revoked-token-returns-after-clock-jump.md)
 - [After a limit was lowered, a cut site could not reuse its own ports](overdraft-outlived-its-cause.md)
 - [After a power cut, a far site's large plans kept a whole region's networks down](large-plans-never-returned-from-a-far-site.md)
@@ -308,16 +336,19 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An upgrade broke the moves of guests whose flavor has no disk](upgrade-breaks-zero-disk-revert.md)
 - [An upgrade cut short the wait before a fence](upgrade-cut-short-the-wait-before-a-fence.md)
 - [An upload became active with only a part of its file](upload-shorter-than-stated.md)
+- [An upload is reset if its copy to a second site takes over five minutes](long-wan-copy-resets-the-upload.md)
 - [An upload whose token ended became active with the file's tail](ended-upload-resumed-with-its-tail.md)
 - [Another project takes a reserve's room after a resize](other-project-takes-kept-room-after-resize.md)
 - [Another project's guest passed for a member of a group](stranger-passed-for-a-group-member.md)
 - [Ansible leaves a rule that was made in capitals](ansible-misses-a-rule-in-capitals.md)
 - [Ansible left a rule that it was told to remove](filter-misses-another-spelling.md)
 - [Ansible skipped a start after a stop that it had waited for](start-skipped-after-waited-stop.md)
+- [Ansible takes a floating address from a running server](ansible-takes-a-floating-address-from-a-live-server.md)
 - [At a cut site, a worker accepts a launch that its node refuses](worker-launches-with-groups-it-cannot-learn.md)
 - [CI took an hour on 32 cores](ci-length.md)
 - [Calls got 503 long after a cut had healed](short-deadlines-after-a-cut.md)
 - [Clients that keep overfilling a subnet get some 503s](overfilled-subnet.md)
+- [Closing a serial console drops what was typed](closed-console-drops-typed-input.md)
 - [Connections that never began TLS locked everybody out of a node](silent-connections.md)
 - [Deleting a project stopped another region's feed](deleted-project-stopped-a-feed.md)
 - [Disks that all went back let launches in before guests were compared](launch-after-rollback.md)
@@ -367,6 +398,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Reads did not wait for hosts after a power cut](reads-did-not-wait-after-a-power-cut.md)
 - [Real guests took disk that no claim counted](disk-that-no-claim-counted.md)
 - [Removing a role twice ended the tokens of the role that was left](repeated-removal-ended-new-tokens.md)
+- [Replacing a site's nodes in turn loses an upload that awaits its second site](re-addressing-loses-a-stored-upload.md)
 - [Retiring a region can give a tenant 403](retiring-a-region-gives-tenants-403.md)
 - [Retiring a region ends some members' tokens](region-retire-ends-members-tokens.md)
 - [Retiring a region undid a command that ran meanwhile](retirement-undid-another-command.md)
@@ -381,6 +413,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Some work had no bound](work-without-a-bound.md)
 - [Stolen keys reached far](stolen-keys-reach-far.md)
 - [Taking a region back erases an image that its backup has](undoing-a-region-erases-handed-over-images.md)
+- [Ten faults of the web console](console-faults-of-0.7.0.md)
 - [The audit trail lacks the ids of batches and snapshots](audit-lacks-ids-of-what-was-made.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
 - [The console said untrue things](console-untruths.md)
@@ -397,6 +430,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Three answers misled stock clients](answers-that-mislead-clients.md)
 - [Three mended faults last while 0.6.0 runs](faults-of-0.6.0-last-through-its-upgrade.md)
 - [Trustees that had only rebooted threw the last copy away](rebooted-trustees-dropped-the-last-copy.md)
+- [Trusts that can never work again use up the limit](dead-trusts-use-up-the-limit.md)
 - [Two copies of a keyed launch withdrew each other until both were refused](keyed-copies-withdrew-each-other.md)
 - [Two floods took more than their share of a core](floods-pass-their-share.md)
 - [Two messages meant one thing to 0.6.0 and another to 0.7.0](messages-between-releases.md)
@@ -412,6 +446,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Withdrawing old token keys missed a node that had been replaced](withdrawal-misses-replaced-node.md)
 - [Workers could not read HTTPS files that their node had accepted](workers-misread-https-files.md)
 - [`freshness=true` listed no ports while the region was silent](freshness-listed-no-ports-without-the-region.md)
+- [`if-cut` adds up the room of fake and real hosts](if-cut-adds-fake-and-real-room.md)
 - [`openstack role remove` exited with 0 though the access stayed](role-remove-hides-refusal.md)
 - [`openstack role remove` exits with 0 at a paused node, and the role stays](paused-node-hides-a-refused-role-removal.md)
 - [openstacksdk could not page role assignments or services](role-assignments-cannot-be-paged.md)
