@@ -1,5 +1,8 @@
 """The notes that hosts keep of free ports, when hosts are away or come back in any order."""
 
+import shutil
+from random import Random
+
 import pytest
 
 from simulation.fleet.racks import RackHost
@@ -109,10 +112,46 @@ def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat):
     neutron.get("port", port).expect(200)
 
 
-@still_open("notes-of-ports-fill-a-hosts-disk")
 def test_edits_of_one_port_take_bounded_room_on_a_host(tmp_path, monkeypatch):
     monkeypatch.setattr(deletes, "FILE_BYTES", 64_000)
     log = deletes.DeleteLog(tmp_path / "deletes")
     for revision in range(100):
         log.add([Deleted("port", revision, port=bytes(50_000))])
     assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 50 * deletes.FILE_BYTES
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_tidying_loses_nothing_at_a_crash_or_on_a_full_disk(tmp_path, monkeypatch, seed):
+    def refuse(*_):
+        raise OSError("No space left on device")
+
+    monkeypatch.setattr(deletes, "FILE_BYTES", 20_000)
+    monkeypatch.setattr(deletes, "BYTES_A_DELETE", 1)
+    monkeypatch.setattr(deletes, "TIDY_BYTES", 0)
+    (folder := tmp_path / "0").mkdir()
+    random, log, needed, lacks_to, drafts = Random(seed), deletes.DeleteLog(folder / "d"), {}, 0, 0
+    for revision in range(1, 900):
+        risk = 0.03 if revision < 600 else 0  # Each fault starts the tidying afresh.
+        port = random.choice([b"", b"deleted", *[bytes(1500)] * 4])
+        note = Deleted(f"id-{random.randrange(8)}", revision, port=port)
+        needed[note.server_id if len(port) == 1500 else revision] = note
+        if port == b"deleted":
+            needed.pop(note.server_id, None)
+        if revision % 150 == 0:
+            with log.paths[1].open("ab") as file:
+                file.write(b'["torn')
+            lacks_to = revision
+        with monkeypatch.context() as full:
+            full.setattr("os.fsync", refuse if random.random() < 7 * risk else lambda _: None)
+            if random.random() < risk:
+                full.setattr(deletes, "private_opener", refuse)
+            log.add([note])
+        log.add([])
+        drafts += (folder / "d.new").exists()
+        if random.random() < risk:
+            folder = shutil.copytree(folder, tmp_path / str(revision))
+            log = deletes.DeleteLog(folder / "d")
+        reader = deletes.DeleteLog(folder / "d")
+        assert {each for batch in reader.after(0) for each in batch} >= set(needed.values())
+        assert reader.lacks_to == lacks_to
+    assert drafts and log.paths[1].stat().st_size < 200_000
