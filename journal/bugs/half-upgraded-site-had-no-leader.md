@@ -15,7 +15,7 @@ A later leader that hears of this names witnesses anew. If most of them are gone
 | Void the tickets that this node knows | It is behind, so it may not know a later ticket or a later member. |
 | Copy the old node's log, and then stand | That log has lost the fields that name the witnesses. |
 
-**Tests.** `tests/store/test_resuming.py`, and `tests/operations/test_witnesses_in_upgrade.py`, which runs the real 0.6.0 and fails without the fix.
+**Tests.** `tests/store/test_resuming.py` fails without the fix. `tests/operations/test_witnesses_in_upgrade.py` runs the real 0.6.0, but since 0.8.0 passes without it: a node that misses the upgrade is now shut out.
 The model holds with `OLD_NODE` in these searches, each with three replicas and two elections.
 
 | Witnesses | Entries, crashes | With | Million states |

@@ -43,6 +43,7 @@ def test_a_site_gets_the_set_and_the_room_though_an_old_node_returns(make_old_de
 
     desk.run("restart", SITE)
     desk.run("group", "hand-over", SITE, "--to", LATE)
+    later.delete(SITE, later.boot(SITE))  # By now the new leader is at work.
     assert tenant.statuses(SITE) == servers
     eventually(lambda: fits() == when_empty - 2)
 

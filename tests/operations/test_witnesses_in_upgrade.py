@@ -58,7 +58,10 @@ def test_a_node_that_was_shut_out_makes_a_majority_only_once_it_is_upgraded(make
 
     behind.kill()
     behind.wait()
-    tenant.show(FIRST, server).expect(503)
+    until = time.monotonic() + 8  # One refusal could be that of an election.
+    while time.monotonic() < until:
+        tenant.show(FIRST, server).expect(503)
+        time.sleep(0.2)
     lab.kill(OLD)
     start_upgraded(desk, OLD)
     write_and_swap_first_for_behind(desk, tenant, first)
