@@ -12,4 +12,5 @@
 
 **Cost.** None known.
 
-**Test.** `test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one`, which failed on 4 of 13 seeds. One of those failed on a change of leader instead, which this fix does not explain.
+**Test.** `test_crowded_followers_wait_longer_for_a_stalled_leader_but_not_for_a_dead_one`, which failed on 4 of 13 seeds. One of those failed on [a change of leader](starved-followers-deposed-a-stalled-leader.md) instead.
+Since the fix, its limit of a second was passed once in 160 runs, which we did not trace.

@@ -72,7 +72,9 @@ class ElectionTimer:
             self.deadline = now + (min(2 * late_s, MAX_STRAIN_S) if self._excuses else heartbeat_s)
             self._excuses += 1
         is_patient = is_short_of_cpu and not self._has_lost_leader
-        until = self._patient_from + self._timeout_s + MAX_STRAIN_S
+        # A leader whose heartbeats come late is that slow to begin them again after a stall, too.
+        patience_s = MAX_STRAIN_S + min(2 * self._strain_s, MAX_STRAIN_S)
+        until = self._patient_from + self._timeout_s + patience_s
         if is_patient and self.deadline <= now < until:
             # It would lead no better, and an election would add to everybody's work.
             self.deadline = now + heartbeat_s
