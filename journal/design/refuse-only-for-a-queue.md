@@ -19,6 +19,16 @@ The share that it refused followed the ratio of waiting to running, which less l
 In the four cases the leader's timers ran 0.12 to 0.3 s late for two or three seconds. In the one that we traced it refused up to 36% of calls, although a launch's p99 was 0.8 s.
 We did not raise the 0.1 s itself, as other nodes go around a slow one by the same sign.
 
+Later changes elsewhere moved the seeds, and 3 of 120 such cases failed on 40 seeds. Three more rules were tried there.
+
+| Rule | Cases that failed, of 120 | Why it was dropped |
+|---|---|---|
+| A burst ends at the first lull, and one stall counts by the median | 2 | A node that kept stopping refused nothing, on 14 of 40 seeds. |
+| 3 s in place of 2 | 2 | A slow leader handed over too late for four other tests. |
+| **Others go around it after 2 s, and it refuses its own clients after 4** | 1 | |
+
+The case that remains is one stall on seed 20.
+
 We considered keeping the rule for a node's own lateness alone. Making room ends the queue that showed the need for it, so it works only by going on refusing with no queue. That is the fault itself.
 
 Without rests, followers on a 250th of a core took over a second to give up a dead leader on 2 to 4 of 13 seeds. [That is mended](../bugs/late-follower-kept-a-dead-leader.md).

@@ -77,7 +77,7 @@ def test_a_status_call_that_takes_the_long_way_is_not_refused_as_dear_work(fleet
     """Each call's first draw lets it in, and a second would refuse it."""
     node = fleet.followers(HERE)[0]
     monkeypatch.setattr(strain.Strain, "_note_lateness", lambda *_: None)
-    node.runtime.strain.shed_share = 0.5
+    node.runtime.strain.refused_share = 0.5
     fleet.world.run_for(2 * TRUST_S)
     for path in fleet.paths.values():
         node.program.api._chance = chain([1.0], repeat(0.0)).__next__

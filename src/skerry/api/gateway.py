@@ -96,7 +96,7 @@ class Gateway:
             try:
                 route, request.params = self.routes.match("GET", request.path)
                 if route.glance:
-                    if (share := self._strain.shed_share) and self._chance() < share:
+                    if (share := self._strain.refused_share) and self._chance() < share:
                         return self._shed(_Visit(request, respond, began_at, route), share)
                     caller = self._tokens.check(request.headers["x-auth-token"])
                     request.authenticated = caller
@@ -130,7 +130,7 @@ class Gateway:
             if len(request.body) > MAX_BODY_BYTES:
                 raise too_large(request.path)
             route, request.params = self.routes.match(request.method, request.path)
-            visit.route, share = route, self._strain.shed_share
+            visit.route, share = route, self._strain.refused_share
             if share and _is_dear(request, route) and self._chance() < share:
                 return self._shed(visit, share)
             visit.turn = self._admit(request, route, began_at)

@@ -78,7 +78,7 @@ class Server:
         self._twins = Twins()
         # When a page for each site was last refused.
         self._full_at: dict[str, float] = {}
-        runtime.gauges["refused_share"] = lambda: runtime.strain.shed_share
+        runtime.gauges["refused_share"] = lambda: runtime.strain.refused_share
         runtime.gauges["crowding"] = lambda: runtime.strain.crowding
         runtime.counts["pages_shed"] = 0  # An alert on its rate needs it from the start.
         now = runtime.clock.monotonic

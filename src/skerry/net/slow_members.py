@@ -22,7 +22,7 @@ def slow_member_in(error: SkerryError) -> str | None:
 
 def may_ask_elsewhere(error: SkerryError, runtime: Runtime) -> bool:
     """A process that is refusing work itself adds to nobody else's."""
-    return slow_member_in(error) is not None and not runtime.strain.shed_share
+    return slow_member_in(error) is not None and not runtime.strain.refused_share
 
 
 class SlowMembers:

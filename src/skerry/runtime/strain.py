@@ -27,6 +27,8 @@ MOST_SHED = 0.9
 # Until its timers' lateness beyond SHED_FROM_S adds up to this, a strain may be a burst, which is
 # served in full. So the slighter it is, the longer it may stand.
 STANDING_S = 2.0
+# Being gone around, or handing over, may be enough. So its own clients are refused only from here.
+REFUSING_S = 2 * STANDING_S
 # For this long after a stall, a process may still be working off what gathered in it.
 BEHIND_FOR_S = 10.0
 
@@ -51,8 +53,8 @@ class CoreTime(NamedTuple):
 class Strain:
     def __init__(self, core_time: Callable[[], CoreTime] = CoreTime) -> None:
         self.late_s = self.crowding = self._excess_s = 0.0
-        # Of its own clients' new work, and of other nodes' calls for theirs.
-        self.shed_share = 0.0
+        # Of other nodes' calls for their clients, and of its own clients' new work.
+        self.shed_share = self.refused_share = 0.0
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
@@ -108,6 +110,7 @@ class Strain:
             self._excess_s = 0.0
         share = MOST_SHED * _how_far(self.late_s, SHED_FROM_S, SHED_MOST_AT_S)
         self.shed_share = share if self._excess_s > STANDING_S else 0.0
+        self.refused_share = share if self._excess_s > REFUSING_S else 0.0
 
     def _note_crowding(self, now: float) -> None:
         before, self._looked = self._looked, (now, total := self._core_time())
