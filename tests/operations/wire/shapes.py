@@ -74,7 +74,8 @@ def types_by_name():
     for each in gc.get_objects():
         if issubclass(type(each), Method):
             found[f"request {each.name}"] = each.decode_request.__self__.type
-            found[f"reply {each.name}"] = each.decode_reply.__self__.type
+            # A search unpacks its reply with the decoder that it keeps in `_decode`.
+            found[f"reply {each.name}"] = getattr(each, "_decode", each.decode_reply).__self__.type
     for struct in _subclasses(msgspec.Struct):
         if "schema" in vars(struct) and "schema" not in struct.__struct_fields__:
             found[f"record {struct.schema.name}"] = struct
