@@ -121,6 +121,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A named site's servers were missing from a listing](named-sites-rows-missing.md)
 - [A network with many subnets stopped a site](many-subnets-stopped-a-site.md)
 - [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
+- [A new port can wait 7 s and blame a healthy site](new-port-blames-a-healthy-site.md)
 - [A new port got its network's settings from before a confirmed edit](new-port-misses-a-confirmed-edit.md)
 - [A node could sign a token that was too long to read](longest-token-was-malformed.md)
 - [A node that could hear but not send swallowed quota notes](mute-node-swallowed-notes.md)
@@ -139,6 +140,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A port passed for a member that had its address on another network](port-passed-for-a-member-with-its-address.md)
 - [A power cut lost the receipts that the log still held](power-cut-lost-replayed-receipts.md)
 - [A power cut that took the leader last needed a vouch](staggered-power-cut-needed-a-vouch.md)
+- [A project's first floating address or port is not yet listed or counted at other sites](first-floating-address-is-not-counted.md)
 - [A qcow2 file that was cut inside its last cluster became active](qcow2-cut-in-its-last-cluster.md)
 - [A rack with all witnesses but one stops its site](rack-with-most-witnesses-stops-a-site.md)
 - [A re-homing brought back a user whose deletion a live site held](rehoming-undid-what-a-live-site-held.md)
@@ -411,6 +413,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
 - [Some work had no bound](work-without-a-bound.md)
+- [Starved followers deposed a leader that had only stalled](starved-followers-deposed-a-stalled-leader.md)
 - [Stolen keys reached far](stolen-keys-reach-far.md)
 - [Taking a region back erases an image that its backup has](undoing-a-region-erases-handed-over-images.md)
 - [Ten faults of the web console](console-faults-of-0.7.0.md)
