@@ -2,6 +2,7 @@
 
 from simulation.planted import Bugs
 from skerry.mapper import replace
+from skerry.networks.blocks.holding import fitting
 
 BUGS = Bugs("networks")
 plant = BUGS.plant
@@ -22,9 +23,9 @@ def give_a_restored_server_its_ports_without_their_claims(_take_back, _tx, serve
     return replace(server, ports=kept.ports)
 
 
-@plant("networks.blocks.grants.apart_from", "an address is at one site")
-def grant_a_block_that_another_site_has(_apart_from, blocks, _others):
-    return blocks
+@plant("networks.blocks.grants.Grants._free", "an address is at one site")
+def grant_a_block_that_another_site_has(_free, grants, lack):
+    return fitting(grants._plan, lack)
 
 
 @plant("networks.moves.span_of", "an address is at one site", "networks: durability")

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from simulation.planted import Bugs
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.store.messages import FORMAT_IN_USE
 
 BUGS = Bugs("store")
 plant = BUGS.plant
@@ -73,8 +74,9 @@ def recover_without_copying_the_log(seal, recovery):
 
 
 @plant("store.stable.Stable.learn_incarnations", UNSYNCED, *LOSS)
-def count_what_an_earlier_incarnation_said(_learn, _stable, _heard):
-    return []
+def count_what_an_earlier_incarnation_said(learn, stable, heard):
+    """The group's format travels with the incarnations, and nothing is served without it."""
+    return learn(stable, {name: count for name, count in heard.items() if name == FORMAT_IN_USE})
 
 
 @plant("store.tables.Tables.discard_in_flight", "transactions are serial")
