@@ -288,6 +288,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A tenant's large records failed other users' changes](large-records-failed-others-changes.md)
 - [A tenant's refused requests hide a node's audit trail](refused-requests-blind-the-audit.md)
 - [A test expected a search to work at the instant of a heal](search-refused-just-after-a-heal.md)
+- [A test of dated certificates failed once on crowded cores](restart-left-a-regions-certificates.md)
 - [A test's port was taken before its node started](test-lost-its-port.md)
 - [A token could not be revoked while its user's slot was stuck in a move](revocation-refused-in-a-stuck-move.md)
 - [A token that a lost change had ended was good again after the take-back](regiven-role-revived-a-token.md)
@@ -424,6 +425,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
+- [The outside check fails while regions fail](untraced-violations-in-region-faults.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)
 - [The same template, spelt another way, replaced every server of a set](reordered-tags-rolled-a-set.md)
 - [The simulator outgrew its machine, and then hung](simulator-outgrew-its-machine.md)

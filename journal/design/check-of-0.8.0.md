@@ -2,7 +2,8 @@
 
 **Decision.** The outside check now lives in [`verification/record`](../../verification/record/README.md). A model that wrote none of the fixes ran it.
 
-**Result.** Eleven runs found no loss. One wrong answer is still open. The cores were at most 6% idle, so no run judged time or needless refusals.
+**Result.** Eleven runs found no loss, and one wrong answer that is still open. Their cores were at most 6% idle, so none judged time or needless refusals.
+**Three of [four later runs](../bugs/untraced-violations-in-region-faults.md), with eight cores each, failed.**
 
 | Commit | Seed | Profile | Calls | Violations |
 |---|---|---|---|---|
