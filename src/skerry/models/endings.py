@@ -20,3 +20,5 @@ class Ending(DirectoryRecord, kw_only=True, frozen=True):
     expires_at: int = 0
     tick: int = 0
     tick_id: Text = ""
+    # Not 0 while it is in the log of that region, which had closed its slot (`left_endings.py`).
+    origin: int = 0
