@@ -1,15 +1,18 @@
 # A withdrawal of token keys that failed says that it is in the register
 
-**Open.** A model found it on real processes, while testing [rotation beside a dead region](dead-regions-repair-stopped-a-rotation.md). 0.7.0 has it too.
+**Found by** a model, on real processes, while testing [rotation beside a dead region](dead-regions-repair-stopped-a-rotation.md). 0.7.0 has it too.
 
-With one of two regions down, `skerry rotate token-keys --withdraw-old` for the whole fleet exited with 1. It said "The change is in the register", and to run `skerry fleet publish`.
-That succeeded once the region was back, and the doctor found no problem. Every site still accepted an old token, though its signer's record had a healthy home.
+**How it showed.** With one of two regions down, `skerry rotate token-keys --withdraw-old` for the whole fleet exited with 1. It said "The change is in the register", and to run `skerry fleet publish`.
+That succeeded once the region was back, and yet every site still accepted the old tokens.
 
-**Cause.** `rotate` in `node/repair/token_keys.py` publishes twice. The first time only announces the new keys, and its failure for any named group ends the command with the general advice of `Crew.publish`.
-No node has switched by then, and no withdrawal is in the register.
+**Cause.** A rotation publishes twice. The first time only announces the new keys, and its failure for any group ended the command before any node had switched.
 
-**What could mend it.** Nothing was tried. The rotation could go on for the groups that were published, name the others, and ask to be run again.
+**Fix.** A group whose record cannot be published holds up no other. A withdrawal goes on for that group too: it tells every node that answers directly, and leaves the rest in the register for `fleet publish`.
+A plain rotation leaves such a group's keys alone, and asks to be run again.
 
-**Until then,** repeat the rotation until it exits with 0. While a region is down, name only groups whose records have a healthy home.
+**Cost.** Until `fleet publish`, a node that was away does not know of those groups' new keys. It may refuse their new tokens, and accept their old ones.
 
-**Test.** `test_a_withdrawal_that_is_said_to_be_in_the_register_holds_once_published`, in `tests/operations/test_unfinished_work.py`, is expected to fail.
+**Not done.** A silent node's own present key is not withdrawn, so admins' tokens that the dead region signed stay good. On its return that node would sign tokens that nobody accepts.
+The command names each such node, and says to run it again or to revoke the node.
+
+**Test.** `test_a_fleets_withdrawal_holds_while_a_region_is_down_and_publishing_ends_it`, in `tests/operations/test_withdrawn_keys.py`. It takes the place of a simulated test, whose nodes could make no new keys.

@@ -4,12 +4,10 @@ from contextlib import suppress
 
 import pytest
 
-from simulation.fleet import COMPUTE
-from skerry.node.repair import token_keys
 from skerry.runtime.errors import Conflict, OutcomeUnknown
 from tests.images.owner import holders, new_image, upload
 from tests.images.test_second_site import give_room
-from tests.operations.test_gaps_in_repairs import SITE, log_in, replace_node
+from tests.operations.test_gaps_in_repairs import SITE, replace_node
 
 
 def open_bug(name):
@@ -30,20 +28,3 @@ def test_replacing_nodes_in_turn_keeps_an_upload_that_awaits_its_second_site(mak
             office.run(lambda crew: crew.publish())
             office.run(lambda crew: crew.until_well(SITE))
     assert holders(fleet, image)
-
-
-@open_bug("failed-withdrawal-says-it-is-registered")
-def test_a_withdrawal_that_is_said_to_be_in_the_register_holds_once_published(make_office):
-    office = make_office(sites=2, regions=2)
-    fleet, dead = office.fleet, office.fleet.nodes("region-02")
-    client = log_in(fleet, SITE)
-    for node in dead:
-        node.kill()
-    with pytest.raises(OutcomeUnknown, match="is in the register"):
-        office.run(lambda crew: token_keys.rotate(crew, crew.groups(), withdraw_old=True))
-    for node in dead:
-        node.start()
-    fleet.world.run_for(20)
-    office.run(lambda crew: crew.publish())
-    fleet.world.run_for(10)
-    assert client.get(f"{COMPUTE}/flavors").status == 401

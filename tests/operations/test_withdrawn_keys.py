@@ -35,6 +35,31 @@ def test_a_dead_regions_repair_holds_up_no_withdrawal_that_has_another_home(make
     eventually(lambda: client.get(FLAVORS).status == 401)
 
 
+@pytest.mark.slow
+def test_a_fleets_withdrawal_holds_while_a_region_is_down_and_publishing_ends_it(make_desk):
+    desk, dead, sites = make_desk(sites=4, regions=2), "region-02", ("site-001", "site-004")
+
+    def log_in():
+        doors = (desk.fleet.admin.at(desk.fleet.api(site)) for site in sites)
+        return [door.log_in(**desk.lab.cluster["demo"]) for door in doors]
+
+    def statuses(clients):
+        return {c.at(desk.fleet.api(site)).get(FLAVORS).status for c in clients for site in sites}
+
+    old = log_in()
+    assert statuses(old) == {200}
+    desk.lab.kill(dead)
+    failures = desk.run("rotate", "token-keys", "--withdraw-old", status=1)["failures"]
+    (waiting,) = failures.keys() & sites  # Its record's home is the dead region.
+    assert "fleet publish" in failures[waiting] and "stays good" in failures[f"{dead}/node-1"]
+    eventually(lambda: statuses(old) == {401})
+    new = log_in()
+    assert statuses(new) == {200}
+    desk.lab.start(dead)
+    eventually(lambda: desk.attempt("fleet", "publish").returncode == 0)
+    assert (statuses(old), statuses(new)) == ({401}, {200})
+
+
 def test_a_rotation_does_not_bring_back_the_key_of_a_node_that_is_revoked_meanwhile(
     world, monkeypatch
 ):

@@ -157,7 +157,7 @@ def token_keys_(
         patience_s,
     )
     fate = "are void" if withdraw_old else "stay good"
-    done = "Rotated the token keys" + (", except on the nodes below" if failures else "")
+    done = "Rotated the token keys" + (", except as noted below" if failures else "")
     finish(as_json, f"{done}. Tokens that the old ones signed {fate}.", failures)
 
 

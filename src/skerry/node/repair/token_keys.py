@@ -1,7 +1,8 @@
 """Replacing the keys that sign users' tokens, without refusing a good token.
 
 A new key is in every reachable node's map before it signs anything, and an old one stays there for
-as long as a token that it signed can live.
+as long as a token that it signed can live. A withdrawal waits for no region: what the directory
+cannot take, the nodes are told directly, and `skerry fleet publish` later tells the rest.
 """
 
 import math
@@ -13,11 +14,15 @@ from skerry.node.care.orders import Inspect, Learn, MakeTokenKey, Report, UseTok
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import only_signing_with, signing_with, still_lapsing
 from skerry.node.repair.crew import Crew, Failures, listed
+from skerry.runtime.errors import OutcomeUnknown
 
 # A forged token is tried against each of its signer's keys, so rotations must not pile them up.
 MAX_LAPSING_KEYS = 8
 SEND_MAP_AFTER_S = 6.0
 """By then the directory has reached every node that is not cut from the regions."""
+_LEFT_OUT = "It was revoked or replaced meanwhile, so its keys were left out."
+_NOT_PUBLISHED = "It keeps its key, as the new one could not be published. Run the command again."
+_STILL_GOOD = "Its present key stays good: run the command again once it answers, or revoke it."
 
 
 async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Failures:
@@ -25,7 +30,11 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
     full = {} if withdraw_old else without_room(groups)
     due = [node for node in nodes if node.name not in full]
     offers, failures = await crew.order_all(due, MakeTokenKey())
-    failures |= await _publish_keys(crew, groups, offers, signing_with)
+    failures |= _save_keys(crew, offers, signing_with)
+    waiting = await _publish(crew, groups)
+    if not withdraw_old:
+        # A node that is away would refuse such a key's tokens. Only a leak is worth that.
+        failures |= {name: _NOT_PUBLISHED for name in offers if group_of(name) in waiting}
     offers = {name: offer for name, offer in offers.items() if name not in failures}
     await _until_fleet_knows(crew)
 
@@ -37,8 +46,27 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
     if withdraw_old:
         _withdraw_lapsing(crew, groups)
     with_keys = only_signing_with if withdraw_old else signing_with
-    late |= await _publish_keys(crew, groups, switched, with_keys)
-    return full | failures | late
+    late |= _save_keys(crew, switched, with_keys)
+    waiting = await _publish(crew, groups)
+    failures |= full | late
+    if withdraw_old:
+        if waiting:
+            await crew.brief(whole_map=True)
+        for name in failures:
+            if failures[name] != _LEFT_OUT:
+                failures[name] += f" {_STILL_GOOD}"
+    return failures | waiting
+
+
+async def _publish(crew: Crew, groups: list[Group]) -> Failures:
+    """Returns those whose changes must wait, so that one silent home holds up no other group."""
+    names = {group.name for group in groups}
+    try:
+        await crew.publish(*names)
+    except OutcomeUnknown as error:
+        left = crew.register.groups(unpublished=True)
+        return {group.name: error.message for group in left if group.name in names}
+    return {}
 
 
 def _withdraw_lapsing(crew: Crew, groups: list[Group]) -> None:
@@ -66,8 +94,8 @@ def without_room(groups: list[Group]) -> Failures:
     return full
 
 
-async def _publish_keys(
-    crew: Crew, groups: list[Group], reports: dict[str, Report], with_keys: Callable[..., Member]
+def _save_keys(
+    crew: Crew, reports: dict[str, Report], with_keys: Callable[..., Member]
 ) -> Failures:
     """A node that was revoked or replaced since its report is left out, keys and all."""
 
@@ -80,10 +108,9 @@ async def _publish_keys(
         for name, report in reports.items():
             group = crew.group(group_of(name))
             if group.has_revoked(Identity(group.kind, "", name, report.generation)):
-                left_out[name] = "It was revoked or replaced meanwhile, so its keys were left out."
+                left_out[name] = _LEFT_OUT
             else:
                 crew.save(group.changing(name, as_reported))
-    await crew.publish(*(group.name for group in groups))
     return left_out
 
 
