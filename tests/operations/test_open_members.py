@@ -7,7 +7,6 @@ from types import SimpleNamespace
 import pytest
 
 from simulation.fleet.layout import member
-from skerry.mapper import replace
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.node.care import caretaker
@@ -43,22 +42,6 @@ def start_fourth_node(office):
 
 def status_of(node):
     return node.program.homes.replica.status()
-
-
-@open_bug("retiring-a-region-gives-tenants-403")
-def test_a_tenant_gets_no_403_from_a_site_that_has_yet_to_hear_of_its_new_region(make_fleet):
-    fleet = make_fleet(sites=6, regions=2)
-    server_id, nodes = fleet.tenant.boot(site=SITE), fleet.nodes(SITE)
-    # With no direct link, calls pass through a node of the site's region, which is region-02.
-    fleet.world.internet.partition(
-        [node.name for node in fleet.nodes("site-001")], [node.name for node in nodes]
-    )
-    fleet.tenant.wait_for(server_id, "ACTIVE")
-    for node in nodes:
-        group = node.program.homes.topology.group(SITE)
-        other = replace(group, region="region-01", version=group.version + 1)
-        node.call(node.program.homes.topology.put, other)
-    fleet.tenant.show(server_id).expect(200, 503, 504)
 
 
 @open_bug("added-nodes-stop-a-sites-quota")

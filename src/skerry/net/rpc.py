@@ -121,7 +121,7 @@ class Rpc(Server):
             self.receive(NOT_HERE, self._posts.note_refusal, any_node)
         if self.identity.role == "site":
             self.serve_promptly(PASS_ON, self._pass_on)
-            self.serve(DELIVER, self._deliver, self._own_region)
+            self.serve(DELIVER, self._deliver_from_region, regions)
         elif self.identity.role == "region":
             self.serve(RELAY, self._relay, lambda peer: peer.role == "site")
             self.serve(SEND_FAR, self._send_far, any_node)
@@ -325,9 +325,6 @@ class Rpc(Server):
         others = (name for name in self.topology.names_in(self.group) if name != self.name)
         return any(self._dialer.health(name) is not Health.SOUND for name in others)
 
-    def _own_region(self, peer: Identity) -> bool:
-        return regions(peer) and group_of(peer.name) == self.topology.group(self.site).region
-
     def _start(
         self,
         member: str,
@@ -433,6 +430,11 @@ class Rpc(Server):
             raise Unavailable(f"{self.name} has no sound link to {call.target}.")
         self.runtime.counts["calls_passed_on"] += 1
         return self._carry(call, unread(call.method), call.body, neighbour)
+
+    async def _deliver_from_region(self, hub: Identity, call: Delivered) -> Any:
+        if group_of(hub.name) != self._region_of(self.name):
+            raise self._misplaced(hub, f"{self.site} is not in the region of {hub.name}.")
+        return await self._deliver(hub, call)
 
     async def _deliver(self, _hub: Identity, call: Delivered) -> Any:
         origin = call.origin

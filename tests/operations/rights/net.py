@@ -1,4 +1,4 @@
-from tests.operations.rights.callers import NODES, OWN_REGION, PEER, REGIONS, SITES
+from tests.operations.rights.callers import NODES, PEER, REGIONS, SITES
 
 RIGHTS = {
     # Repairs and keys.
@@ -12,7 +12,7 @@ RIGHTS = {
     "pass_on": PEER,
     "go_around": PEER,
     "come_around": PEER,
-    "deliver": OWN_REGION,
+    "deliver": REGIONS,  # Another region's is turned away: see test_changed_region.py.
     "deliver_in_region": PEER,
     # A site may have just joined the region, so the handler is the one to turn others away.
     "send_far": NODES,
