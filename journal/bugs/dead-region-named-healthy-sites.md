@@ -15,7 +15,7 @@ unavailable site already meant one whose rows may be old or missing.
 ## Fix
 
 They name a silent region only in `Skerry-Unavailable-Regions`. A project's list of server groups rests on its own region alone. With that
-region silent it may lack a group, so it still names those sites, and refuses `complete=true`. A list of ports does the same.
+region silent it may lack a group, so it still names those sites, and refuses `complete=true`. A list of ports does the same, [unless it has `freshness=true`](port-lists-named-healthy-sites.md).
 
 ## Tests
 

@@ -72,6 +72,7 @@ def test_a_dead_region_makes_no_answer_about_sites_name_healthy_ones(make_fleet,
         f"{groups}/{group.expect(200).json['server_group']['id']}?freshness=true&complete=true",
         f"/fleet/v1/server-sets/{made['server_set']['id']}",
         "/fleet/v1/sites?flavor=c1",
+        *(f"{ROOT}/{kind}?freshness=true" for kind in ("ports", "floatingips") if is_home),
     ):
         reply = client.get(path).expect(200)
         assert header(reply, "unavailable-sites") == "0"
@@ -108,6 +109,42 @@ def test_freshness_lists_the_sites_own_ports_while_the_region_is_silent(fleet, n
     assert far.ids("floatingip", "freshness=true") == [address["floatingip"]["id"]]
     reply = far.client.get(path_of("port", port) + "?complete=true").expect(200)
     assert (header(reply, "age-ms"), header(reply, "unavailable-sites")) == ("0", "0")
+
+
+def kill_region(fleet):
+    for node in fleet.nodes("region-01"):
+        node.kill()
+    fleet.world.run_for(6)
+
+
+def test_freshness_asks_the_sites_themselves_while_the_region_is_down(fleet, neutron):
+    address = neutron.at(FAR).floating().expect(201).json["floatingip"]
+    kill_region(fleet)
+    assert neutron.ids("floatingip", "freshness=true") == [address["id"]]
+
+
+@pytest.mark.parametrize("has_joined", [False, True])
+def test_a_connected_site_shows_no_plan_that_it_knows_to_be_old(
+    fleet, neutron, monkeypatch, has_joined
+):
+    async def lose(*_):
+        raise Unavailable("It was lost.")
+
+    far, deleted = neutron.at(FAR), neutron.make("router")
+    far.port(neutron.network(site=FAR)) if has_joined else far.client.boot(site=FAR)
+    fleet.world.run_for(3)
+    monkeypatch.setattr(Copier, "_exchange", lose)
+    monkeypatch.setattr(HeldPlans, "fetch", lose)
+    made = neutron.make(GROUP, name="made")
+    neutron.delete("router", deleted).expect(204)
+    kill_region(fleet)
+    monkeypatch.undo()
+    far.client.get(path_of(GROUP)).expect(503)
+    far.get("router", deleted).expect(503)
+    for node in fleet.nodes("region-01"):
+        node.start()
+    fleet.world.run_for(10)
+    assert made["id"] in far.ids(GROUP)
 
 
 def test_a_first_group_is_found_at_another_site_at_once(fleet, neutron, monkeypatch):

@@ -10,6 +10,7 @@ import msgspec
 
 from skerry.directory import Caller, Tokens, basis
 from skerry.directory.editor import Editor
+from skerry.directory.isolation import Isolation
 from skerry.directory.placement import UUID_ID, home_of
 from skerry.mapper import Homes, replace
 from skerry.mapper.ages import some_of
@@ -38,7 +39,7 @@ class Networks:
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._copy, self._clock = homes, tokens.copy, homes.runtime.clock
         self._editor = Editor(homes, tokens.copy)
-        self._held = HeldPlans(homes)
+        self._held, self.isolation = HeldPlans(homes), Isolation(homes)
         homes.rpc.serve(protocol.REACHES, self._reaches, homes.rpc.own_group)
 
     def names(self, project_id: str) -> NetworkNames:
@@ -59,7 +60,7 @@ class Networks:
         if_any: Callable[[NetworkNames], object] = bool,
         may_be_old: bool = True,
     ) -> Plan:
-        """As recent as `names`. Without the region it is the last copy, and the reply says so.
+        """As recent as `names`. Only a cut site gives its last copy, and the reply says so.
 
         It may be empty if the names fail `if_any`, which spares asking the region.
         """
@@ -80,7 +81,8 @@ class Networks:
             )
         except Unavailable:
             basis.rest_on(self._region(project_id), is_outdated=True)
-            if last is None:
+            # It is known to be old, and other sites may show the newer one.
+            if last is None or not await self.isolation.is_cut_off():
                 raise
             return last
 

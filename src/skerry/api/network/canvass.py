@@ -63,12 +63,17 @@ async def following_trails(
     return answers
 
 
+def may_lack_sites(request: Request) -> bool:
+    """Such a search asks the sites themselves if their region is silent, and names no others."""
+    return wants_ages(request) and not wants_every_site(request)
+
+
 class Canvass:
     """One request's reads of several sites. Only a caller who reads ages can do without one."""
 
     def __init__(self, services: Services, request: Request) -> None:
         self._services, self._request, self._homes = services, request, services.homes
-        self._may_lack_sites = wants_ages(request) and not wants_every_site(request)
+        self._may_lack_sites = may_lack_sites(request)
         self._silent: set[str] = set()
         self._has_trusted_copy = False
         self._asked_at: float | None = None
@@ -80,9 +85,8 @@ class Canvass:
     @property
     def freshness(self) -> Freshness:
         """Its first answer grows old while it waits for the others."""
-        named, read = self._silent, basis.current.get()
-        now = self._homes.runtime.clock.monotonic()
-        if self._has_trusted_copy and read and read.age_at(now)[1]:
+        named = self._silent
+        if self._has_trusted_copy and self._is_copy_old():
             named = named | self._other_sites()
         if self._asked_at is None:
             return Freshness(0, unavailable_sites=tuple(sorted(named)))
@@ -106,11 +110,14 @@ class Canvass:
     async def sites_of(self, project_id: str | None, network_id: str = "") -> list[str]:
         """Those that may store the project's ports and floating addresses, or one network's.
 
-        Only the region knows them. Without it, any other site may have some.
+        Only the region knows them. Without it, any site may have some.
         """
         homes = self._homes
         if not await self.are_any_stored(project_id):
-            return []
+            if not self._may_lack_sites:
+                return []
+            self._has_trusted_copy = False
+            return await self._every_site() if self._is_copy_old() else []
         if project_id is None:
             return [site.name for site in homes.topology.served_sites()]
         asked_at = homes.runtime.clock.monotonic()
@@ -119,10 +126,19 @@ class Canvass:
         except Unavailable:
             if not self._may_lack_sites:
                 raise
-            self._silent |= self._other_sites()
-            return [homes.site]
+            return await self._every_site()
         self._asked_at = self._asked_at or asked_at
         return [join.site for join in joins if join.has_ports and network_id in ("", *join.blocks)]
+
+    async def _every_site(self) -> list[str]:
+        """So that the answer names only those that are silent."""
+        if await self._services.networks.isolation.is_cut_off():
+            self._silent |= self._other_sites()
+        return sorted({self._homes.site, *self._other_sites()})
+
+    def _is_copy_old(self) -> bool:
+        read = basis.current.get()
+        return bool(read and read.age_at(self._homes.runtime.clock.monotonic())[1])
 
     def _other_sites(self) -> set[str]:
         return {site.name for site in self._homes.topology.served_sites()} - {self._homes.site}

@@ -8,7 +8,7 @@ from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, Key, Text
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import model, port_changes, requests, sites, whereabouts
-from skerry.api.network.canvass import Canvass, Leads
+from skerry.api.network.canvass import Canvass, Leads, may_lack_sites
 from skerry.api.network.requests import New, sent_fields
 from skerry.api.network.routers import require_external
 from skerry.api.network.selection import Row, next_link, owned_by, select, trim, values_of
@@ -60,7 +60,9 @@ async def list_all(walks: Walks, services: Services, request: Request) -> Respon
     body: Row = {f"{KIND}s": [trim(request, row) for row in rows]}
     if marker:
         body[f"{KIND}s_links"] = next_link(request, marker)
-    return aged_response(services, request, body, canvass.freshness)
+    return aged_response(
+        services, request, body, canvass.freshness, is_about_sites=may_lack_sites(request)
+    )
 
 
 async def _after(

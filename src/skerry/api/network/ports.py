@@ -23,7 +23,7 @@ from skerry.api.compute.ages import (
 from skerry.api.messages import Request, Response
 from skerry.api.network import model, requests, sites, whereabouts
 from skerry.api.network.addresses import FixedIps, is_mac, pattern_of_macs
-from skerry.api.network.canvass import Canvass, Leads
+from skerry.api.network.canvass import Canvass, Leads, may_lack_sites
 from skerry.api.network.selection import (
     TAG_FILTERS,
     Row,
@@ -70,7 +70,7 @@ async def list_ports(walks: Walks, services: Services, request: Request) -> Resp
     body: Row = {"ports": [_shown(request, port) for port in ports]}
     if marker:
         body["ports_links"] = next_link(request, marker)
-    return aged_response(services, request, body, freshness)
+    return aged_response(services, request, body, freshness, is_about_sites=may_lack_sites(request))
 
 
 async def show_port(walks: Walks, services: Services, request: Request) -> Response:
