@@ -1,11 +1,13 @@
 # An import puts a site in a retired region
 
-**Open.** No fix has been tried yet.
-
 **Found by** a model, testing the operator's tools.
 
-**How it shows.** A new site's rows name a retired region, and the import succeeds. The site serves, but `region list` does not count it, and a new aggregate there gets 503.
+**How it showed.** A new site's rows named a retired region, and the import succeeded. The site served, but `region list` did not count it, and a new aggregate there got 503.
 
-**Cause,** from reading the code. `plan_additions` in `node/install/new_groups.py` does not check whether a known region is retired.
+**Cause.** `plan_additions` in `node/install/new_groups.py` did not check whether a known region is retired.
 
-**Test.** `test_no_site_is_added_to_a_retired_region` in `tests/node/test_open_import.py` is expected to fail.
+**Fix.** The import is refused. The doctor names any site that is in a retired region already, and `region retire` for that region moves it.
+
+**Cost.** None.
+
+**Tests.** `test_no_site_is_added_to_a_retired_region` in `tests/node/test_inventory.py`, and the doctor's in `tests/operations/test_after_moves.py`.

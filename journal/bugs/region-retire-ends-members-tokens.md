@@ -1,11 +1,16 @@
 # Retiring a region ends some members' tokens
 
-**Open.** No fix has been tried yet.
-
 **Found by** a model, testing the operator's tools.
 
-**How it shows.** A member's token gets 401 after `region retire`, if it came from the first login with a secret that 0.6.0 stored. Only admins' tokens should end.
+**How it showed.** A member's token got 401 after `region retire`, if it came from the first login with a secret that 0.6.0 stored.
 
-**Cause,** from reading the code. `issue` in `directory/sign_in.py` has a region sign that first token, and a retired region's keys are withdrawn.
+**Cause.** Such a secret has no login key, so a region signed that token, and a retired region's keys count for nothing.
 
-**Test.** `test_a_members_first_token_since_an_upgrade_outlives_a_region` in `tests/operations/test_open_moves.py` is expected to fail.
+**Fix.** The site waits until the key that the region stores has reached it, and then signs an ordinary token.
+We did not let a retired region's keys lapse slowly instead, as a region may be re-homed because it was stolen.
+
+**Cost.** That one login takes up to 3 s longer. While the user's home is down, each of their logins does.
+
+**What remains.** If the key does not come in time, as when the user's home is down, the token rests on the region's signature alone, and still ends with that region.
+
+**Test.** `test_a_members_first_tokens_since_an_upgrade_outlive_a_region` in `tests/operations/test_after_moves.py`.

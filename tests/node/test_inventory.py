@@ -227,3 +227,10 @@ def test_a_growing_fleet_splits_its_index_once_and_keeps_each_part_near(monkeypa
         places = [place for place, held in history[3].items() if held == part]
         ways = [min(math.dist(centre, place) for place in places) for centre in centres]
         assert len(places) >= 13 and sum(ways) / 50 < 30
+
+
+def test_no_site_is_added_to_a_retired_region(read):
+    groups, machines = plan_additions([], [], read(EXAMPLE))
+    groups = [replace(group, retired=group.name == "north") for group in groups]
+    with pytest.raises(Conflict, match="north is retired"):
+        plan_additions(groups, machines, read(EXAMPLE + NEW_SITE))

@@ -33,7 +33,7 @@ from skerry.models.directory import (
 )
 from skerry.models.quota import Ledger
 from skerry.net.topology import Group
-from skerry.recovery import Resource, is_first_try
+from skerry.recovery import Resource, is_first_try, tenure
 from skerry.runtime.errors import SkerryError
 
 LOOK_EVERY_S = 0.05
@@ -47,6 +47,7 @@ class Restorer:
         self._region = homes.topology.group(homes.group)
         # A region has no hosts, and only a silent site may know that its disks went back.
         homes.replica.take_blackouts_for_losses()
+        self._keep_names = tenure.after_each_move(homes, self._recover_names)
         homes.while_leading(self._run)
         homes.serve_write(CONFIRM, self._confirm, may_read)
 
@@ -72,7 +73,7 @@ class Restorer:
                     await homes.write_now(self._end)
             except SkerryError:
                 await asyncio.sleep(RETRY_S)
-        await self._recover_names()
+        await self._keep_names()
 
     async def _recover_names(self) -> None:
         homes = self._homes

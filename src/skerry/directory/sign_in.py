@@ -7,6 +7,7 @@ secret that has no login key yet, and the region then stores that key. So only s
 secret can give it one.
 """
 
+import asyncio
 import base64
 from contextlib import suppress
 from functools import partial
@@ -18,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.directory import endings, lapses, log, proofs, ticks
 from skerry.directory.caller import Caller, implied_roles, strongest
 from skerry.directory.claims import MAX_BETWEEN, Claims, Method, Proof, Trustee, parse
+from skerry.directory.copy import POLL_S
 from skerry.directory.editor import Editor
 from skerry.directory.passwords import Passwords
 from skerry.directory.placement import home_of
@@ -53,6 +55,8 @@ ELEVATED_TOKEN_LIFE_S = 4 * 3600
 REGIONS_TIMEOUT_S = 5.0
 """For all that are tried. A fleet's only region needs that long for an election."""
 SIGNING_S = 0.5
+KEY_WITHIN_S = 3.0
+"""An edit at the user's home, and the feed's two hops over the worst links."""
 PASSWORD_LOOKS = 2
 """Before and after the wait for a change of the user to be confirmed."""
 
@@ -121,6 +125,10 @@ class SignIn:
         token = None
         if claims.needs_region and not self._is_region:
             token = await self._ask_a_region(_Countersign(login, claims))
+            if token and not claims.is_elevated and await self._gets_its_key(claims.login):
+                # A region's signature ends when that region is retired.
+                claims = await self._judge(login)
+                token = token if claims.needs_region else None
         self._homes.runtime.counts["tokens_issued"] += 1
         token = token or self._tokens.sign(claims)
         if not self._copy.standing.is_level():
@@ -244,8 +252,26 @@ class SignIn:
             home_sequence=max(copied, tick.sequence),
         )
 
+    async def _gets_its_key(self, claims: Claims) -> bool:
+        """Whether the login key that a region is storing for that secret soon reaches this copy."""
+        local, clock = self._homes.local, self._homes.runtime.clock
+
+        def has_key() -> bool:
+            if claims.credential_id is None:
+                user = local.get(User, claims.user_id)
+                return bool(user and user.password and user.password.login_key)
+            made = local.get(ApplicationCredential, claims.credential_id)
+            return bool(made and made.secret.login_key)
+
+        if claims.method == "token":
+            return False  # An exchange shows no secret.
+        ends_at = clock.monotonic() + min(KEY_WITHIN_S, time_left(clock) / 2)
+        while not has_key() and clock.monotonic() < ends_at:
+            await asyncio.sleep(POLL_S)
+        return has_key()
+
     async def _store_key(self, claims: Claims, stored: SecretHash, key: Ed25519PrivateKey) -> None:
-        """The login does not wait for this. If it fails, the next login tries again."""
+        """If it fails, the next login tries again."""
         keyed = replace(stored, login_key=key.public_key().public_bytes_raw())
 
         def unless_changed(current: SecretHash | None) -> SecretHash:

@@ -84,7 +84,9 @@ def unheard_name_holders(reader: Reader, topology: Topology) -> list[Group]:
     """Given-up regions, whose records may have names that this one has forgotten settling."""
     search = search_of(reader)
     given_up = () if search.has_every_name else search.given_up
-    holders = topology.slots.homes() | topology.slots.lost if given_up else set()
+    slots = topology.slots
+    # A move that has only begun here may have ended at its heir.
+    holders = {*slots.homes(), *slots.lost, *slots.leaving(*slots.homes())} if given_up else set()
     return [g for g in map(topology.find, given_up) if g and g.name in holders and g.is_enrolled]
 
 

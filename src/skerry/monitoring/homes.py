@@ -20,6 +20,11 @@ def home_troubles(
         for name in standings if home.retired else ():
             message = f"A restore has given projects and users back to the retired {home.name}."
             yield Trouble("critical", "rehoming", name, message)
+    for site in topology.sites():
+        if (region := topology.find(site.region)) and region.retired:
+            yield Trouble(
+                "critical", "no_region", site.name, f"It is in the retired {region.name}."
+            )
     for name in (region.name for region in regions):
         held = len(table.of(name))
         if any(name in each.fenced for each in standings.values()):

@@ -44,6 +44,7 @@ ADVICE = {
     "home_down": "Start or restore it. If it is lost for good: `skerry region rehome`.",
     "rehoming": "Run `skerry region rehome` again. It names whom it still needs.",
     "moving": "If it lasts, run `skerry region balance`, or re-home a region that is lost.",
+    "no_region": "Run `skerry region retire` for that region again, which moves the site.",
     "no_share": "Give it its share with `skerry region balance`.",
     "awaiting": "Start or reconnect those. Fence or retire any that are gone for good.",
     "unchecked": "Run the doctor again once it answers.",

@@ -63,6 +63,11 @@ def plan_additions(
     for region in dict.fromkeys(site.region for site in new_sites):
         if region in site_names or (region in known and known[region].kind != "region"):
             raise Invalid(f"{region} is the name of both a site and a region.")
+        if region in known and known[region].retired:
+            raise Conflict(
+                f"{region} is retired, so no site can join it. Nothing was imported. "
+                "Name a region from `skerry region list`."
+            )
         if region not in known:
             numbers["region"] += 1
             members = _members(region, nodes[region], is_region=True)

@@ -1,0 +1,72 @@
+"""Names and tokens go on working after moves of homes."""
+
+from functools import partial
+from zlib import crc32
+
+import pytest
+
+from simulation.fleet import COMPUTE, PASSWORD
+from skerry.directory.taking_back import Word
+from skerry.mapper import replace
+from skerry.monitoring.homes import home_troubles
+from skerry.node.repair import homes
+from tests.directory.test_login_keys import as_the_last_release_stored, credential_login
+from tests.directory.test_moves import ONE, TWO
+from tests.operations import test_restores_across_moves
+from tests.operations.simulated import by_restore
+
+make_office = test_restores_across_moves.make_office
+# The first region keeps the lower half of the slots.
+STAYING = next(
+    name for name in map("shop-{}".format, range(99)) if crc32(name.encode()) % 1024 < 512
+)
+
+
+def make_project(office):
+    admin = office.fleet.anonymous.login("admin", PASSWORD, "admin")
+    return admin.post("/identity/v3/projects", {"project": {"name": STAYING}})
+
+
+@pytest.mark.parametrize("is_rehomed", [False, True])
+def test_new_names_are_taken_once_an_heir_that_was_given_up_is_back(make_office, is_rehomed):
+    office = make_office(sites=4, founders=1)
+    lose = by_restore(office, ONE)
+    office.run(homes.balance)
+    office.world.run_for(3)
+    office.stop(TWO)
+    office.run(lose(), word=Word(given_up=(TWO,)))
+    make_project(office).expect(503)
+    if is_rehomed:
+        office.run(homes.rehome, [TWO], None, [])
+    else:
+        office.start(TWO)
+    office.world.run_for(40)
+    make_project(office).expect(201)
+
+
+@pytest.mark.parametrize("region", [ONE, TWO])
+def test_a_members_first_tokens_since_an_upgrade_outlive_a_region(make_office, region):
+    office = make_office(sites=2, founders=2)
+    fleet = office.fleet
+    with_credential = credential_login(fleet.tenant)
+    as_the_last_release_stored(fleet, fleet.tenant.user_id)
+    clients = [fleet.anonymous.login("demo", PASSWORD, "demo"), with_credential(fleet.anonymous)]
+    office.run(homes.retire, region)
+    office.world.run_for(6)
+    for client in clients:
+        assert {client.at(site).get(f"{COMPUTE}/flavors").status for site in fleet.sites} == {200}
+
+
+def test_the_doctor_names_a_site_in_a_retired_region_and_retiring_again_moves_it(make_office):
+    async def strand(crew):
+        """As an import of 0.7.0 could."""
+        crew.save(replace(crew.group("site-001"), region=ONE))
+        await crew.publish()
+
+    office = make_office(sites=2, founders=2)
+    office.run(homes.retire, ONE)
+    office.run(strand)
+    found = partial(home_troubles, office.fleet.operator.program.topology, {}, ())
+    assert [(each.kind, each.subject) for each in found()] == [("no_region", "site-001")]
+    office.run(homes.retire, ONE)
+    assert not list(found())
