@@ -10,10 +10,16 @@
 
 **A failed try.** That alone gave 504. To confirm any change, a site caught up with the heirs of all its home's moving slots. A change or a look-up by id now needs only the heir of its own slot.
 
-**Cost.** None.
+## When every slot is leaving
 
-**Still open.** A region that is giving up every slot, to a dead heir with no third region, has nowhere to store an ending. The answer is 503, and the token works until the heir is back and the revocation is repeated.
-Moving one slot last would only shorten the window, as the heir can die during that step too. A fix needs an ending that is homed with a region and not with a slot, which was not tried.
-`test_a_home_that_gives_every_slot_to_a_dead_heir_takes_a_revocation` is expected to fail.
+A region that is being retired has no slot that stays. With a dead heir and no third region, the answer was still 503.
 
-**Test.** `test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move` in `tests/directory/test_pending_endings.py`.
+| Option | Verdict |
+|---|---|
+| Move one slot last | It only shortens the window, as the heir can die during that step too. |
+| Log the ending in a closed slot | The heir may have ended the move already. Copies would then drop the ending as outdated, and the token would work again. |
+| **The ending names the region whose log has it** | Chosen (`directory/left_endings.py`). No copy drops it, the slot's next home logs it as its own, and `region retire` waits until the heirs have read the giver's whole log. |
+
+**Cost.** `Ending` has a new last field, which is used only once the whole fleet runs 0.8.0. A retirement makes two more calls for each remaining region.
+
+**Tests.** `test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move` in `tests/directory/test_pending_endings.py`, and `tests/operations/test_left_endings.py`.

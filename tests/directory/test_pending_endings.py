@@ -3,12 +3,14 @@
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import log
+from skerry.directory import ending_editor, home, log
 from skerry.directory.copy import Copy
 from skerry.directory.moves.heir import INHERIT, Order
+from skerry.directory.placement import home_of
 from skerry.mapper import replace
 from skerry.models.directory import Project, User
 from skerry.models.moves import Closure
+from skerry.runtime.errors import Conflict
 from tests.api.identity import test_trusts as trusts
 from tests.api.identity.test_keystone import make_credential, use_credential
 from tests.directory.test_late_changes import FLAVORS, V3, statuses, tenants_of
@@ -223,25 +225,10 @@ def test_a_disabling_in_a_stuck_move_voids_a_credentials_token(scene):
     assert statuses(fleet, job) == {401}
 
 
-class TokenStillWorks(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True, raises=TokenStillWorks, reason="journal/bugs/revocation-refused-in-a-stuck-move.md"
-)
-def test_a_home_that_gives_every_slot_to_a_dead_heir_takes_a_revocation(scene):
+@pytest.mark.parametrize("slots_kept", [0, 1])
+def test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move(scene, slots_kept):
     fleet, host = scene.fleet, scene.host
-    lose_the_heir_of(fleet, host.user_id, slots_kept=0)
-    host.delete(trusts.TOKENS, {"x-subject-token": host.token}).expect(204, 503)
-    fleet.world.run_for(5)
-    if 200 in statuses(fleet, host):
-        raise TokenStillWorks
-
-
-def test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move(scene):
-    fleet, host = scene.fleet, scene.host
-    lose_the_heir_of(fleet, host.user_id)
+    lose_the_heir_of(fleet, host.user_id, slots_kept)
     host.delete(trusts.TOKENS, {"x-subject-token": host.token}).expect(204)
     fleet.world.run_for(5)
     assert statuses(fleet, host) == {401}
@@ -249,6 +236,32 @@ def test_a_home_takes_the_ending_itself_for_a_slot_that_is_stuck_in_a_move(scene
         node.start()
     fleet.world.run_for(30)
     assert statuses(fleet, host) == {401}
+
+
+@pytest.mark.parametrize("names_home", [HOME, OTHER])
+def test_the_name_of_a_user_that_an_ending_has_deleted_is_free(scene, monkeypatch, names_home):
+    fleet, user = scene.fleet, f"{V3}/users/{scene.host.user_id}"
+    topology = fleet.operator.program.topology
+    name = next(n for n in map(str, range(99)) if home_of(topology, n).name == names_home)
+    scene.admin.request("PATCH", user, {"user": {"name": name}}).expect(200)
+    scene.lose_home()
+    scene.admin.delete(user).expect(204)
+    scene.admin.post(f"{V3}/users", {"user": {"name": name}}).expect(503)
+    monkeypatch.setattr(ending_editor, "resumable", lambda _: ())  # The home is slow to do it.
+    scene.bring_home_back()
+    scene.admin.post(f"{V3}/users", {"user": {"name": name}}).expect(201)
+
+
+def test_a_name_is_not_refused_for_rivals_that_claim_it_and_then_fail(scene, monkeypatch):
+    rivals = ["a" * 32, "b" * 32]
+
+    def take(tx, claim, take=home._take):
+        if rivals:
+            raise Conflict("It is being taken.", holder=[rivals.pop(), 0])
+        take(tx, claim)
+
+    monkeypatch.setattr(home, "_take", take)
+    scene.admin.post(f"{V3}/users", {"user": {"name": "free"}}).expect(201)
 
 
 ENDINGS = {

@@ -6,7 +6,7 @@ still the version. `home.py` explains how a unique name is claimed and challenge
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 from weakref import WeakValueDictionary
@@ -30,6 +30,7 @@ from skerry.directory.procedures import (
 from skerry.directory.spreading import await_spread
 from skerry.mapper import Homes, decode_record, encode_record, replace
 from skerry.models.directory import DirectoryRecord, Revocation
+from skerry.models.endings import Ending
 from skerry.net.slots import Slots
 from skerry.net.topology import Group
 from skerry.runtime.errands import deadline_within
@@ -51,6 +52,7 @@ T = TypeVar("T")
 
 LAST_ATTEMPT_S = 2.0
 """With less time left, an edit that has had to wait is refused, as it could only end in doubt."""
+RIVALS_TURN_S = 0.5
 _MAY_END_ACCESS = (*endings.KINDS, Revocation)
 
 
@@ -193,7 +195,7 @@ class Editor:
             since, is_lost = before, False
             try:
                 # A change that has outlived a restore or a move is confirmed afresh.
-                while not (is_lost or await self._is_copied(key[0], *since, must_spread)):
+                while not (is_lost or await self._is_copied(kind, key[0], *since, must_spread)):
                     since = self._known_of(key[0])
                     is_lost = not shows_it((await self.fetch(kind, key))[0])
             except SkerryError as error:
@@ -220,7 +222,9 @@ class Editor:
         async def stands(refusal: SkerryError) -> bool:
             home = self._home(homed_with := refusal.details.get("homed_with", key[0]))
             try:
-                return await self._is_copied(homed_with, known, slots, kind in _MAY_END_ACCESS)
+                return await self._is_copied(
+                    kind, homed_with, known, slots, kind in _MAY_END_ACCESS
+                )
             except SkerryError:
                 raise Unavailable(
                     f"{refusal} But this site cannot tell that a restore of {home.name} would find "
@@ -249,18 +253,18 @@ class Editor:
         return {home.name: position(self._homes.local, home.number).sequence for home in homes}
 
     async def _is_copied(
-        self, homed_with: str, known: dict[str, int], slots: Slots, must_spread: bool
+        self, kind: type[R], homed_with: str, known: dict[str, int], slots: Slots, must_spread: bool
     ) -> bool:
         """Waits for the copies. False if the home was restored or has changed since those."""
         topology, slot = self._homes.topology, slots.slot_of(homed_with)
         while True:
             term = topology.slots.term(slot)
-            is_copied = await self._is_copied_from(homed_with, known, must_spread)
+            is_copied = await self._is_copied_from(kind, homed_with, known, must_spread)
             if topology.slots.term(slot) == term:
                 return is_copied and term == slots.term(slot)
 
     async def _is_copied_from(
-        self, homed_with: str, known: dict[str, int], must_spread: bool
+        self, kind: type[R], homed_with: str, known: dict[str, int], must_spread: bool
     ) -> bool:
         if self._copy is None:
             return True
@@ -270,7 +274,10 @@ class Editor:
             [asyncio.ensure_future(await_spread(self._homes, home.name))] if must_spread else []
         )
         try:
-            await self._copy.catch_up(home, about=homed_with)
+            if kind is Ending:  # It never changes, so its slot's heir has nothing to add.
+                await self._copy.read_to_the_end(home)
+            else:
+                await self._copy.catch_up(home, about=homed_with)
             copied = await copying
             await asyncio.gather(*spreads)
         finally:
@@ -299,7 +306,7 @@ class Editor:
         name = None if after is None else after.unique_name
         is_renamed = name is not None and (before is None or before.unique_name != name)
         if name is not None and is_renamed:
-            await self._require_no_known_holder(kind, key, name)
+            await self._require_no_known_holder(token, kind, key, name)
 
         async def attempt(lapsed: Holder | None, name_home: str | None = None) -> bytes | None:
             """`name_home` is where the record's home says that the name has moved to."""
@@ -319,19 +326,42 @@ class Editor:
                     raise
                 return await attempt(lapsed, refusal.details["name_home"])
 
-        try:
-            stored = await attempt(None)
-        except Conflict as conflict:
-            if name is None or "holder" not in conflict.details:
-                raise
-            rival = Claim(token, label, name, Holder(*conflict.details["holder"]))
-            with _harmless():
-                rival_home = self._home(rival.holder.owner_id)
-                await homes.write(rival_home.name, CHALLENGE, rival)
-            stored = await attempt(rival.holder)
-        return None if stored is None else decode_record(kind, stored)
+        lapsed, begin_by = None, deadline_within(homes.runtime.clock) - LAST_ATTEMPT_S
+        while True:
+            try:
+                stored = await attempt(lapsed)
+                return None if stored is None else decode_record(kind, stored)
+            except Conflict as conflict:
+                if name is None or "holder" not in conflict.details:
+                    raise
+                rival = Holder(*conflict.details["holder"])
+            if lapsed:
+                # This rival is under way. It may yet fail, so its claim is no ground for a 409.
+                await asyncio.sleep(RIVALS_TURN_S * homes.runtime.random.uniform(1, 2))
+                if homes.runtime.clock.monotonic() > begin_by:
+                    raise _contended(kind)
+            await self._challenge(kind, Claim(token, label, name, rival))
+            lapsed = rival
 
-    async def _require_no_known_holder(self, kind: type[R], key: Key, name: str) -> None:
+    async def _challenge(self, kind: type[R], rival: Claim) -> None:
+        """Raises Conflict if its owner has the name, and has not been deleted by an ending."""
+        homes, key = self._homes, (rival.holder.owner_id,)
+        with _harmless():
+            try:
+                await homes.write(self._home(key[0]).name, CHALLENGE, rival)
+            except Conflict as taken:
+                is_known = homes.rpc.identity.role != "operator"
+                if not (
+                    taken.details.get("is_deleted")
+                    or (is_known and endings.is_deleted(homes.local, kind, key))
+                ):
+                    raise
+                with suppress(NotFound):
+                    await self._edit_in_turn(rival.token, kind, key, lambda _: None)
+
+    async def _require_no_known_holder(
+        self, token: str | None, kind: type[R], key: Key, name: str
+    ) -> None:
         """A restore can make a name's home forget the claim of another region's record."""
         if self._homes.rpc.identity.role == "operator":
             return
@@ -339,9 +369,8 @@ class Editor:
             its_key = key_of(known)
             is_abroad = self._home(its_key[0]) is not self._home(name)
             if is_abroad and its_key != key and known.unique_name == name:
-                holder, _ = await self.fetch(kind, its_key)
-                if holder is not None and holder.unique_name == name:
-                    raise name_taken(kind, name, its_key[0])
+                holder = Holder(its_key[0], 0)
+                await self._challenge(kind, Claim(token, kind.schema.name, name, holder))
 
     def _home(self, id_or_name: str) -> Group:
         return home_of(self._homes.topology, id_or_name)
@@ -352,9 +381,9 @@ def not_found(kind: type[DirectoryRecord], identifier: str) -> NotFound:
     return NotFound(f"{noun} {identifier[:255]} could not be found.")
 
 
-def name_taken(kind: type[DirectoryRecord], name: str, owner_id: str) -> Conflict:
+def name_taken(kind: type[DirectoryRecord], name: str, owner_id: str, is_deleted: bool) -> Conflict:
     message = f"A {kind.schema.name} with the name {name!r} already exists."
-    return Conflict(message, homed_with=owner_id)
+    return Conflict(message, homed_with=owner_id, is_deleted=is_deleted)
 
 
 def _read(kind: type[R], body: bytes | None, version: int) -> tuple[R | None, int]:

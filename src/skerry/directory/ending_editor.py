@@ -17,6 +17,7 @@ from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import DirectoryRecord, Revocation
 from skerry.models.endings import Ending
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.net.topology import Group
 from skerry.recovery import tenure
 from skerry.runtime.errands import time_left
@@ -150,13 +151,19 @@ class EndingEditor(Editor):
                 for region in others:
                     with suppress(Refused):  # Even a 401, which this very change may have caused.
                         with suppress(Conflict):  # It has taken the same before.
-                            fresh = replace(ending, id=hex_id_in(self._homes, region))
-                            await super().create(token, fresh)
+                            await super().create(token, self._addressed_to(region, ending))
                         await self._let_it_spread(ending, region)
                         return outcome()
             return await attempt
         finally:
             abandon([attempt])
+
+    def _addressed_to(self, region: Group, ending: Ending) -> Ending:
+        its_id, slots = hex_id_in(self._homes, region), self._homes.topology.slots
+        is_closed = slots.is_moving(slots.slot_of(its_id))
+        if is_closed and not fleet_uses(self._homes.local, V0_8):
+            raise Unavailable("A node of 0.7.0 would drop an ending in a slot that has moved.")
+        return replace(ending, id=its_id, origin=region.number if is_closed else 0)
 
     async def _once_one_answers(
         self, regions: list[Group], unless: asyncio.Future[R | None]
@@ -209,7 +216,7 @@ class EndingEditor(Editor):
     def _stand_ins(self, ending: Ending) -> list[Group]:
         """None while a node of 0.6.0 runs, which would not store the record.
 
-        A home decides nothing in a slot that is moving, but can take an ending in another.
+        A home decides nothing in a slot that is moving, but can still take an ending.
         """
         topology, home = self._homes.topology, self._home(ending.subject_id)
         is_moving = topology.slots.is_moving(topology.slots.slot_of(ending.subject_id))

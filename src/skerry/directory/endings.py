@@ -36,6 +36,10 @@ def of(reader: Reader, kind: type[DirectoryRecord], key: Key) -> list[Ending]:
     return named.where(second_id="".join(key[1:])).all()
 
 
+def is_deleted(reader: Reader, kind: type[DirectoryRecord], key: Key) -> bool:
+    return any(ending.effect == "delete" for ending in of(reader, kind, key))
+
+
 def pending(reader: Reader, record: DirectoryRecord | None) -> list[Ending]:
     done = record.endings if isinstance(record, Account) else ()
     found = of(reader, type(record), key_of(record)) if record else []

@@ -8,9 +8,10 @@ that dies half-way blocks nothing, and a late one cannot take a name that was gi
 
 import msgspec
 
-from skerry.directory import log, pacing, rules, sweeping
+from skerry.directory import endings, log, pacing, rules, sweeping
 from skerry.directory.dating import Dates
 from skerry.directory.editor import name_taken
+from skerry.directory.left_endings import adopt_left_endings, require_can_leave
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
     CHALLENGE,
@@ -32,6 +33,7 @@ from skerry.directory.taking_back import unheard_name_holders
 from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, Membership, NameClaim
+from skerry.models.endings import Ending
 from skerry.models.moves import Fence, Handover
 from skerry.models.plans import NetworkNames
 from skerry.recovery import tenure
@@ -50,6 +52,7 @@ class DirectoryHome:
         homes.serve_write(CLAIM, self._claim, may_read)
         homes.serve_write(CHALLENGE, self._challenge, may_read)
         Dates(homes).serve_sites()
+        adopt_left_endings(homes)
 
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
@@ -72,7 +75,7 @@ class DirectoryHome:
 
     def _change(self, tx: Transaction, change: Change) -> bytes | None:
         context = self._context(tx, change.token)
-        kind, key = self._kind_homed_here(tx, change.address), change.address.key
+        kind, key = self._kind_to_change(tx, change), change.address.key
         if kind is NetworkNames:
             raise Forbidden("These names follow their project's plan. Change that.")
         before = tx.get(kind, *key)
@@ -129,7 +132,7 @@ class DirectoryHome:
         kind = self._kind_homed_here(tx, Address(claim.kind, key))
         owner = tx.get(kind, *key)
         if owner is not None and owner.unique_name == claim.name:
-            raise name_taken(kind, claim.name, key[0])
+            raise name_taken(kind, claim.name, key[0], endings.is_deleted(tx, kind, key))
         if log.version(tx, self._origin, kind, key) == claim.holder.basis:
             log.append(tx, self._origin, kind, key, owner)
 
@@ -153,6 +156,15 @@ class DirectoryHome:
         if change.name_home not in (None, home.name):
             raise Unavailable(problem, name_home=home.name)
         return False
+
+    def _kind_to_change(self, reader: Reader, change: Change) -> type[DirectoryRecord]:
+        address = change.address
+        if address.kind == Ending.schema.name and change.body:
+            ending = _decode(Ending, address.key, change.body, None)
+            if isinstance(ending, Ending) and ending.origin:
+                require_can_leave(self._homes, reader, ending)
+                return Ending
+        return self._kind_homed_here(reader, address)
 
     def _kind_homed_here(self, reader: Reader, address: Address) -> type[DirectoryRecord]:
         kind = log.KINDS.get(address.kind)

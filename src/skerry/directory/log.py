@@ -284,10 +284,17 @@ def is_outdated(reader: Reader, entry: LogEntry | EarlyEntry) -> bool:
     if kind is None or kind is Handover:
         return False
     key, term = entry_key(entry), term_of(entry.sequence)
-    if (moved := reader.get(SlotTerms, 0)) and term < moved.term_of(key[0]):
+    moved = reader.get(SlotTerms, 0)
+    if moved and term < moved.term_of(key[0]) and not _is_left_ending(entry):
         return True
     known = (reader.get(kind, *key), reader.get(EarlyEntry, entry.kind, entry.key))
     return any(each and term < term_of(each.sequence) for each in known)
+
+
+def _is_left_ending(entry: LogEntry | EarlyEntry) -> bool:
+    """Its slot's next home may never have heard of it (`left_endings.py`)."""
+    body = entry.body if entry.kind == Ending.schema.name else None
+    return bool(body and decode_record(Ending, body).origin)
 
 
 def is_taken_over(reader: Reader, origin: int, kind: type[DirectoryRecord], key: Key) -> bool:

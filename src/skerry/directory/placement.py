@@ -10,6 +10,7 @@ import uuid
 from skerry.directory import log
 from skerry.mapper import Homes, Reader
 from skerry.models.directory import DirectoryRecord, LogPosition
+from skerry.models.endings import Ending
 from skerry.models.moves import Handover
 from skerry.net.topology import Group, Topology
 from skerry.runtime.errors import Unavailable
@@ -28,7 +29,7 @@ def project_region(topology: Topology, project_id: str) -> str:
 
 def origin_of(topology: Topology, record: DirectoryRecord) -> int:
     """The number of the region in whose log it is."""
-    if isinstance(record, Handover):
+    if isinstance(record, Handover | Ending) and record.origin:
         return record.origin
     return home_of(topology, log.key_of(record)[0]).number
 
@@ -47,8 +48,10 @@ def hex_id_beside(homes: Homes, id_or_name: str) -> str:
 
 
 def hex_id_in(homes: Homes, home: Group) -> str:
+    """In a slot that stays there, if any does."""
     table = homes.topology.slots
-    if not (slots := {slot for slot in table.of(home.name) if not table.is_moving(slot)}):
+    held = table.of(home.name)
+    if not (slots := {slot for slot in held if not table.is_moving(slot)} or {*held}):
         raise Unavailable(f"{home.name} is no longer the home of anything.")
     return table.nudged(_fresh(homes).hex, slots)
 

@@ -87,6 +87,7 @@ async def retire(crew: Crew, name: str) -> None:
                 "First start another region's index node, or add one: `skerry group add --index`."
             )
         await balance(crew, leaving=name)
+        await _hand_on_log(crew, name)
     await _strike_off(crew, [name])
 
 
@@ -135,6 +136,18 @@ async def rehome_retired(crew: Crew, heir: str, word: Word) -> None:
     if names := sorted(_retired_homes(crew)):
         sites = [name for name in word.given_up if crew.group(name).kind == "site"]
         await rehome(crew, names, heir, sites, word.trusted)
+
+
+async def _hand_on_log(crew: Crew, giver: str) -> None:
+    """It takes endings of access until it hears that its slots are gone (`left_endings.py`)."""
+    call, heirs = crew.rpc.call_group, sorted(crew.operator.topology.slots.homes() - {giver})
+
+    async def obstacle() -> None:
+        for heir in heirs:
+            await call(giver, COPY_NOW, heir, MAP_TIMEOUT_S)
+            await call(heir, COPY_NOW, giver, MAP_TIMEOUT_S)
+
+    await crew.until(f"the last changes of {giver} to be copied", obstacle)
 
 
 def _retired_homes(crew: Crew) -> set[str]:
