@@ -249,6 +249,8 @@ class Image(DirectoryRecord, kw_only=True, frozen=True):
     keepers: tuple[Name, ...] = ()
     """The sites that keep its file for as long as it exists."""
     staged_at: Annotated[tuple[Name, ...], Meta(max_length=MAX_STAGED_SITES)] = ()
+    first_try: Text = ""
+    """How an unfinished upload of no stated size began. See `images/repeats.py`."""
 
     @property
     def shown_status(self) -> str:
