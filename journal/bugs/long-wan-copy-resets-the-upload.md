@@ -1,11 +1,13 @@
 # An upload is reset if its copy to a second site takes over five minutes
 
-**Open.** No fix has been tried yet.
-
 **Found by** a model, testing on real processes.
 
-**How it shows.** The connection is aborted with no answer, 306 s after the file was sent.
+**How it showed.** The connection is aborted with no answer, 306 s after the file was sent.
 
-**Cause,** by reading. `_Connection.expire` in `api/server.py` applies the limit for idle connections to one that is owed an answer.
+**Cause.** `_Connection.expire` in `api/server.py` applies the limit for idle connections to one that is owed an answer.
 
-**Test.** `test_an_upload_is_answered_however_long_it_takes_to_store` in `tests/api/test_open_long_transfers.py` is expected to fail. It shortens that limit.
+**Fix.** A connection that is owed an answer never expires. Its handler already bounds each wait for the client.
+
+**Cost.** A client that has vanished keeps its connection until the copy ends.
+
+**Test.** `test_an_upload_is_answered_however_long_it_takes_to_store` in `tests/api/test_long_transfers.py`.

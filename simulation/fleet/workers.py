@@ -68,7 +68,7 @@ class Door:
     def shed(self, connections: float) -> None:
         self.to_shed = connections
 
-    async def drain(self, is_hurried: bool) -> None:
+    async def drain(self, is_hurried: bool, spares_transfers: bool) -> None:
         await asyncio.sleep(DRAIN_STEP_S)
         while self.answering:
             await asyncio.sleep(DRAIN_STEP_S)

@@ -14,6 +14,7 @@ from contextvars import Context
 from email.utils import formatdate
 from functools import lru_cache
 from http import HTTPStatus
+from itertools import count
 from typing import cast
 
 from skerry.api import compression
@@ -137,25 +138,28 @@ class HttpServer:
                     ssl_handshake_timeout=REQUEST_TIMEOUT_S if self.tls else None,
                 )
 
-    async def drain(self, is_hurried: bool = True) -> None:
+    async def drain(self, is_hurried: bool = True, spares_transfers: bool = False) -> None:
         """Refuse new connections, and end the open ones without leaving a request unanswered.
 
         Closing an idle connection races with its client's next request. So busy clients are told
         by their answers. In a hurry, idle connections are closed once every client has fallen
-        silent. Otherwise they expire as they always do.
+        silent. Otherwise they expire as they always do. An upload or a download may take any time,
+        and is given up only in a hurry, without `spares_transfers`.
         """
         self.close()
         connections = self._connections
         connections.is_draining, connections.told_at = True, connections.loop.time()
         within_s = DRAIN_TIMEOUT_S if is_hurried else IDLE_TIMEOUT_S + 4 * SWEEP_EVERY_S
-        for steps_left in reversed(range(round(within_s / DRAIN_STEP_S))):
+        for steps_left in count(round(within_s / DRAIN_STEP_S) - 1, -1):
             await asyncio.sleep(DRAIN_STEP_S)
             is_silent = connections.loop.time() - connections.told_at >= DRAIN_SILENCE_S
             # A websocket never expires, so it is told just before the end.
-            if (is_hurried and is_silent) or steps_left == 1:
+            if (is_hurried and is_silent) or steps_left <= 1:
                 for connection in list(connections.open):
                     connection.close_if_idle()
             if not (connections.open or self._adopting):
+                return
+            if steps_left <= 0 and is_hurried and not spares_transfers:
                 return
 
 
@@ -227,7 +231,9 @@ class _Connection(asyncio.Protocol):
 
     def expire(self, now: float) -> None:
         waited_s, reader = now - self._waiting_since, self._reader
-        if reader.size and reader.is_open and not (self._serving or self._sending):
+        if self._serving:
+            return  # It is owed an answer, and its handler bounds each wait for the client.
+        if reader.size and reader.is_open and not self._sending:
             if waited_s > REQUEST_TIMEOUT_S:
                 message = f"A request must arrive within {REQUEST_TIMEOUT_S:g} s."
                 reader.refuse(HttpRefusal(408, message))
@@ -375,9 +381,11 @@ class _Connection(asyncio.Protocol):
         if type(response) is Switch:
             return self._switch(response.successor)
         request, self._serving = arrival.request, None
-        if request.inflow and (reader.inflow is request.inflow or not reader.is_open):
-            reader.end_input()
-            arrival.refusal, arrival.persistence = response, CLOSES
+        if request.inflow:
+            self._waiting_since = connections.loop.time()
+            if reader.inflow is request.inflow or not reader.is_open:
+                reader.end_input()
+                arrival.refusal, arrival.persistence = response, CLOSES
         self._caller = request.authenticated or self._caller
         if self._transport.is_closing():
             self._hold()

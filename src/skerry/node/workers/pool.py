@@ -222,7 +222,11 @@ class Pool:
         ]:
             seat.dismiss(is_hurried=True)
         for _ in range(self.wanted - len(staying)):
-            if self._now() < self._start_at or self._is_closed:
+            # Even a hurried one stays for as long as its uploads and downloads do.
+            is_crowded = (
+                sum(seat.is_leaving for seat in self.seats) > 2 * self._spawner.most_workers()
+            )
+            if self._now() < self._start_at or self._is_closed or is_crowded:
                 return
             try:
                 self._herald = self._herald or self._share_memory()

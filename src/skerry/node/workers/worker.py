@@ -61,7 +61,7 @@ class Door(Protocol):
 
     def shed(self, connections: float) -> None: ...
 
-    async def drain(self, is_hurried: bool) -> None: ...
+    async def drain(self, is_hurried: bool, spares_transfers: bool) -> None: ...
 
 
 class Worker:
@@ -90,7 +90,7 @@ class Worker:
         self._have_noted: set[str] = set()
         self._passed_count = self._roll_call = 0
         self._reported_cpu_s, self._heard_at = 0.0, self._now()
-        self._leaves: set[bool] = set()
+        self._leaves: set[tuple[bool, bool]] = set()
         pipe.start(self._receive, end)
         runtime.spawn(self._keep_in_touch(), "keep in touch with the node")
 
@@ -118,16 +118,16 @@ class Worker:
     def handle(self, request: Request, respond: Respond) -> None:
         self.api.handle(request, respond)
 
-    def leave(self, is_hurried: bool = True) -> None:
+    def leave(self, is_hurried: bool = True, spares_transfers: bool = False) -> None:
         async def drain_and_end() -> None:
             if self._door:
                 self._report()
-                await self._door.drain(is_hurried)
+                await self._door.drain(is_hurried, spares_transfers)
                 self._report()
             self._replica.after_heard(lambda _: self._end(), GRACE_S)
 
-        if is_hurried not in self._leaves:
-            self._leaves.add(is_hurried)
+        if (is_hurried, spares_transfers) not in self._leaves:
+            self._leaves.add((is_hurried, spares_transfers))
             self._runtime.spawn(drain_and_end(), "leave")
 
     def _refer_or_serve(self, request: Request, respond: Respond, began_at: float) -> None:
@@ -242,7 +242,8 @@ class Worker:
             case messages.Shed(connections):
                 door.shed(connections)
             case messages.Leave():
-                self.leave(message.is_hurried)
+                # A node that is stopping kills it soon after.
+                self.leave(message.is_hurried, spares_transfers=True)
 
     async def _keep_in_touch(self) -> None:
         while True:

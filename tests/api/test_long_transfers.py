@@ -1,4 +1,4 @@
-"""Open bugs that cut off an upload which outlasts the limit for idle connections."""
+"""An upload may outlast the limit for idle connections."""
 
 import asyncio
 from contextlib import suppress
@@ -7,6 +7,7 @@ import pytest
 import uvloop
 
 from skerry.api import server
+from skerry.api.messages import Response
 from tests.api.test_streams import PUT, Service
 
 IDLE_S = 0.1
@@ -25,9 +26,6 @@ async def outlast_the_limits():
         await asyncio.sleep(IDLE_S)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/long-wan-copy-resets-the-upload.md"
-)
 def test_an_upload_is_answered_however_long_it_takes_to_store():
     service = Service()
 
@@ -42,22 +40,28 @@ def test_an_upload_is_answered_however_long_it_takes_to_store():
     assert service.talk(client) == b"HTTP/1.1 200 OK\r\n"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/retiring-worker-breaks-uploads.md"
-)
-def test_a_worker_that_retires_by_choice_waits_for_its_upload(monkeypatch):
-    monkeypatch.setattr(server._Connection, "expire", lambda *_: None)  # That is the bug above.
+@pytest.mark.parametrize("how", [{"is_hurried": False}, {"spares_transfers": True}])
+def test_a_worker_that_retires_by_choice_waits_for_its_upload(monkeypatch, how):
+    monkeypatch.setattr(server, "DRAIN_TIMEOUT_S", IDLE_S)
 
     async def run():
-        arrived = asyncio.Event()
-        listener = await server.serve_http(lambda *_: arrived.set(), "127.0.0.1:0", "")
+        arrived, answers = asyncio.Event(), []
+
+        def handle(_, respond):
+            answers.append(respond)
+            arrived.set()
+
+        listener = await server.serve_http(handle, "127.0.0.1:0", "")
         _, writer = await asyncio.open_connection(*listener.sockets[0].getsockname())
         writer.write(PUT + b"Content-Length: 1000000\r\n\r\nab")
         await asyncio.wait_for(arrived.wait(), 30)
-        draining = asyncio.ensure_future(listener.drain(is_hurried=False))
+        draining = asyncio.ensure_future(listener.drain(**how))
         await outlast_the_limits()
+        has_left = draining.done()
         writer.transport.abort()
-        return draining.done()
+        answers.pop()(Response(400))
+        await asyncio.wait_for(draining, 30)
+        return has_left
 
     has_left = uvloop.run(run())
     assert not has_left
