@@ -1,6 +1,6 @@
 # A repeated upload from a pipe becomes active with only its tail
 
-**Open.** A model found it with the stock client on real processes, while testing [the 403 for ended uploads](ended-upload-resumed-with-its-tail.md). 0.7.0 has it too.
+A model found it with the stock client on real processes, while testing [the 403 for ended uploads](ended-upload-resumed-with-its-tail.md). 0.7.0 has it too.
 
 A member piped 24 MiB into `openstack image create`, which exited with 0 in both cases:
 
@@ -10,9 +10,15 @@ A member piped 24 MiB into `openstack image create`, which exited with 0 in both
 **Cause.** The client repeats the request with what it has yet to read, and states no size for a pipe. `_take_data` in `api/image/data.py` waits for the first 512 bytes,
 and then has the region begin the upload. The region answers an ended token with 401, before the check that gives 403 has run. After a broken connection, nothing remembers the first try.
 
-**What could mend it.** Nothing was tried. A chunked upload with no stated size could get 403 in place of every 401. The image could keep a digest of a broken upload's first bytes,
-and refuse a repeat of no stated size that is empty or begins otherwise. That misses a tail that begins as the file does.
+**Fix.** An upload whose headers do not show that it is whole gets 403 in place of any 401. Its image remembers that it was tried (`Image.first_try`, in `images/repeats.py`), and refuses
+a second with 409 unless that begins with the same 512 bytes, and those are no pattern. A stock client's pipe is recorded as soon as its headers arrive, and can never be repeated.
+Its 429 or 5xx comes as a 303, as the client can be set to repeat after those too.
 
-**Until then,** give `--size` or `--file`.
+A digest of the beginning alone was rejected: a raw disk often begins with zeros, and so does its tail. Refusing every second upload in chunks would have broken programs that do start again.
 
-**Tests.** Both in `tests/images/test_repeated_pipes.py` are expected to fail.
+**Cost.** A stock client's pipe takes one more write at the region. A program that sends another file in chunks, or again one that begins with zeros, must state its size. Tries are remembered only once the whole fleet runs 0.8.0.
+
+**What is left.** The first try may die unread, in a proxy or at a frozen endpoint. Take a pipe that holds H and T, whose first connection lost H, and a pipe that holds only T.
+Every node sees the same bytes in both. Only refusing all pipes would help, and `--size` does.
+
+**Tests.** `tests/images/test_repeated_pipes.py`.

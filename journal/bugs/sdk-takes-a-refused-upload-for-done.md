@@ -1,6 +1,6 @@
 # openstacksdk takes a refused upload for done
 
-**Open.** Found by a model, testing the clients. Its test in `tests/api/test_client_gaps.py` is expected to fail.
+Found by a model, testing the clients.
 
 ## What happened
 
@@ -15,6 +15,9 @@ command line do check.
 
 `_UNREAD` in `src/skerry/api/unread_refusals.py` lacks the PUT of an image's file.
 
-## What could mend it
+## Fix
 
-List that call, if the client can follow a 303 after a streamed body, or else document it.
+That call is listed. `create_image` marks its images with a property, and keeps getting the plain status, on which it acts.
+A program that calls `Image.upload` and reads the status itself now gets an exception that spells it.
+
+The tests are `test_a_refused_upload_makes_the_sdk_fail` in `tests/api/test_client_gaps.py`, and the last in `tests/images/test_repeated_pipes.py`.

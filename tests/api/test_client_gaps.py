@@ -1,7 +1,5 @@
 """Open bugs that clients meet. Each reason names its entry in the journal."""
 
-import pytest
-
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.images import IMAGES
 from skerry.api.messages import Request
@@ -11,10 +9,6 @@ from tests.networks.neutron import Neutron, in_groups
 
 NODE = "site-001/node-1"
 SDK = {"user-agent": "openstacksdk/4.27.0"}
-
-
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def test_a_paused_nodes_worker_makes_the_sdk_fail_to_remove_a_role(make_fleet):
@@ -27,7 +21,6 @@ def test_a_paused_nodes_worker_makes_the_sdk_fail_to_remove_a_role(make_fleet):
     assert status == 303
 
 
-@open_bug("sdk-takes-a-refused-upload-for-done")
 def test_a_refused_upload_makes_the_sdk_fail(fleet):
     tenant, quota = fleet.tenant.at(NODE), f"/fleet/v1/quotas/{fleet.tenant.project_id}/images"
     file = f"{IMAGES}/{new_image(tenant)}/file"

@@ -2,42 +2,103 @@
 
 import pytest
 
+from simulation.fleet.images import IMAGES
 from skerry.api.errors import HttpRefusal
+from skerry.api.messages import Request
 from skerry.api.streams import Inflow
-from tests.images.owner import MB, new_image, show
-from tests.images.test_ended_transfers import NODE, begin, revoke_the_token
+from tests.images.owner import DATA, MB, new_image, set_limit, show
+from tests.images.test_ended_transfers import NODE, revoke_the_token
+from tests.images.test_second_site import give_room
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/piped-upload-resumes-with-its-tail.md"
-)
+SDK = {"user-agent": "openstacksdk/4.27.0 keystoneauth1/5.13.0"}
+BROKEN = HttpRefusal(400, "The connection ended.")
+
+
+class Pipe:
+    def __init__(self, fleet, image_id, headers=None):
+        self._fleet, self._inflow, self._replies = fleet, Inflow(), []
+        headers = {"x-auth-token": fleet.tenant.token, **(headers or {})}
+        request = Request("PUT", f"{IMAGES}/{image_id}/file", "", headers, inflow=self._inflow)
+        self._do(fleet[NODE].program.api.handle, request, self._replies.append)
+
+    def _do(self, work, *arguments):
+        async def run():
+            work(*arguments)
+
+        self._fleet[NODE].run(run())
+        self._fleet.world.run_for(3)
+
+    def send(self, data, failure=None):
+        self._do(self._inflow.put, data)
+        self._do(self._inflow.end, failure)
+        self._fleet.world.run_until(lambda: self._replies)
+        return self._replies[0].status
+
+
+def as_create_image_makes(fleet):
+    formats = {"disk_format": "raw", "container_format": "bare"}
+    body = {"name": "a", "owner_specified.openstack.object": "images/a", **formats}
+    return fleet.tenant.post(IMAGES, body).expect(201).json["id"]
 
 
 def test_an_upload_whose_token_ends_before_its_first_bytes_gets_403(fleet):
-    inflow = Inflow()
-
-    async def send():
-        inflow.put(bytes(MB))
-        inflow.end()
-
-    replies = begin(fleet, "PUT", new_image(fleet.tenant), inflow)
+    pipe = Pipe(fleet, new_image(fleet.tenant))
     revoke_the_token(fleet)
     fleet.world.run_for(5)
-    fleet[NODE].run(send())
-    fleet.world.run_until(lambda: replies)
-    assert replies[0].status == 403
+    assert pipe.send(bytes(MB)) == 403
 
 
-def test_the_rest_of_a_broken_upload_does_not_become_the_image(fleet):
-    image_id, first, rest = new_image(fleet.tenant), Inflow(), Inflow()
+def test_an_ended_token_gets_401_only_if_a_repeat_would_be_checked(fleet):
+    image_id = new_image(fleet.tenant)
+    revoke_the_token(fleet)
+    fleet.world.run_for(5)
+    assert Pipe(fleet, image_id).send(b"data") == 403
+    assert Pipe(fleet, image_id, SDK).send(b"data") == 303
+    assert Pipe(fleet, image_id, SDK | {"x-openstack-image-size": "4"}).send(b"data") == 401
 
-    async def reset():
-        first.end(HttpRefusal(400, "The connection ended."))
 
-    first.put(bytes(2 * MB))
-    begin(fleet, "PUT", image_id, first)
-    fleet[NODE].run(reset())
-    rest.put(b"\1" * MB)
-    rest.end()
-    replies = begin(fleet, "PUT", image_id, rest)
-    fleet.world.run_until(lambda: replies)
-    assert show(fleet.tenant, image_id)["status"] != "active"
+@pytest.mark.parametrize(
+    ("first", "rest", "headers"),
+    [
+        (bytes(2 * MB), b"\1" * MB, {}),
+        (bytes(2 * MB), bytes(MB), {}),
+        (DATA, b"", {}),
+        (DATA, DATA, SDK),
+        (b"", DATA, SDK),
+        (b"", b"", SDK),
+        (DATA[:1000], DATA[-MB:], SDK | {"content-length": str(MB)}),
+    ],
+    ids=["other", "zeros", "empty", "periodic", "unread", "unread and empty", "rest of a file"],
+)
+def test_the_rest_of_a_broken_upload_does_not_become_the_image(fleet, first, rest, headers):
+    image_id = as_create_image_makes(fleet)
+    assert Pipe(fleet, image_id, headers).send(first, BROKEN) == 400
+    assert Pipe(fleet, image_id, headers).send(rest) == 409
+    assert show(fleet.tenant, image_id)["status"] == "queued"
+    assert Pipe(fleet, image_id, SDK | {"x-openstack-image-size": "4"}).send(b"data") == 204
+
+
+def test_the_endpoints_restart_does_not_forget_the_first_try(fleet):
+    Pipe(fleet, image_id := as_create_image_makes(fleet), SDK)
+    fleet[NODE].kill()
+    fleet[NODE].start()
+    fleet.world.run_for(15)
+    assert Pipe(fleet, image_id, SDK).send(DATA) == 409
+
+
+def test_a_client_may_send_the_whole_file_again_in_chunks(fleet):
+    assert Pipe(fleet, image_id := new_image(fleet.tenant)).send(DATA[:MB], BROKEN) == 400
+    assert Pipe(fleet, image_id).send(DATA) == 204
+    assert show(fleet.tenant, image_id)["size"] == len(DATA)
+
+
+def test_a_name_that_an_empty_pipe_made_can_be_given_data_from_another(fleet):
+    assert Pipe(fleet, image_id := as_create_image_makes(fleet), SDK).send(b"") == 204
+    assert Pipe(fleet, image_id, SDK).send(DATA) == 204
+
+
+def test_create_image_gets_a_plain_refusal_unless_it_might_answer_with_a_tail(fleet):
+    give_room(fleet, ["site-001"], 0)
+    assert Pipe(fleet, as_create_image_makes(fleet), SDK).send(DATA) == 303
+    set_limit(fleet, 0)
+    assert Pipe(fleet, as_create_image_makes(fleet), SDK).send(DATA) == 413

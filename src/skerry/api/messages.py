@@ -41,11 +41,26 @@ class Request(msgspec.Struct, dict=True):
     waited_s: float = 0.0
     # An upload's data comes here, and not in `body`.
     inflow: AsyncIterator[bytes] | None = None
+    # Its handler knows that the client looks at the status. See `unread_refusals.py`.
+    is_status_read: bool = False
 
     @property
     def caller(self) -> Caller:
         assert self.authenticated is not None, "a public route has no caller"
         return self.authenticated
+
+    @property
+    def never_rewinds(self) -> bool:
+        """Whether its client is known to repeat a request with only the rest of its body."""
+        agent = self.headers.get("user-agent", "")
+        return any(name in agent for name in ("keystoneauth1/", "openstacksdk/", "glanceclient"))
+
+    @property
+    def may_be_a_tail(self) -> bool:
+        """Whether it is an upload whose headers do not show that it has the whole file."""
+        if self.inflow is None or "x-openstack-image-size" in self.headers:
+            return False
+        return "content-length" not in self.headers or self.never_rewinds
 
     @cached_property
     def query_pairs(self) -> list[tuple[str, str]]:

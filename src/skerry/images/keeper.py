@@ -1,6 +1,7 @@
 """Makes a node's shelf match the directory: it copies, mends and removes files.
 
-Every node of a site that an image names keeps its file. Only the leader fetches it across the WAN.
+Every node of a site that an image names keeps its file. One fetches it across the WAN: the
+leader, or else the first that has room.
 Before an image is active, one node of a second site holds its file for the site that took it.
 A file is removed only on the word of its image's region, once a restore could not undo that word.
 If the image lives on, its keepers must also have the file.
@@ -11,6 +12,7 @@ import hashlib
 import logging
 from contextlib import suppress
 from functools import partial
+from itertools import takewhile
 
 from skerry.directory import image_rules
 from skerry.directory.copy import Copy
@@ -28,9 +30,9 @@ from skerry.images.protocol import (
     Range,
     site_nodes,
 )
-from skerry.images.shelf import Shelf, blocks_in
+from skerry.images.shelf import BLOCK_BYTES, Shelf, blocks_in
 from skerry.images.sources import Sources
-from skerry.images.spares import Spares
+from skerry.images.spares import Spares, first_with_room
 from skerry.images.transfer import Pace
 from skerry.images.unfinished import Unfinished
 from skerry.mapper import Homes
@@ -221,18 +223,37 @@ class Keeper:
             shelf.require_room(file.size)
         while first < blocks_in(file.size):
             if not (data := await shelf.read(file, first, PIECE_BLOCKS)):
-                sites = self._sites_with(file)
-                data = await pace.time(self._sources.fetch(Range(file, first, pace.blocks), sites))
-                await shelf.write(file.name, first, data)
+                data = await pace.time(self._fetch(Range(file, first, pace.blocks)))
+                shelf.require_room(len(data))
+                try:
+                    await shelf.write(file.name, first, data)
+                except Unavailable:
+                    self._sources.note_failed_write()
+                    raise
             await self._runtime.offload(total.update, data)
             first += blocks_in(len(data))
         return total.hexdigest()
 
-    def _sites_with(self, file: ImageFile) -> list[str]:
-        homes = self._homes
-        if uploader := self._uploader(file.name):
-            return [uploader]
-        image = homes.local.get(Image, image_id_of(file.name))
-        if image is None or not self._is_wanted(file.name):
+    async def _fetch(self, wanted: Range) -> bytes:
+        homes, name, fetch = self._homes, wanted.file.name, partial(self._sources.fetch, wanted)
+        if uploader := self._uploader(name):
+            return await fetch([uploader])
+        image = homes.local.get(Image, image_id_of(name))
+        if image is None or not self._is_wanted(name):
             raise Conflict(REPLACED)
-        return self._sources.sites_for(image) if homes.is_leader else [homes.site]
+        if not homes.is_leader:
+            try:
+                return await fetch([homes.site])
+            except Unavailable:
+                if not await self._stands_in(wanted):
+                    raise
+        return await fetch(self._sources.sites_for(image))
+
+    async def _stands_in(self, wanted: Range) -> bool:
+        """Whether neither the leader nor any node before this one can take the file's rest."""
+        homes = self._homes
+        if not homes.leader:
+            return False
+        before = takewhile(homes.rpc.name.__ne__, homes.topology.names_in(homes.site))
+        rest = wanted.file.size - wanted.first * BLOCK_BYTES
+        return not await first_with_room(homes.rpc, [homes.leader, *before], rest)

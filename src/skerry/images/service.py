@@ -13,7 +13,7 @@ from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
 from skerry.directory.placement import home_of
 from skerry.directory.unconfirmed import showing
-from skerry.images import formats, transfer
+from skerry.images import formats, repeats, transfer
 from skerry.images.intake import Intake
 from skerry.images.keeper import Keeper
 from skerry.images.protocol import IS_WHOLE
@@ -24,6 +24,7 @@ from skerry.images.spares import await_spare
 from skerry.images.stock import serve_stock
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.images import MAX_IMAGE_BYTES, MAX_STAGED_SITES, ImageFile, Upload
 from skerry.runtime.errors import (
     Conflict,
@@ -89,6 +90,15 @@ class ImageData:
         if size > image_rules.free_bytes(self._homes.local, project_id):
             raise image_rules.over_quota(self._homes.local, project_id)
 
+    async def claim_only_try(self, caller: Caller, image_id: str) -> None:
+        """No other upload that may be a tail has come before this one, or may follow it."""
+
+        def claim(image: Image) -> Image:
+            _require_no_data(caller, image)
+            return self._tried(image, b"")
+
+        await self._images.update(caller, image_id, claim)
+
     async def upload(
         self,
         caller: Caller,
@@ -96,6 +106,7 @@ class ImageData:
         head: bytes,
         parts: AsyncIterable[bytes],
         least_size: int,
+        may_be_a_tail: bool,
     ) -> None:
         """It takes as long as its client does, so it must run outside any request's deadline."""
         homes, upload = self._homes, self.new_upload(self._homes.site)
@@ -105,7 +116,7 @@ class ImageData:
             self.check_room(image.owner, least_size)
             if image.disk_format in image_rules.DISK_FORMATS:
                 formats.check_head(head, image.disk_format)
-            return replace(image, upload=upload)
+            return replace(self._tried(image, head) if may_be_a_tail else image, upload=upload)
 
         with self._transfer(caller):
             await require_upgraded(homes, image_id)
@@ -125,17 +136,19 @@ class ImageData:
                 f"site has a copy and the region knows that. {spare.cause or error}"
             ) from None
 
-    async def upload_nothing(self, caller: Caller, image_id: str) -> None:
+    async def upload_nothing(self, caller: Caller, image_id: str, may_be_a_tail: bool) -> None:
         """Without a terminal, `openstack image create` uploads its empty standard input."""
 
         def activate(image: Image) -> Image:
             _require_no_data(caller, image)
-            return replace(image, awaits_data=False)
+            if may_be_a_tail:
+                self._tried(image, b"")
+            return replace(image, awaits_data=False, first_try="")
 
         latest = await self._images.get(caller, image_id)
         with showing():  # An earlier try may have got 504, and a restore may yet undo it.
             confirmed = await self._images.get(caller, image_id)
-        if latest.awaits_data or latest.file or confirmed.awaits_data:
+        if latest.awaits_data or latest.file or latest.first_try or confirmed.awaits_data:
             await self._images.update(caller, image_id, activate)
 
     async def download(self, caller: Caller, file: ImageFile) -> AsyncGenerator[bytes, None]:
@@ -183,6 +196,9 @@ class ImageData:
         answers = await asyncio.gather(*map(ask, self._homes.topology.names_in(site)))
         copies = answers.count(True) if answers.count(None) < len(answers) else None
         return Holding(site, site in image.keepers, site in image.staged_at, copies)
+
+    def _tried(self, image: Image, head: bytes) -> Image:
+        return repeats.tried(image, head) if fleet_uses(self._homes.local, V0_8) else image
 
     async def _end(self, image: Image, file: ImageFile | None, spare: str | None) -> None:
         confirm = self._editor.before_change(Image, (image.id,))

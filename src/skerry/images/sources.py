@@ -1,13 +1,14 @@
 """Reading an image's file: from this node's disk, or else from the nearest node that has it."""
 
 import asyncio
+import math
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
 from skerry.directory.copy import Copy
 from skerry.directory.editor import not_found
-from skerry.directory.nearby import first_answer
+from skerry.directory.nearby import NEXT_AFTER_S, first_answer
 from skerry.images.protocol import (
     CALL_TIMEOUT_S,
     HAS_BLOCK,
@@ -27,12 +28,16 @@ from skerry.models.images import image_id_of
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, SkerryError, Unavailable
 
-# Besides the image's keepers.
-STAGED_SITES_TRIED = 2
+# They are asked even before the image's keepers.
+NEAREST_FIRST = 2
+# So many sites are asked one by one. If none answers, all the rest are, in as much time.
+SITES_IN_TURN = 4
 SEARCH_TIMEOUT_S = 4.0
 # Under loss each link is slow by itself. One more carries everything else.
 BULK_LINKS = 4
 SOURCES_REMEMBERED = 256
+# It outlasts the longest pause between two tries at a copy.
+NO_OFFER_AFTER_FAILURE_S = 30.0
 
 
 class Sources:
@@ -40,6 +45,7 @@ class Sources:
         self._homes, self._rpc, self._copy, self._shelf = homes, homes.rpc, copy, shelf
         # The node that last gave a part of each file.
         self._last: dict[str, str] = {}
+        self._now, self._offers_from = homes.runtime.clock.monotonic, -math.inf
         homes.rpc.serve(READ, self._read, within(homes.site))
         homes.rpc.serve(READ_OWN, self._read_own, site_nodes)
         homes.rpc.serve(HAS_BLOCK, self._has_block, site_nodes)
@@ -47,11 +53,16 @@ class Sources:
         homes.rpc.serve(IS_WHOLE, self._is_whole, site_nodes)
 
     def sites_for(self, image: Image) -> list[str]:
-        """Those worth asking, the nearest first."""
+        """All that should have it, in the order in which to ask them."""
         topology, here = self._homes.topology, self._homes.site
         sites = [site for site in map(topology.find, image.sites) if site and not site.retired]
         nearest = [site.name for site in topology.nearest(here, sites)]
-        return [s for i, s in enumerate(nearest) if i < STAGED_SITES_TRIED or s in image.keepers]
+        further = sorted(nearest[NEAREST_FIRST:], key=lambda site: site not in image.keepers)
+        return nearest[:NEAREST_FIRST] + further
+
+    def note_failed_write(self) -> None:
+        """A disk that has room may yet take nothing. Another node is then to be chosen."""
+        self._offers_from = self._now() + NO_OFFER_AFTER_FAILURE_S
 
     async def fetch(self, wanted: Range, sites: Sequence[str]) -> bytes:
         """At least its first block, from another node at one of those sites."""
@@ -81,14 +92,17 @@ class Sources:
                 f"{rpc.site} knows of no site that keeps the image's data. If all of its keepers "
                 "have been retired, the data is lost, and must be uploaded as a new image."
             )
-        nodes = [node for site in sites for node in rpc.topology.names_in(site) if node != rpc.name]
-        try:
-            return await first_answer([partial(ask, node) for node in nodes], SEARCH_TIMEOUT_S)
-        except Unavailable:
-            raise Unavailable(
-                f"The image's data is kept at {some_of(sites)}, from where {rpc.site} cannot read "
-                "it now. Stage an image at each site that must boot it during a cut."
-            ) from None
+        for some in sites[:SITES_IN_TURN], sites[SITES_IN_TURN:]:
+            nodes = (node for site in some for node in rpc.topology.names_in(site))
+            if asks := [partial(ask, node) for node in nodes if node != rpc.name]:
+                # The last has a quarter of the time to answer in.
+                next_after_s = min(NEXT_AFTER_S, 0.75 * SEARCH_TIMEOUT_S / len(asks))
+                with suppress(Unavailable):
+                    return await first_answer(asks, SEARCH_TIMEOUT_S, next_after_s)
+        raise Unavailable(
+            f"The image's data is kept at {some_of(sites)}, from where {rpc.site} cannot read "
+            "it now. Stage an image at each site that must boot it during a cut."
+        )
 
     async def _fetch_from(self, node: str, wanted: Range) -> bytes:
         """Across the WAN each block is a call, so that no frame holds up a link for long."""
@@ -134,4 +148,5 @@ class Sources:
         return await self._shelf.still_has(name)
 
     async def _offer_room(self, _: Identity, size: int) -> str | None:
-        return self._rpc.name if size <= self._shelf.room_bytes() else None
+        has_room = size <= self._shelf.room_bytes() and self._now() >= self._offers_from
+        return self._rpc.name if has_room else None

@@ -17,6 +17,7 @@ from skerry.images.settling import may_keep_alone
 from skerry.images.shelf import Shelf
 from skerry.mapper import Homes
 from skerry.models.images import ImageFile
+from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Elsewhere, SkerryError, Unavailable
 
@@ -36,6 +37,17 @@ async def await_spare(homes: Homes, file: ImageFile) -> Spare:
     except SkerryError as error:
         return Spare(None, error.message)
     return spare
+
+
+async def first_with_room(rpc: Rpc, nodes: list[str], size: int) -> str | None:
+    async def ask(node: str) -> str:
+        if not await rpc.call(node, OFFER_ROOM, size, OFFER_WITHIN_S):
+            raise Unavailable(f"{node} has no room.")
+        return node
+
+    with suppress(SkerryError):
+        return await first_answer([partial(ask, node) for node in nodes], OFFER_WITHIN_S)
+    return None
 
 
 class Spares:
@@ -94,6 +106,9 @@ class Spares:
 
         async def ask(site: str) -> tuple[str, str]:
             if node := await homes.rpc.call_group(site, OFFER_ROOM, file.size, OFFER_WITHIN_S):
+                return site, node
+            # That was only one node's word.
+            if node := await first_with_room(homes.rpc, homes.topology.names_in(site), file.size):
                 return site, node
             causes[site] = f"{site} has no room."
             raise Unavailable(causes[site])

@@ -9,7 +9,7 @@ from skerry.images.protocol import PIECE_BLOCKS, POLL_S, Range
 from skerry.images.shelf import Shelf, blocks_in
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import Image
-from skerry.models.images import FileName, ImageFile
+from skerry.models.images import FileName, ImageFile, image_id_of, stem_of
 from skerry.net.rpc import Method, operators
 from skerry.net.topology import Identity
 
@@ -29,11 +29,15 @@ class KeptPage(msgspec.Struct, frozen=True, array_like=True):
     cursor: str | None
     # Its region then lacks some of its own records.
     is_restoring: bool
+    # Whether any of the page's images is `saving` at that site.
+    has_uploads: bool = False
 
 
 class Stock(msgspec.Struct, frozen=True, array_like=True):
     whole: set[str]
     room_bytes: float
+    # Its whole files of images that are `saving` at its site. No record names them yet.
+    unfinished: tuple[ImageFile, ...] = ()
 
 
 # Takes a site and a cursor. Any group answers, from its own copy of the directory.
@@ -51,9 +55,16 @@ def serve_catalog(homes: Homes) -> None:
 
 
 def serve_stock(homes: Homes, shelf: Shelf) -> None:
+    def is_unfinished(file: ImageFile) -> bool:
+        image = homes.local.get(Image, image_id_of(file.name))
+        return image is not None and _upload_at(homes.site, image) == stem_of(file.name)
+
     async def stock(_: Identity, names: list[str]) -> Stock:
         shelf.require_open()
-        return Stock({name for name in names if await shelf.still_has(name)}, shelf.room_bytes())
+        others = [file for file in shelf.files.values() if file and is_unfinished(file)]
+        unfinished = tuple([file for file in others if await shelf.still_has(file.name)])
+        whole = {name for name in names if await shelf.still_has(name)}
+        return Stock(whole | {file.name for file in unfinished}, shelf.room_bytes(), unfinished)
 
     async def read_back(_: Identity, wanted: Range) -> int | None:
         now, file, first = homes.runtime.clock.monotonic, wanted.file, wanted.first
@@ -76,4 +87,9 @@ def _kept_at(is_region: bool, reader: Reader, wanted: tuple[str, str | None]) ->
         for image in rows
         if image.file and site in image.sites
     ]
-    return KeptPage(images, cursor, is_region and log.is_restoring(reader))
+    has_uploads = any(_upload_at(site, image) for image in rows)
+    return KeptPage(images, cursor, is_region and log.is_restoring(reader), has_uploads)
+
+
+def _upload_at(site: str, image: Image) -> str:
+    return image.upload_stem if image.upload and image.upload.site == site else ""

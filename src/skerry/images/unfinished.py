@@ -52,15 +52,22 @@ class Unfinished:
                 return False
             if file is None:
                 await end_upload(homes, image, None, None)
-            elif count < LEAST_COPIES and file.size <= free_bytes(homes.local, image.owner):
-                # Its sender may have been told that it is stored, before another disk was lost.
-                lacking = (n for n, (_, has) in zip(nodes, answers, strict=True) if file not in has)
-                await asyncio.gather(*(self._have_copied(node, file) for node in lacking))
-                return False
-            elif spare := self._spares.take(file):
-                await end_upload(homes, image, file, spare.site)
             else:
-                return False
+                # Its sender may have been told that it is stored, before another disk was lost.
+                is_short = count < LEAST_COPIES and file.size <= free_bytes(
+                    homes.local, image.owner
+                )
+                spare = None if is_short else self._spares.take(file)
+                # It may wait for days, so every node keeps it, as if its image were active.
+                lacking = (
+                    node
+                    for node, (is_arriving, sealed) in zip(nodes, answers, strict=True)
+                    if file not in sealed and (is_short or not is_arriving)
+                )
+                await asyncio.gather(*(self._have_copied(node, file) for node in lacking))
+                if spare is None:
+                    return False
+                await end_upload(homes, image, file, spare.site)
             await self._copy.catch_up(home_of(homes.topology, image.id))
             return True
         return False

@@ -24,6 +24,8 @@ from skerry.models.directory import Image, Project
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
 
 BYTES = "application/octet-stream"
+# openstacksdk's `create_image` sets this property, and checks its upload's status.
+_MADE_BY_CREATE_IMAGE = "owner_specified.openstack.object"
 
 
 class _Limit(Struct, forbid_unknown_fields=True):
@@ -77,12 +79,19 @@ class DataRoutes:
         return Outflow(200, await anext(pieces), headers, BYTES, length=file.size, rest=pieces)
 
     async def _upload(self, request: Request) -> Response:
-        request.caller.require("member", (await self._fetch(request)).owner)
+        image = await self._fetch(request)
+        request.is_status_read = _MADE_BY_CREATE_IMAGE in image.properties
+        request.caller.require("member", image.owner)
         return Unhurried(204, finish=partial(self._take_data, request))
 
     async def _take_data(self, request: Request) -> Response:
         caller, image_id, head = request.caller, request.params["id"], request.body
         inflow, stated = request.inflow, _stated_size(request)
+        may_be_a_tail = request.may_be_a_tail
+        if may_be_a_tail and request.never_rewinds and "content-length" not in request.headers:
+            # At once, as its connection may break while its pipe has yet to give any data.
+            await self._data.claim_only_try(caller, image_id)
+            may_be_a_tail = False
         while inflow and len(head) < HEAD_BYTES and (part := await anext(inflow, b"")):
             head += part
 
@@ -99,13 +108,13 @@ class DataRoutes:
 
         if not head:
             _require_size(stated, 0)
-            await self._data.upload_nothing(caller, image_id)
+            await self._data.upload_nothing(caller, image_id, may_be_a_tail)
         elif request.headers.get("content-type", BYTES).partition(";")[0].lower() != BYTES:
             raise HttpRefusal(415, f"An image's data needs the Content-Type {BYTES}.")
         else:
             least_size = int(request.headers.get("content-length", stated or len(head)))
             _require_size(stated, least_size)
-            await self._data.upload(caller, image_id, head, parts(), least_size)
+            await self._data.upload(caller, image_id, head, parts(), least_size, may_be_a_tail)
         return Response(204)
 
     async def _list_sites(self, request: Request) -> Response:

@@ -6,8 +6,8 @@ from contextlib import suppress
 
 from skerry.images.protocol import CALL_TIMEOUT_S, LEAST_COPIES, Range
 from skerry.images.shelf import blocks_in
-from skerry.images.stock import IMAGES_A_PAGE, KEPT_AT, READ_BACK, STOCK, Kept, Stock
-from skerry.models.images import ImageFile
+from skerry.images.stock import IMAGES_A_PAGE, KEPT_AT, READ_BACK, STOCK, Stock
+from skerry.models.images import ImageFile, image_id_of
 from skerry.net.rpc import Rpc
 from skerry.net.topology import group_of
 from skerry.node.operator import MAP_TIMEOUT_S
@@ -34,15 +34,17 @@ async def await_copies(crew: Crew, leaving: str) -> None:
         return count >= LEAST_COPIES
 
     async def obstacle() -> str | None:
-        if not (images := await _kept_at(crew, site)):
+        if (files := await _files_at(crew, site)) is None:
             return None
-        stocks = await _stocks(crew.rpc, crew.operator.topology.names_in(site), images)
+        stocks = await _stocks(crew.rpc, crew.operator.topology.names_in(site), files)
         if (own := stocks.pop(leaving, None)) is None:
             return f"{leaving} has yet to say which images it has."
-        held = (image for image in images if image.file.name in own.whole)
-        if not (short := [image for image in held if not await has_enough(image.file, stocks)]):
-            return None
-        if stuck := [image.id for image in short if not _has_room(image.file, stocks)]:
+        held = (file for file in (*files, *own.unfinished) if file.name in own.whole)
+        if not (short := [file for file in held if not await has_enough(file, stocks)]):
+            # One that became active between the two questions was in neither answer.
+            is_all = {*files}.issuperset(await _files_at(crew, site) or ())
+            return None if is_all else "Another image has just become active."
+        if stuck := [image_id_of(file.name) for file in short if not _has_room(file, stocks)]:
             raise Conflict(
                 f"Without {leaving}, fewer than {LEAST_COPIES} nodes of {site} would have these "
                 f"images: {listed(stuck)}. Nothing was changed. Start the other nodes and make "
@@ -56,7 +58,8 @@ async def await_copies(crew: Crew, leaving: str) -> None:
 
 async def files_lacked(crew: Crew, group: str, nodes: list[str]) -> Counter[str]:
     """How many files each of those nodes has yet to copy from another of them."""
-    stocks = await _stocks(crew.rpc, nodes, await _kept_at(crew, group))
+    files = await _files_at(crew, group)
+    stocks = {} if files is None else await _stocks(crew.rpc, nodes, files)
     held = {name for stock in stocks.values() for name in stock.whole}
     return Counter({node: len(held - stock.whole) for node, stock in stocks.items()})
 
@@ -87,8 +90,9 @@ def _has_room(file: ImageFile, stocks: dict[str, Stock]) -> bool:
     return sum(able) >= LEAST_COPIES
 
 
-async def _kept_at(crew: Crew, group: str) -> list[Kept]:
-    images, cursor = list[Kept](), None
+async def _files_at(crew: Crew, group: str) -> list[ImageFile] | None:
+    """Those of its active images. None if it has none, and no image is `saving` there either."""
+    files, has_uploads, cursor = list[ImageFile](), False, None
     while crew.group(group).kind == "site":
         try:
             page = await crew.operator.homes.read(group, KEPT_AT, (group, cursor), MAP_TIMEOUT_S)
@@ -96,19 +100,20 @@ async def _kept_at(crew: Crew, group: str) -> list[Kept]:
             if OTHER_VERSION in error.message:  # 0.6.0 keeps no image's data.
                 break
             raise
-        images += page.images
+        files += (image.file for image in page.images)
+        has_uploads |= page.has_uploads
         if (cursor := page.cursor) is None:
             break
-    return images
+    return files if files or has_uploads else None
 
 
-async def _stocks(rpc: Rpc, nodes: list[str], images: list[Kept]) -> dict[str, Stock]:
+async def _stocks(rpc: Rpc, nodes: list[str], files: list[ImageFile]) -> dict[str, Stock]:
     """Of those that answer."""
     stocks: dict[str, Stock] = {}
 
     async def ask(node: str) -> None:
         with suppress(SkerryError):
-            stocks[node] = await stock_of(rpc, node, [image.file.name for image in images])
+            stocks[node] = await stock_of(rpc, node, [file.name for file in files])
 
-    await asyncio.gather(*map(ask, nodes if images else ()))
+    await asyncio.gather(*map(ask, nodes))
     return dict(sorted(stocks.items()))
