@@ -1,11 +1,14 @@
 # Closing a serial console drops what was typed
 
-**Open.** No fix has been tried yet.
-
 **Found by** a model, testing on real processes.
 
-**How it shows.** A client pastes 100,000 bytes and closes properly. The guest gets about 42,000, and the client gets a normal close.
+**How it showed.** A client pastes 100,000 bytes and closes properly. The guest gets about 42,000, and the client gets a normal close.
 
-**Cause,** by reading. `api/websocket.py` agrees to the close at once, and `close` in `agent/libvirt/serial.py` kills the relay with input still in its pipe.
+**Cause.** `api/websocket.py` agrees to the close at once, and `close` in `agent/libvirt/serial.py` kills the relay with input still in its pipe.
 
-**Test.** `test_a_guest_gets_what_was_typed_before_its_port_closed` in `tests/agent/test_open_libvirt_steps.py` is expected to fail. It runs the real relay with a stand-in for libvirt.
+**Fix.** The endpoint answers a close only once the leader has all that came before it, and otherwise gives the line's reason. The leader keeps an ended line while it holds input, and the agent
+reads that to its end. The [new port](hung-daemon-stalls-guest-with-console.md)'s pipe outlasts the console, and an older guest's relay finishes its input before it exits. A successor's input waits its turn.
+
+**Cost.** A close takes as long as the guest needs to read. The last 4 KiB are still lost in silence if the pipe stays full for 30 s.
+
+**Tests.** `test_a_slow_guest_gets_all_that_was_typed_before_a_close` and the one after it in `tests/api/compute/test_serial_consoles.py`, and `tests/agent/test_serial_ports.py`.

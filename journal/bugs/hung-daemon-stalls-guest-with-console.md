@@ -1,11 +1,15 @@
 # A hung libvirt daemon stalls a guest whose console is open
 
-**Open.** No fix has been tried yet.
-
 **Found by** a model, testing on real processes.
 
-**How it shows.** A program that prints to the guest's console stops until the daemon is back, even after the client has left.
+**How it showed.** A program that prints to the guest's console stops until the daemon is back, even after the client has left.
 
-**Cause,** by reading. `agent/libvirt/serial_relay.py` reads the port through the daemon, which keeps it open and unread while it hangs.
+**Cause.** `agent/libvirt/serial_relay.py` reads the port through the daemon, which keeps it open and unread while it hangs.
 
-**Test.** None. The wait is between QEMU and the daemon, so only a real guest shows it, and no unit test can.
+**Fix.** A guest's port is now a named pipe for input, whose output goes only to the log, which the agent follows (`agent/libvirt/piped_port.py`). It needs no relay and no call to the daemon.
+
+Two other ways were weighed and not built. The agent has no right to open the pty itself. A socket to which QEMU reconnects would still need the relay, and opens a second late.
+
+**Cost.** Output comes up to 20 ms later. A guest that 0.7.0 started keeps its pty, and this fault, until it is rebooted through the API, as libvirt cannot change a running guest's port.
+
+**Tests.** `test_a_chatty_real_guest_waits_for_nobody` in `tests/lab/test_serial_consoles.py` now freezes the daemon too. It no longer awaits the end of a relay, as there is none. `tests/agent/test_serial_ports.py` covers the port.

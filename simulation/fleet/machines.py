@@ -56,7 +56,9 @@ async def _in_time(work: Callable[..., Any], *arguments: Any) -> Any:
 def modelled_drivers() -> Iterator[None]:
     roomy = Mock(**{"disk_usage.return_value.total": 1 << 60})
     with (
-        patch.multiple(driver, in_thread=_in_time, shutil=roomy, ImageCache=Mock()),
+        patch.multiple(
+            driver, in_thread=_in_time, shutil=roomy, ImageCache=lambda *_: Mock(overflow_bytes=int)
+        ),
         patch.object(driver, "HeldImages", lambda *_: AsyncMock(would_relink=lambda *_: False)),
         patch("skerry.agent.libvirt.records.in_thread", _in_time),
     ):

@@ -2,7 +2,6 @@
 
 import re
 import time
-from contextlib import suppress
 
 import psutil
 import pytest
@@ -139,12 +138,16 @@ def test_a_chatty_real_guest_waits_for_nobody(guests):
     outwrite_every_buffer()
     console, before = Console(guests.tenant.at(SITE), server_id), last_number()
     console.socket.recv()
+    machine = psutil.Process(guests.lab.processes(AGENT.replace("agent", "libvirt"))[0].pid)
+    (daemon,) = (each for each in machine.children(recursive=True) if each.name() == "libvirtd")
+    daemon.suspend()
+    try:
+        outwrite_every_buffer()
+    finally:
+        daemon.resume()
     guests.lab.pause(AGENT)
     outwrite_every_buffer()
-    (relay,) = psutil.Process(guests.lab.processes(AGENT)[0].pid).children()
     guests.lab.kill(AGENT)
-    with suppress(psutil.NoSuchProcess):
-        eventually(lambda: relay.status() == psutil.STATUS_ZOMBIE)
     outwrite_every_buffer()
     guests.lab.start(AGENT)
     guests.wait_for(server_id, "ACTIVE", "\n10")

@@ -27,7 +27,7 @@ _UNREAD = {
 }
 # Ansible sends this when it has no tags to change.
 _NO_TAGS = re.compile(rb'{"tags": ?null}')
-_UPLOAD_AGAIN = "Nothing was stored. Log in again, and upload the whole file."
+_UPLOAD_AGAIN = "Nothing was stored. Upload the whole file with a new token."
 
 
 def made_plain(request: Request, refusal: Response) -> Response:

@@ -33,6 +33,8 @@ class WebSocket(asyncio.Protocol):
         self._changed = asyncio.Event()
         self._heard_at = self._loop.time()
         self._frames, self._is_resting = 0, False
+        # The client's close frame. It is answered once all that came before it has been passed on.
+        self._farewell: events.CloseConnection | None = None
 
     def _accept(self, request: Request) -> bytes:
         if request.method != "GET" or OFFERED_UPGRADE not in request.headers:
@@ -67,6 +69,8 @@ class WebSocket(asyncio.Protocol):
 
     async def read(self, most: int) -> bytes:
         while not self._held:
+            if self._farewell:
+                self.close(self._farewell.reason or "", self._farewell.code)
             if self._has_ended:
                 raise Closed(_GONE)
             await self._changed.wait()
@@ -83,6 +87,8 @@ class WebSocket(asyncio.Protocol):
         """It reads on until the client agrees, as closing with input unread would lose this."""
         self._send(events.CloseConnection(code, reason))
         self._end()
+        if self._farewell and self._transport:
+            self._transport.close()
 
     def worth(self) -> tuple[bool, float]:
         return True, self._heard_at
@@ -117,7 +123,7 @@ class WebSocket(asyncio.Protocol):
         self._wake()
 
     def data_received(self, data: bytes) -> None:
-        if self._wire.state is not ConnectionState.CLOSED:
+        if self._wire.state is not ConnectionState.CLOSED and not self._farewell:
             self._wire.receive_data(data)
             if not self._is_resting:
                 self._parse()
@@ -126,7 +132,7 @@ class WebSocket(asyncio.Protocol):
         """One read can hold tens of thousands of frames, so it rests after every few."""
         transport = self._transport
         assert transport is not None
-        while not transport.is_closing():
+        while not (transport.is_closing() or self._farewell):
             is_full = len(self._held) >= MAX_HELD_BYTES and not self._has_ended
             if is_full or self._frames >= FRAMES_A_TURN:
                 if not self._is_resting:
@@ -140,13 +146,15 @@ class WebSocket(asyncio.Protocol):
                     transport.resume_reading()
                 return
             self._frames += 1
-            self._take(event, transport)
+            self._take(event)
 
-    def _take(self, event: events.Event, transport: asyncio.Transport) -> None:
+    def _take(self, event: events.Event) -> None:
         if isinstance(event, events.CloseConnection):
+            self._farewell = event
+            self._wake()
             # wsproto reports a malformed frame in the same way.
-            self.close(event.reason or "", event.code)
-            transport.close()
+            if self._wire.state is not ConnectionState.REMOTE_CLOSING:
+                self.close(event.reason or "", event.code)
         elif not self._has_ended:
             self._heard_at = self._loop.time()
             if isinstance(event, events.Message):
@@ -156,6 +164,8 @@ class WebSocket(asyncio.Protocol):
                 self._send(event.response())
 
     def _send(self, event: events.Event) -> None:
+        if self._farewell and not isinstance(event, events.CloseConnection):
+            return
         if self._transport and not (self._has_ended or self._transport.is_closing()):
             self._transport.write(self._wire.send(event))
 

@@ -36,6 +36,8 @@ class Ending(msgspec.Struct, frozen=True, array_like=True):
     file: ImageFile | None
     # As in `Spare.site`.
     spare: str | None
+    # A snapshot whose file is refused stays, until its site has recorded why and ends it again.
+    keeps_refused: bool = False
 
 
 # A file that is refused ends its upload too, so that refusal is a result.
@@ -54,7 +56,7 @@ async def require_upgraded(homes: Homes, image_or_project_id: str) -> None:
 
 async def end_upload(homes: Homes, image: Image, file: ImageFile | None, spare: str | None) -> None:
     assert image.upload is not None
-    ending = Ending(image.id, image.upload.ticket, file, spare)
+    ending = Ending(image.id, image.upload.ticket, file, spare, keeps_refused=True)
     if refusal := await homes.write(home_of(homes.topology, image.id).name, _END, ending):
         raise refusal.unpack()
 
@@ -136,6 +138,8 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
             image_rules.check_growth(tx, homes.topology, image, stored)
         except (TooLarge, Conflict) as error:
             refusal = PackedError.of(error)
+            if upload.server_id and ending.keeps_refused:
+                return refusal
         else:
             if not (spares or (ending.spare == "" and may_keep_alone(homes.topology, upload.site))):
                 raise Unavailable("No second site has the data yet.")

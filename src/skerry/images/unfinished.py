@@ -7,6 +7,7 @@ may die at any point of an upload.
 import asyncio
 from collections import Counter
 from contextlib import suppress
+from functools import partial
 
 from skerry.directory.copy import Copy
 from skerry.directory.image_rules import free_bytes
@@ -15,12 +16,14 @@ from skerry.images.intake import SILENCE_S
 from skerry.images.protocol import CALL_TIMEOUT_S, HOLD, LEAST_COPIES, PROGRESS
 from skerry.images.settling import end_upload
 from skerry.images.spares import Spares
-from skerry.mapper import Homes
+from skerry.mapper import Homes, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.images import ImageFile
 from skerry.models.operations import SNAPSHOT
 from skerry.models.servers import History, Server
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import Conflict, SkerryError, TooLarge
+
+_NOT_STORED = "The snapshot was interrupted, or its site's nodes have lost its file."
 
 
 class Unfinished:
@@ -51,7 +54,7 @@ class Unfinished:
             if file is None and may_seal and self._may_be_stored(image):
                 return False
             if file is None:
-                await end_upload(homes, image, None, None)
+                await self._drop(image, _NOT_STORED)
             else:
                 # Its sender may have been told that it is stored, before another disk was lost.
                 is_short = count < LEAST_COPIES and file.size <= free_bytes(
@@ -67,10 +70,19 @@ class Unfinished:
                 await asyncio.gather(*(self._have_copied(node, file) for node in lacking))
                 if spare is None:
                     return False
-                await end_upload(homes, image, file, spare.site)
+                try:
+                    await end_upload(homes, image, file, spare.site)
+                except (TooLarge, Conflict) as refusal:
+                    await self._drop(image, f"Cannot store the snapshot: {refusal}")
             await self._copy.catch_up(home_of(homes.topology, image.id))
             return True
         return False
+
+    async def _drop(self, image: Image, cause: str) -> None:
+        """The cause is stored first, as nothing would bring a new leader back to it."""
+        if image.upload and image.upload.server_id:
+            await self._homes.write_now(partial(_note, image.upload.server_id, image.id, cause))
+        await end_upload(self._homes, image, None, None)
 
     def _may_be_stored(self, image: Image) -> bool:
         """Whether a snapshot's host may have been told so. A client still has its own file."""
@@ -100,3 +112,13 @@ class Unfinished:
         with suppress(SkerryError):
             return await self._homes.rpc.call(node, PROGRESS, image.upload_stem, CALL_TIMEOUT_S)
         return True, []
+
+
+def _note(server_id: str, image_id: str, cause: str, tx: Transaction) -> None:
+    if history := tx.get(History, server_id):
+        actions = tuple(
+            replace(each, error=each.error or cause) if each.image_id == image_id else each
+            for each in history.actions
+        )
+        if actions != history.actions:
+            tx.put(replace(history, actions=actions))

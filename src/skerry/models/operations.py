@@ -35,6 +35,8 @@ class Operation(msgspec.Struct, frozen=True, gc=False):
     proves_disk: bool = False
     # The first format that has it. No agent of an older one is given it.
     since: int = 0
+    # The guest keeps the power that it has, as it may have halted since its site last heard.
+    keeps_power: bool = False
 
     @property
     def brings_guest(self) -> bool:
@@ -68,9 +70,9 @@ RESIZE = Operation("resize_migrating", "cleanly", disk="grow")
 REVERT = Operation("resize_reverting", "cleanly", disk="undo_growth")
 ARRIVE = Operation("resize_finish", disk="fetch", proves_disk=True)
 RETURN = Operation("resize_returning", proves_disk=True)
-CONFIRM = Operation("resize_confirming", proves_disk=True)
+CONFIRM = Operation("resize_confirming", proves_disk=True, keeps_power=True)
 # Copies its disk into an image, and changes nothing of the guest.
-SNAPSHOT = Operation("image_snapshot", since=V0_7)
+SNAPSHOT = Operation("image_snapshot", since=V0_7, keeps_power=True)
 REMOVE = Operation("deleting")
 # Cuts the power of a copy that is not, or no longer, its server's own, and changes nothing else.
 SET_ASIDE = Operation("setting_aside")

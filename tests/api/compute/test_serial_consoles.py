@@ -7,9 +7,12 @@ from msgspec.structs import replace
 from wsproto import events
 
 from skerry.agent import agent
+from skerry.agent.fake_serial import FakePort
 from skerry.agent.serial_port import GAP, MAX_BACKLOG_BYTES
 from skerry.api.compute import serial_consoles
 from skerry.compute.serial import switchboard
+from skerry.compute.serial.protocol import OPEN
+from skerry.runtime.errors import Conflict
 from tests.api.compute.terminal import HANDSHAKE, SERIAL, Terminal, ask, connect, url_of
 
 HOME, FAR = "site-001", "site-002"
@@ -117,6 +120,60 @@ def test_a_paused_guest_gets_what_was_typed_unless_it_stays_paused(tenant, serve
     tenant.wait_for(server, "PAUSED")
     terminal.type("x")
     assert "guest has not read" in terminal.reason(35)
+
+
+@pytest.mark.parametrize("reopens", [False, True])
+def test_a_slow_guest_gets_all_that_was_typed_before_a_close(
+    fleet, tenant, server, monkeypatch, reopens
+):
+    pasted, got = b"0123456789" * 1200, bytearray()
+
+    async def write_slowly(_, data):
+        await asyncio.sleep(3 if reopens else 8)
+        got.extend(data)
+
+    monkeypatch.setattr(FakePort, "write", write_slowly)
+    terminal = connect(tenant, server)
+    terminal.type(pasted)
+    terminal.feed(terminal.wire.send(events.CloseConnection(1000)))
+    fleet.world.run_until(lambda: terminal.closing)
+    assert terminal.closing.reason == ""
+    if reopens:
+        connect(tenant, server).type(b"next")
+    fleet.world.run_for(20)
+    assert got == pasted + b"next" * reopens
+
+
+def test_a_close_says_so_if_the_guest_did_not_take_what_was_typed(tenant, server):
+    terminal = connect(tenant, server)
+    tenant.act(server, "pause").expect(202)
+    tenant.wait_for(server, "PAUSED")
+    terminal.type(bytes(12_000))
+    terminal.feed(terminal.wire.send(events.CloseConnection(1000)))
+    assert "guest has not read" in terminal.reason(35)
+
+
+def test_of_two_that_open_at_once_the_winner_opens_the_port_last(
+    fleet, tenant, server, monkeypatch
+):
+    delays, opened, open_port = [1.0, 0.1], [], FakePort.open
+
+    async def open_slowly(port, output):
+        await asyncio.sleep(delay := delays.pop(0))
+        opened.append(delay)
+        await open_port(port, output)
+
+    async def open_first():
+        with pytest.raises(Conflict, match="Another client"):
+            await node.program.homes.rpc.call_group(HOME, OPEN, first.partition("=")[2], 5)
+
+    node, first, second = fleet.leader(FAR), url_of(tenant, server), url_of(tenant, server)
+    monkeypatch.setattr(FakePort, "open", open_slowly)
+    losing = node.begin(open_first())
+    fleet.world.run_until(lambda: len(delays) == 1)
+    assert Terminal(tenant, second).run("echo mine") == ["mine"]
+    losing.result()
+    assert opened == [1.0, 0.1]
 
 
 def test_a_new_client_takes_over(tenant, server):

@@ -28,6 +28,7 @@ RIGHTS = {
     "serial.receive": NODES | OWN_AGENT,
     "serial.hang_up": NODES | OWN_AGENT,
     "compute.user_data": NODES | USER,
+    "compute.image_properties": NODES | USER,
     "compute.history": NODES | USER,
     "compute.proven_pins": REGIONS,
     "compute.confirm_pin": SITES,

@@ -120,3 +120,20 @@ class Daemon:
         if len(self._idle) < MAX_IDLE_CONNECTIONS:
             self._idle.append(domains)
         return result
+
+
+async def ends_in_time(
+    daemon: Daemon,
+    call: asyncio.Future[T],
+    is_late: Callable[[float], bool],
+    now: Callable[[], float],
+) -> bool:
+    """`is_late` is given how long the call has taken since the daemon was last away."""
+    outages, began_at = daemon.outages, now()
+    while not (await asyncio.wait([call], timeout=RETRY_S))[0]:
+        await daemon.wait()
+        if outages != daemon.outages:
+            outages, began_at = daemon.outages, now()
+        if is_late(now() - began_at) and not call.done():
+            return False
+    return True

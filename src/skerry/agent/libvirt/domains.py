@@ -90,7 +90,7 @@ class Domains:
         disk.write_bytes(PROBE.ljust(1 << 20, b"\0"))
         log.write_bytes(b"")
         name = f"<name>skerry-probe-{os.getpid()}</name>"
-        xml = _domain_xml(kind, name, 1, 32, _disk_xml(disk, "raw", "vda"), log)
+        xml = _domain_xml(kind, name, 1, 32, _disk_xml(disk, "raw", "vda") + _serial_xml(log))
         if self.has_users():
             xml = _as_user(xml, users.admit_probe(disk))
         with contextlib.suppress(libvirt.libvirtError):
@@ -191,6 +191,9 @@ class Domains:
             if files.is_going_back:
                 raise GuestFailure("The disk's revert is half done. A hard reboot finishes it.")
             if not domain.isActive():
+                files.make_serial_pipe()
+                if self.has_users():
+                    users.admit_to_serial_pipe(files)
                 domain.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
                 self.confine(host, guest)
             _drop_saved_memory(domain)
@@ -283,8 +286,8 @@ class Domains:
         # Nobody sees it, but GRUB in Debian's images hangs without one.
         devices += '<video><model type="vga"/></video>'
         shape = guest.shape
-        log = files.console_log
-        xml = _domain_xml(self.kind, identity, shape.vcpus, shape.ram_mb, devices, log)
+        devices += _serial_xml(files.console_log, files.serial_pipe)
+        xml = _domain_xml(self.kind, identity, shape.vcpus, shape.ram_mb, devices)
         will_run = guest.power != "stopped"
         xml = tuned(xml, guest, self.layout) if will_run else xml
         return _as_user(xml, users.admit(files)) if will_run and self.has_users() else xml
@@ -332,6 +335,14 @@ def _nic_xml(tap: str, mac: str) -> str:
         </interface>"""
 
 
+def _serial_xml(log: Path, pipe: Path | None = None) -> str:
+    source = f"<source path={quoteattr(str(pipe.with_suffix('')))}/>" if pipe else ""
+    return f"""
+        <serial type="{"pipe" if pipe else "null"}">
+          {source}<log file={quoteattr(str(log))} append="on"/>
+        </serial>"""
+
+
 def _disk_xml(path: Path, disk_format: str, device: str, more: str = "") -> str:
     return f"""
         <disk type="file" device="disk">
@@ -341,7 +352,7 @@ def _disk_xml(path: Path, disk_format: str, device: str, more: str = "") -> str:
         </disk>"""
 
 
-def _domain_xml(kind: str, identity: str, vcpus: int, ram_mb: int, devices: str, log: Path) -> str:
+def _domain_xml(kind: str, identity: str, vcpus: int, ram_mb: int, devices: str) -> str:
     return f"""
         <domain type="{kind}">{identity}
           <vcpu>{vcpus}</vcpu>
@@ -351,7 +362,6 @@ def _domain_xml(kind: str, identity: str, vcpus: int, ram_mb: int, devices: str,
           <features><acpi/><apic/></features>
           <on_crash>destroy</on_crash>
           <devices>{devices}
-            <serial type="pty"><log file={quoteattr(str(log))} append="on"/></serial>
             <rng model="virtio"><backend model="random">/dev/urandom</backend></rng>
             <panic model="isa"/>
             <controller type="usb" model="none"/>

@@ -34,6 +34,7 @@ from skerry.agent.libvirt.held_images import HeldImages
 from skerry.agent.libvirt.images import ImageCache
 from skerry.agent.libvirt.layout import read_layout
 from skerry.agent.libvirt.neighbours import Neighbours
+from skerry.agent.libvirt.piped_port import PipedPort
 from skerry.agent.libvirt.ports import Ports
 from skerry.agent.libvirt.power import Key, PowerSwitch
 from skerry.agent.libvirt.records import Records
@@ -212,7 +213,10 @@ class LibvirtHypervisor:
             return b""
         return await in_thread(self._files((host, server_id)).read_console)
 
-    def serial_port(self, host: str, server_id: str) -> LibvirtPort:
+    def serial_port(self, host: str, server_id: str) -> PipedPort | LibvirtPort:
+        files = self._files((host, server_id))
+        if (port := PipedPort(files.serial_pipe, files.console_log)).is_plugged():
+            return port
         return LibvirtPort(self._settings, self._daemon, (host, server_id))
 
     async def read_disk(self, host: str, server_id: str) -> AsyncGenerator[bytes, None]:
@@ -364,6 +368,8 @@ class LibvirtHypervisor:
     async def _count_foreign(self) -> None:
         own = {key[1] for key in self._guests}
         foreign = await self._daemon.call(foreign_size, self._names, own)
+        with suppress(OSError):
+            foreign += self._room.taken_by_images()
         self._has_news |= foreign != self._room.foreign
         self._room.foreign = foreign
 
@@ -486,6 +492,11 @@ class LibvirtHypervisor:
         files, operation, has_sound_image = self._files(key), wanted.operation, False
         if files.is_going_back and not has_new_disks:
             await self._finish_going_back(files, keeps_size=operation.disk != "undo_growth")
+        if found and operation.keeps_power:
+            await self._look(key)
+            return await self._records.store_step(
+                key, replace(wanted, power=self._guests[key].power)
+            )
         if found and found.generation != wanted.generation and operation.stops:
             old_gb, new_gb = found.shape.disk_gb, wanted.shape.disk_gb
             true_gb = self._records.true_shapes.get(key, found.shape).disk_gb
@@ -552,7 +563,7 @@ class LibvirtHypervisor:
         with suppress(GuestFailure):
             if failed.operation.resizes:
                 await self._restore_size(key, failed)
-            if failed.operation is not STOP:
+            if failed.operation is not STOP and not failed.operation.keeps_power:
                 before_running = partial(self._before_old_guest_runs, key)
                 await self._check_image_to_start(key, self._guests[key])
                 await self._power.set(key, self._guests[key], files, before_running)

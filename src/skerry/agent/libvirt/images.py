@@ -1,9 +1,9 @@
 """A machine's cache of images, each in a file named for its SHA-256.
 
 A file gets that name only once it is verified and synced, and it is verified again for each use.
-Together with the downloads, whole or broken off, the files never exceed the bound. A guest holds
-its image by a hard link, as does staging, so the link count says which are in use, and those are
-never evicted.
+A guest holds its image by a hard link, as does staging, so the link count says which are in use,
+and those are never evicted. Only for a guest's sake may the files pass the cache's limit, and then
+they take what the guests' disks leave.
 """
 
 import asyncio
@@ -73,7 +73,7 @@ class ImageCache:
         return tuple(sorted(path.name for path in self._directory.glob("[0-9a-f]" * 64)))
 
     @asynccontextmanager
-    async def holding(self, image: ImageSource) -> AsyncIterator[Path]:
+    async def holding(self, image: ImageSource, may_overflow: bool = True) -> AsyncIterator[Path]:
         """Fetch it if need be, and keep it meanwhile. A cancelled download can be resumed."""
         path, origin = self.path_of(image.sha256), _origin(image)
         demand = self.demands.setdefault(image.sha256, Demand())
@@ -89,7 +89,7 @@ class ImageCache:
                 elif demand.failures[origin] > failures:
                     raise demand.last_failure[origin]
                 else:
-                    await self._fetch(image, demand)
+                    await self._fetch(image, demand, may_overflow)
                     demand.checks += 1
             yield path
         finally:
@@ -108,13 +108,13 @@ class ImageCache:
             log.warning("the cached image %s is damaged, so it is fetched again", path.name)
             path.unlink()
 
-    async def _fetch(self, image: ImageSource, demand: Demand) -> None:
+    async def _fetch(self, image: ImageSource, demand: Demand, may_overflow: bool) -> None:
         draft = self.path_of(image.sha256 + PARTIAL)
 
         def admit(chunk: Chunk) -> None:
             demand.received, demand.size = chunk.offset + len(chunk.data), chunk.size
             if (needed := max(demand.received, chunk.size)) > demand.room:
-                if not self.make_room(needed, image.sha256):
+                if not self.make_room(needed, image.sha256, may_overflow):
                     raise OSError(
                         errno.ENOSPC,
                         f"it does not fit in the host's cache of {self._bound() >> 20} MB, "
@@ -166,7 +166,12 @@ class ImageCache:
     def _bound(self) -> int:
         return min(self._limit_bytes, self.spare_bytes())
 
-    def make_room(self, size: int, sha256: str | None = None) -> bool:
+    def overflow_bytes(self) -> int:
+        """What the images in use take of the room for disks."""
+        stats = (self.path_of(name).stat() for name in self.held())
+        return max(0, sum(each.st_size for each in stats if each.st_nlink > 1) - self._limit_bytes)
+
+    def make_room(self, size: int, sha256: str | None = None, may_overflow: bool = True) -> bool:
         """Evict what has gone unused longest, until that image fits beside the other downloads.
 
         With no image, it is a guest that needs the room. If it cannot fit, nothing is evicted.
@@ -180,7 +185,10 @@ class ImageCache:
             room -= max(stat.st_size, demand.room if demand else 0)
             if demand is None and stat.st_nlink == 1:
                 idle.append((stat.st_mtime_ns, path, stat.st_size))
-        if room + sum(freed for *_, freed in idle) < size:
+        # So that no tenant's images keep another's off a host that has room.
+        overflows = sha256 and may_overflow and size <= self._limit_bytes
+        beyond = self.spare_bytes() - self._bound() if overflows else 0
+        if room + beyond + sum(freed for *_, freed in idle) < size:
             return False
         for _, path, freed in sorted(idle):
             if room < size:

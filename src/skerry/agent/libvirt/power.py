@@ -11,7 +11,7 @@ from contextlib import suppress
 from typing import Any
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.libvirt.daemon import Daemon
+from skerry.agent.libvirt.daemon import Daemon, ends_in_time
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.hotplug import Hotplug
@@ -120,15 +120,8 @@ class PowerSwitch:
         return self._calls[key]
 
     async def _finish(self, call: asyncio.Future[None], is_late: Callable[[float], bool]) -> None:
-        """`is_late` is given how long the call has taken since the daemon was last away."""
-        daemon, now = self._daemon, self._clock.monotonic
-        outages, began_at = daemon.outages, now()
-        while not (await asyncio.wait([call], timeout=PRESS_EVERY_S))[0]:
-            await daemon.wait()
-            if outages != daemon.outages:
-                outages, began_at = daemon.outages, now()
-            if is_late(now() - began_at) and not call.done():
-                raise Stuck
+        if not await ends_in_time(self._daemon, call, is_late, self._clock.monotonic):
+            raise Stuck
         call.result()
 
 

@@ -1,5 +1,6 @@
 """Whether a guest fits on its host, and on the file system that it shares with the images."""
 
+import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
@@ -43,6 +44,11 @@ class Room:
         more_gb = wanted.disk_gb - own.disk_gb
         if more_gb > 0 and not self._cache.make_room(self._bytes_for(more_gb)):
             raise GuestFailure(f"{_NO_ROOM} Its file system lacks the room.")
+
+    def taken_by_images(self) -> Shape:
+        """The site must not count on it for disks."""
+        overflow_gb = self._cache.overflow_bytes() / (1 << 30)
+        return Shape(disk_gb=math.ceil(overflow_gb * max(1, self.ratios.disk)))
 
     def hold_for_snapshot(self, key: Key, size: int) -> None:
         """It keeps all that the disk holds now, while the guest may overwrite all of that."""

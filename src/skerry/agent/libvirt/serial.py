@@ -1,4 +1,4 @@
-"""A real guest's serial port, through libvirt's daemon, so that the agent needs no right to it.
+"""The serial port of a guest that 0.7.0 started: a pty, which only libvirt's daemon may open.
 
 An open port has a process of its own, `serial_relay`, so that its guest never waits for the agent.
 """
@@ -21,12 +21,14 @@ from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.serial_port import GAP, NOT_RUNNING, STOPPED, Backlog
+from skerry.compute.serial.end import STALL_S
 
 READ_BYTES = 64 << 10
 _NO_DAEMON = "The hypervisor of the server's host does not answer."
 _ONLY_A_LOG = (
     "The guest was started before its host had serial consoles. Reboot the server to give it one."
 )
+_ENDINGS = {0: STOPPED, serial_relay.TAKEN: "The host's hypervisor gave the console to another."}
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +38,10 @@ class _Consoles(Domains):
         domain = self._own(host, server_id)
         if domain is None or not domain.isActive():
             raise GuestFailure(NOT_RUNNING)
-        if ElementTree.fromstring(domain.XMLDesc()).find("devices/serial[@type='pty']") is None:
+        described = ElementTree.fromstring(domain.XMLDesc())
+        if described.find("devices/serial[@type='pipe']") is not None:
+            raise GuestFailure(NOT_RUNNING)  # Its QEMU had not opened that pipe a moment ago.
+        if described.find("devices/serial[@type='pty']") is None:
             raise GuestFailure(_ONLY_A_LOG)
 
 
@@ -58,14 +63,14 @@ class LibvirtPort:
             with suppress(RuntimeError):  # The agent's loop has ended.
                 while data := pipe.read(READ_BYTES):
                     loop.call_soon_threadsafe(output.put, data)
-                loop.call_soon_threadsafe(output.end, _NO_DAEMON if relay.wait() else STOPPED)
+                loop.call_soon_threadsafe(output.end, _ENDINGS.get(relay.wait(), _NO_DAEMON))
 
         def start() -> None:
             self._relay = relay = subprocess.Popen(
                 [*command, *arguments], bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE
             )
             if self._is_closed:
-                self.close()
+                relay.kill()
             assert relay.stdout is not None
             if relay.stdout.read(1) != serial_relay.READY:
                 raise OSError(f"its relay exited with {relay.wait()}")
@@ -80,11 +85,12 @@ class LibvirtPort:
                 data = data[await in_thread(relay.stdin.write, data) :]
 
     def close(self) -> None:
-        """Each pipe closes with the last thread that uses it."""
+        """The relay ends once the guest has taken what was typed."""
         self._is_closed = True
         relay, self._relay = self._relay, None
-        if relay is not None:
-            relay.kill()
+        if relay and relay.stdin:
+            relay.stdin.close()
+            asyncio.get_running_loop().call_later(STALL_S, relay.kill)
 
     async def _call(self, work: Callable[[], object]) -> None:
         def run() -> None:

@@ -8,6 +8,7 @@ import os
 import select
 import sys
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -18,10 +19,12 @@ from skerry.runtime.socket_paths import short_path
 
 # Its first output, once the port is open.
 READY = b"+"
+# Its exit code if the stream has ended and the guest still runs that much later.
+TAKEN, STOPS_WITHIN_S = 3, 2
 
 
 def main(socket: str, server_id: str, gap: str) -> None:
-    """It exits with 0 if the stream ends while the daemon still answers."""
+    """It exits with 0 if the guest has stopped."""
     libvirt.registerErrorHandler(lambda *_: None, None)
     try:
         with short_path(Path(socket)) as path:
@@ -36,8 +39,11 @@ def main(socket: str, server_id: str, gap: str) -> None:
     with suppress(libvirt.libvirtError, OSError):
         _copy_output(stream, gap.encode())
     with suppress(libvirt.libvirtError):
-        connection.getLibVersion()
-        os._exit(0)
+        for _ in range(10 * STOPS_WITHIN_S):
+            if domain.ID() not in connection.listDomainsID():  # Each start has a new id.
+                os._exit(0)
+            time.sleep(0.1)
+        os._exit(TAKEN)
     os._exit(1)
 
 
@@ -50,6 +56,8 @@ def _copy_input(stream: libvirt.virStream) -> None:
         while data := os.read(0, select.PIPE_BUF):
             while data:
                 data = data[stream.send(data) :]
+        stream.finish()
+        os._exit(TAKEN)
 
 
 def _copy_output(stream: libvirt.virStream, gap: bytes) -> None:

@@ -8,16 +8,17 @@ import contextlib
 import json
 import shutil
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 from xml.sax.saxutils import quoteattr
 
 import libvirt
 
 from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt import users
-from skerry.agent.libvirt.daemon import Daemon, in_thread
+from skerry.agent.libvirt.daemon import Daemon, ends_in_time, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.files import GuestFiles
 from skerry.agent.libvirt.held_images import DAMAGED, has_sound_image
@@ -26,6 +27,9 @@ from skerry.agent.libvirt.qemu_img import QEMU_IMG, qemu_img
 from skerry.agent.libvirt.room import Room
 from skerry.images.protocol import PIECE_BYTES
 
+T = TypeVar("T")
+
+TRIES = 5
 LOOK_EVERY_S = 0.2
 ANSWER_WITHIN_S = 60.0
 
@@ -40,10 +44,7 @@ async def read_copy(
     with room.holding_copy(json.loads(await in_thread(qemu_img, *measure))["required"]):
         try:
             await in_thread(partial(scratch.mkdir, parents=True, exist_ok=True))
-            if await daemon.call(Domains.has_qemu, *key):
-                await _copy_in_use(daemon, key, files, copy)
-            else:
-                await _copy_at_rest(files, copy)
+            await _copy(daemon, key, files, copy)
             if not await has_sound_image(files):  # The copy may have taken long.
                 raise GuestFailure(DAMAGED, is_guests_fault=True)
             with await in_thread(lambda: copy.open("rb")) as file:
@@ -66,13 +67,28 @@ async def _copy_at_rest(files: GuestFiles, copy: Path) -> None:
         raise GuestFailure(f"Cannot copy the disk: {errors.decode(errors='replace').strip()}")
 
 
-async def _copy_in_use(daemon: Daemon, key: Key, files: GuestFiles, copy: Path) -> None:
-    try:
-        await asyncio.wait_for(daemon.call(_begin, key[1], files, copy), ANSWER_WITHIN_S)
-        while not await asyncio.wait_for(daemon.call(_has_ended, key[1]), ANSWER_WITHIN_S):
+async def _copy(daemon: Daemon, key: Key, files: GuestFiles, copy: Path) -> None:
+    async def ask(work: Callable[..., T], *arguments: object) -> T:
+        call = asyncio.ensure_future(daemon.call(work, key[1], *arguments))
+        try:
+            if await ends_in_time(daemon, call, lambda s: s >= ANSWER_WITHIN_S, time.monotonic):
+                return call.result()
+            raise GuestFailure("Cannot copy the disk, as the guest's QEMU does not answer.")
+        finally:
+            call.cancel()
+
+    for _ in range(TRIES):
+        if not await daemon.call(Domains.has_qemu, *key):
+            return await _copy_at_rest(files, copy)
+        await ask(_begin, files, copy)
+        while (outcome := await ask(_outcome)) is None:
             await asyncio.sleep(LOOK_EVERY_S)
-    except TimeoutError:
-        raise GuestFailure("Cannot copy the disk, as the guest's QEMU does not answer.") from None
+        if outcome.get("type") == libvirt.VIR_DOMAIN_JOB_COMPLETED:
+            return
+        # A daemon that has restarted has forgotten how the copy ended, so it is made again.
+        if outcome.get("type") == libvirt.VIR_DOMAIN_JOB_FAILED:
+            break
+    raise GuestFailure(f"Cannot copy the disk: {(outcome or {}).get('errmsg', 'QEMU gave up')}.")
 
 
 def _begin(domains: Domains, server_id: str, files: GuestFiles, copy: Path) -> None:
@@ -94,14 +110,9 @@ def _begin(domains: Domains, server_id: str, files: GuestFiles, copy: Path) -> N
     domain.backupBegin(xml, None, libvirt.VIR_DOMAIN_BACKUP_BEGIN_REUSE_EXTERNAL)
 
 
-def _has_ended(domains: Domains, server_id: str) -> bool:
+def _outcome(domains: Domains, server_id: str) -> dict[str, object] | None:
     domain = domains.connection.lookupByUUIDString(server_id)
-    if _is_copying(domain):
-        return False
-    outcome = domain.jobStats(libvirt.VIR_DOMAIN_JOB_STATS_COMPLETED)
-    if outcome.get("type") != libvirt.VIR_DOMAIN_JOB_COMPLETED:
-        raise GuestFailure(f"Cannot copy the disk: {outcome.get('errmsg', 'QEMU gave up')}.")
-    return True
+    return None if _is_copying(domain) else domain.jobStats(libvirt.VIR_DOMAIN_JOB_STATS_COMPLETED)
 
 
 def _is_copying(domain: libvirt.virDomain) -> bool:

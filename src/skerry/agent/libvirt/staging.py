@@ -90,7 +90,7 @@ class Staging:
             order = self._orders[sha256]
             self._failures.pop(sha256, None)
             try:
-                async with self._cache.holding(order.image) as path:
+                async with self._cache.holding(order.image, may_overflow=False) as path:
                     os.link(path, self._links / sha256)
                 del self._tasks[sha256]
                 return

@@ -1,5 +1,6 @@
 """Nova's `createImage`: a new image, which the server's host then fills with its root disk."""
 
+import asyncio
 from contextlib import suppress
 
 from skerry.api.compute.calls import Call
@@ -9,9 +10,13 @@ from skerry.api.image import document
 from skerry.api.image.routes import IMAGES
 from skerry.api.messages import Response, json_response
 from skerry.compute.orders import Snapshot
+from skerry.compute.servers.actions import IMAGE_PROPERTIES, About
+from skerry.compute.servers.image_properties import inherited_from
 from skerry.compute.servers.lifecycle import allowed_step
 from skerry.directory import ticks
+from skerry.directory.catalog import is_image_for
 from skerry.models.directory import Image
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
 
 
@@ -22,7 +27,10 @@ class NewSnapshot(Fields):
 
 async def create(call: Call, sent: NewSnapshot) -> Response:
     services, caller = call.services, call.request.caller
-    server = await services.compute.show(caller, call.request.params["id"])
+    server_id = call.request.params["id"]
+    server, kept = await asyncio.gather(
+        services.compute.show(caller, server_id), _kept_by(call, server_id)
+    )
     allowed_step(server, "snapshot")
     if not ticks.has_begun(services.homes.local):
         raise Unavailable(
@@ -33,9 +41,8 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
     base = services.homes.local.get(Image, server.image_id)
     origin = {"instance_uuid": server.id, "base_image_ref": server.image_id}
     origin |= {"image_type": "snapshot", "user_id": caller.user_id}
-    inherited = base.properties.items() if base else ()
-    # The clients' checksums of the base image are under this prefix.
-    properties = {k: v for k, v in inherited if not k.startswith("owner_specified.")}
+    may_see = base and (caller.is_admin or is_image_for(caller.project_id, base))
+    properties = kept or (inherited_from(base) if base and may_see else {})
     draft = Image(
         id="",
         name=sent.name,
@@ -60,3 +67,10 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
     if call.version >= 45:
         return json_response({"image_id": image.id}, 202)
     return Response(202, headers={"Location": f"{call.request.base_url}{IMAGES}/{image.id}"})
+
+
+async def _kept_by(call: Call, server_id: str) -> dict[str, str] | None:
+    homes, about = call.services.homes, About(call.request.caller.token, server_id)
+    if not fleet_uses(homes.local, V0_8):
+        return None
+    return await homes.read(await call.services.compute.site_of(server_id), IMAGE_PROPERTIES, about)

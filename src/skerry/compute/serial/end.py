@@ -39,14 +39,17 @@ class End:
         self._rpc, self._leader, self._line = rpc, leader, line
         self._now = rpc.runtime.clock.monotonic
 
-    async def carry(self, terminal: Terminal) -> str:
-        """Returns why the line ended. The caller then hangs up."""
+    async def carry(self, terminal: Terminal, last_words_s: float | None = LAST_WORDS_S) -> str:
+        """Returns why the line ended. The caller then hangs up.
+
+        The terminal has `last_words_s` to take what the leader accepted before the end.
+        """
         sending = asyncio.create_task(self._send(terminal))
         receiving = asyncio.create_task(self._receive(terminal))
         try:
             await asyncio.wait([sending, receiving], return_when=asyncio.FIRST_COMPLETED)
             if not receiving.done() and isinstance(sending.exception(), Conflict):
-                await asyncio.wait([receiving], timeout=LAST_WORDS_S)
+                await asyncio.wait([receiving], timeout=last_words_s)
             error = (receiving if receiving.done() else sending).exception()
         finally:
             sending.cancel()

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from skerry.compute.agents.protocol import HOLD_S, SerialAsk
 from skerry.compute.agents.sessions import Sessions, is_agent_of, require_leader
+from skerry.compute.serial.end import STALL_S
 from skerry.compute.serial.line import Line, Party
 from skerry.compute.serial.protocol import ANSWER, HANG_UP, ISSUE, OPEN, RECEIVE, SEND, Opened
 from skerry.compute.servers.actions import About, visible_server
@@ -142,6 +143,8 @@ class Switchboard:
             if reason := self._reason_to_end(line, about):
                 line.end(reason)
         await asyncio.sleep(2 * HOLD_S)  # Each end learns the reason from its next call.
+        if line.client.sent:
+            await asyncio.sleep(STALL_S)  # Its agent comes for that once the guest has read more.
         del self._lines[line.ask.line]
 
     def _reason_to_end(self, line: Line, about: About) -> str | None:

@@ -24,7 +24,7 @@ from skerry.compute.restores import keepsakes
 from skerry.compute.restores.adoption import require_not_forgotten
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.restored_members import require_group_here
-from skerry.compute.servers import edits, history, left_copies
+from skerry.compute.servers import edits, history, image_properties, left_copies
 from skerry.compute.servers.lifecycle import DELETING, STATUS_AT_REST, STEPS, allowed_step
 from skerry.compute.site.hosts import require_not_working
 from skerry.compute.site.settings import require_current, require_heard
@@ -73,6 +73,9 @@ class Act(msgspec.Struct, frozen=True, array_like=True):
 
 SHOW: Procedure[About, Server] = Procedure("compute.show", About, Server)
 USER_DATA: Procedure[About, str | None] = Procedure("compute.user_data", About, str | None)
+IMAGE_PROPERTIES: Procedure[About, dict[str, str] | None] = Procedure(
+    "compute.image_properties", About, dict[str, str] | None
+)
 HISTORY: Procedure[About, list[PastAction]] = Procedure("compute.history", About, list[PastAction])
 ACT: Procedure[Act, Server | None] = Procedure("compute.act", Act, Server | None)
 
@@ -126,6 +129,7 @@ class Actions:
     def serve(self, homes: Homes) -> None:
         homes.serve_read(SHOW, lambda *asked: as_known(homes, self._show(*asked)), any_node)
         homes.serve_read(USER_DATA, self._user_data, any_node)
+        homes.serve_read(IMAGE_PROPERTIES, self._image_properties, any_node)
         homes.serve_read(HISTORY, self._history, any_node)
         homes.serve_write(ACT, self.act, any_node)
 
@@ -135,6 +139,9 @@ class Actions:
     def _user_data(self, reader: Reader, about: About) -> str | None:
         stored = reader.get(GuestSetup, self._show(reader, about).id)
         return stored.user_data if stored else None
+
+    def _image_properties(self, reader: Reader, about: About) -> dict[str, str] | None:
+        return image_properties.kept_by(reader, self._show(reader, about))
 
     def _history(self, reader: Reader, about: About) -> list[PastAction]:
         return list(reversed(history.actions_of(reader, self._show(reader, about))))
@@ -170,6 +177,8 @@ class Actions:
             server = keepsakes.edited(tx, server)
         if name is not None:
             past = PastAction(name, act.request_id, caller.user_id, caller.project_id, tx.now_ms)
+            if isinstance(action, Snapshot):
+                past = replace(past, image_id=action.image_id)
             history.record(tx, server, past)
         return engine.save(tx, self._books, server)
 

@@ -2,7 +2,7 @@
 
 from skerry.compute import attachments, claims
 from skerry.compute.kept_room import places
-from skerry.compute.servers import history, left_copies
+from skerry.compute.servers import history, image_properties, left_copies
 from skerry.compute.sets import members
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, Table, entering, guest_of, only_stage
@@ -41,6 +41,7 @@ def erase_records(tx: Transaction, books: Books, server: Server) -> Server:
     books.quota.release(tx, server.project_id, server.charge)
     attachments.release(tx, server)
     history.forget(tx, server)
+    image_properties.forget(tx, server)
     members.forget(tx, server)
     if before := tx.get(BeforeRebuild, server.id):
         tx.delete(before)

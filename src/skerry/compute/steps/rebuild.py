@@ -10,7 +10,7 @@ from skerry.compute import claims
 from skerry.compute.agents.protocol import Report
 from skerry.compute.limits import check_user_data
 from skerry.compute.orders import Rebuild
-from skerry.compute.servers import edits
+from skerry.compute.servers import edits, image_properties
 from skerry.compute.steps import power
 from skerry.compute.steps.stage import Table, instructed, only_stage, starting
 from skerry.directory.sealing import Sealed
@@ -68,7 +68,11 @@ def prepare(
 
 
 def as_reported(tx: Transaction, server: Server, wanted: Guest, report: Report) -> Server:
-    """Any report that tells of a new disk settles the server's last rebuild."""
+    """Any report that tells of a new disk settles what the server was built with."""
+    if wanted.operation.disk in ("create", "replace") and (
+        not report.error or report.has_taken_effect
+    ):
+        image_properties.keep(tx, server)
     is_lost = server.power == "absent" and wanted.task == operations.HARD_REBOOT.code
     if not (is_lost or wanted.task in _MAKE_A_DISK_AGAIN):
         return server

@@ -4,6 +4,7 @@ The step ends once the site's nodes have the file. `images/unfinished.py` then a
 or deletes it if they have none.
 """
 
+from skerry.compute import claims
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import NO_GUEST
 from skerry.compute.steps.books import Books
@@ -35,6 +36,8 @@ def _end(tx: Transaction, _: Books, server: Server, answer: Answer) -> Server:
     server = replace(server, power=answer.power)
     if answer.power == "absent":
         return in_error(tx, server, NO_GUEST)
+    if (told := answer.claim.guest) and told.power != answer.power:
+        claims.withdraw(tx, answer.claim, replace(told, power=answer.power))
     if answer.error:
         history.record_failure(tx, server, answer.error)
     elif not is_known_at(tx, answer.claim.host, operations.SNAPSHOT):
