@@ -63,7 +63,7 @@ def free_a_claim_before_its_guest_is_gone(delete, tx, server):
     return replace(server, status="DELETED", task=None)
 
 
-@plant("compute.launch.Launches._launch", "no host is exceeded")
+@plant("compute.launch.Launches.launch_for", "no host is exceeded")
 def place_a_server_as_if_it_had_one_core(launch, *arguments):
     def choose_carelessly(scheduler, tx, need):
         return choose(scheduler, tx, need._replace(flavor=replace(need.flavor, vcpus=1)))
@@ -100,8 +100,8 @@ async def answer_404_when_the_home_is_silent(show, *arguments):
 
 
 @plant("compute.attachments.pins.books.fit", "nothing is pinned twice", "no host is exceeded")
-def pin_what_another_guest_has(fit, layout, _taken, wish):
-    return fit(layout, (), wish)
+def pin_what_another_guest_has(fit, layout, _taken, *rest):
+    return fit(layout, (), *rest)
 
 
 @plant("compute.steps.engine.metered", "usage is exact")

@@ -5,10 +5,8 @@ import pytest
 from skerry.compute.launching import placement
 from tests.compute.test_placement import begin_member, new_group
 
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/affinity-batch-stops-at-first-window.md")
 
-
-@pytest.mark.parametrize("more", [pytest.param(6, marks=OPEN), 0])
+@pytest.mark.parametrize("more", [6, 0])
 def test_it_finds_the_empty_host(make_fleet, more):
     fleet = make_fleet(sites=1, hosts=(hosts := placement.WINDOW + more), host_vcpus=2)
     for number in range(1, hosts):

@@ -9,7 +9,6 @@ from skerry.compute import attachments
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.claims import host_named
 from skerry.compute.idempotency import keys
-from skerry.compute.kept_room import places
 from skerry.compute.launching.drivers import RunsOn, has_real_hosts
 from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.limits import check_order
@@ -25,7 +24,6 @@ from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.schema import encode_record
 from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.hosts import Host
-from skerry.models.kept_room import KeptRoom
 from skerry.models.servers import (
     GroupRule,
     GuestSetup,
@@ -194,28 +192,6 @@ class Launches:
         sealed: Sealed | None = None,
         stamp: SetStamp | None = None,
     ) -> Launched:
-        """With any room that a reserve keeps for its project."""
-        if (kept := tx.get(KeptRoom, owner.project_id)) is None:
-            return self._launch(tx, owner, launch, sealed, stamp)
-        places.open_to(tx, kept, launch.flavor)
-        try:
-            made = self._launch(tx, owner, launch, sealed, stamp)
-        except NoCapacity:
-            places.fill(tx, owner.project_id)  # A numbered attempt commits this refusal.
-            raise
-        places.fill(
-            tx, owner.project_id, filter(None, (tx.get(Server, i) for i in made.server_ids))
-        )
-        return made
-
-    def _launch(
-        self,
-        tx: Transaction,
-        owner: Owner,
-        launch: Launch,
-        sealed: Sealed | None,
-        stamp: SetStamp | None,
-    ) -> Launched:
         """Room comes before quota, so that a full site never makes a launch wait for rights."""
         order, size = launch.order, launch.flavor.size
         site = SiteFacts(self._site_number, reconciled_settings(tx, self._site))
@@ -223,7 +199,9 @@ class Launches:
             affinity.check_turn(tx, self._site, launch.group.id, launch.turn)
         if launch.has_stored_image and not has_real_hosts(tx):
             launch = msgspec.structs.replace(launch, runs_on="")
-        need = Need(launch.flavor, launch.group, order.host, None, (), launch.runs_on)
+        need = Need(
+            launch.flavor, launch.group, order.host, None, (), launch.runs_on, owner.project_id
+        )
         if order.max_count > MAX_LIGHT_COUNT:
             tx.take_long_turn(owner.project_id)
         if order.max_count == 1:

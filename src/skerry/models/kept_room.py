@@ -39,6 +39,25 @@ class KeptRoom(Record, kw_only=True, frozen=True):
     def flavor_of(self, place: Place) -> ServerFlavor:
         return self.wanted[place.kind][0]
 
+    def kind_of(self, flavor: ServerFlavor) -> int | None:
+        return next((n for n, (each, _) in enumerate(self.wanted) if is_same(each, flavor)), None)
+
     @property
     def lacking(self) -> int:
         return sum(not (place.server_id or place.host) for place in self.places)
+
+
+@model("counted_server", home="site", key=("project_id", "flavor_id", "server_id"))
+class CountedServer(Record, kw_only=True, frozen=True):
+    """An index of the servers that count towards a reserve, as those beyond it have no place.
+
+    0.7.0 does not keep it. So readers check each row, and each new leader mends it.
+    """
+
+    project_id: str
+    flavor_id: str
+    server_id: str
+
+
+def is_same(one: ServerFlavor, other: ServerFlavor) -> bool:
+    return (one.id, one.shape) == (other.id, other.shape)

@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 from typing import Literal
 
@@ -12,6 +13,7 @@ from skerry.compute.agents import images
 from skerry.compute.attachments.addresses.network import free_by_block, network_of
 from skerry.compute.kept_room import places
 from skerry.compute.launching.demands import image_fits, minimum_of, promised
+from skerry.compute.launching.drivers import RunsOn, can_run, for_real_guest
 from skerry.compute.launching.placement import room_for
 from skerry.compute.site.settings import settings_of, unheard_host
 from skerry.directory import Tokens
@@ -38,6 +40,8 @@ MAX_FLAVORS = 64
 
 Bound = Literal["instances", "cores", "ram", "room", "hosts", "flavors", "images", "disabled"]
 _QUOTAS: tuple[Bound, ...] = ("instances", "cores", "ram")
+# The name of an image for each kind of host and least flavor that some image needs.
+Minimums = dict[tuple[RunsOn, Shape], str]
 
 
 class Forecast(Struct, frozen=True):
@@ -113,9 +117,14 @@ class _Forecaster:
         self._homes, reader = homes, homes.local
         self._reader, self._hosts = reader, reader.query(Host).all()
         self._flavors = list(_smallest_first(reader))
-        self._room: dict[str, int] = {}
+        self._room: dict[tuple[str, RunsOn], int] = {}
         self._awaits_a_host = unheard_host(reader, site.name) is not None
         self._has_real_guests = any(host.real_guests for host in self._hosts)
+        is_bridged = any(
+            h.real_guests and h.hypervisor and h.hypervisor.has_network for h in self._hosts
+        )
+        self._for_data: RunsOn = for_real_guest(is_bridged) if self._has_real_guests else ""
+        self._kinds: set[RunsOn] = {self._for_data if h.real_guests else "" for h in self._hosts}
         self._network = network_of(settings_of(reader, site.name), site.number)
         self._addresses = 0
         self._images: list[Image] | None = None
@@ -127,7 +136,7 @@ class _Forecaster:
         bootable = shared.find_at_once(True) if self._images is None else self._images
         self._shared_minimums = self._minimums(filter(_is_shared, bootable))
 
-    async def complete(self, rows: list[tuple[Headroom, dict[Shape, str]]]) -> list[Headroom]:
+    async def complete(self, rows: list[tuple[Headroom, Minimums]]) -> list[Headroom]:
         blocks = free_by_block(self._reader, self._network.cidr)
         self._addresses = sum(await self._homes.runtime.long_work.collect(PAYER, blocks))
         return [
@@ -148,7 +157,7 @@ class _Forecaster:
             if _is_shared(image) or image.owner == project_id
         )
 
-    async def _of(self, row: Headroom, minimums: dict[Shape, str]) -> Forecast:
+    async def _of(self, row: Headroom, minimums: Minimums) -> Forecast:
         """The smallest flavor that launches at all, or else why the smallest does not."""
         project = self._reader.get(Project, row.project_id)
         if project is None or not project.enabled:
@@ -161,39 +170,50 @@ class _Forecaster:
             flavor
             for listed, flavor in self._flavors
             if (listed.is_public or project.id in listed.access)
-            and any(image_fits(flavor, minimum) for minimum in minimums)
+            and any(image_fits(flavor, minimum) for _, minimum in minimums)
             and (flavor.disk_gb or self._images is None)
         )
         smallest = None
         for flavor in islice(usable, MAX_FLAVORS):
-            if (forecast := await self._with(flavor, row)).servers:
-                image = next(name for least, name in minimums.items() if image_fits(flavor, least))
+            named: dict[RunsOn, str] = {}
+            for (runs_on, least), name in minimums.items():
+                if image_fits(flavor, least):
+                    named.setdefault(runs_on, name)
+            each = [(await self._with(flavor, row, kind), name) for kind, name in named.items()]
+            forecast, image = max(each, key=lambda pair: pair[0].servers)
+            if forecast.servers:
                 return replace(forecast, image=image)
             smallest = smallest or forecast
         return smallest or Forecast(0, "flavors")
 
-    def minimums_for(self, project_id: str) -> dict[Shape, str]:
-        if Shape() in self._shared_minimums:
+    def minimums_for(self, project_id: str) -> Minimums:
+        if self._is_ample(self._shared_minimums):
             return self._shared_minimums
         own: Iterable[Image] = self._reader.query(Image).where(owner=project_id)
         if self._images is not None:
             own = (image for image in self._images if image.owner == project_id)
         return self._shared_minimums | self._minimums(own)
 
-    def _minimums(self, among: Iterable[Image]) -> dict[Shape, str]:
-        """With a name for each, of those that boot here. It stops at one that any flavor fits."""
-        found: dict[Shape, str] = {}
+    def _minimums(self, among: Iterable[Image]) -> Minimums:
+        """With a name for each, of those that boot here. It stops once they are ample."""
+        found: Minimums = {}
         for image in among:
             if image.shown_status == "active" and (self._has_real_guests or not image.location):
-                found.setdefault(minimum_of(image), image.name or image.id)
-                if Shape() in found:
+                runs_on = self._for_data if image.file or image.location else ""
+                found.setdefault((runs_on, minimum_of(image)), image.name or image.id)
+                if self._is_ample(found):
                     break
         return found
 
-    async def _with(self, flavor: ServerFlavor, row: Headroom) -> Forecast:
-        if flavor.id not in self._room:
-            self._room[flavor.id] = await room_for(self._homes, PAYER, flavor)
-        room = self._room[flavor.id] + places.empty_for(self._reader, row.project_id, flavor)
+    def _is_ample(self, minimums: Minimums) -> bool:
+        """Whether each kind of host has an image that any flavor fits."""
+        return bool(minimums) and all((kind, Shape()) in minimums for kind in self._kinds)
+
+    async def _with(self, flavor: ServerFlavor, row: Headroom, runs_on: RunsOn) -> Forecast:
+        can_boot, key = partial(can_run, runs_on=runs_on), (flavor.id, runs_on)
+        if key not in self._room:
+            self._room[key] = await room_for(self._homes, PAYER, flavor, can_boot)
+        room = self._room[key] + places.empty_for(self._reader, row.project_id, flavor, can_boot)
         is_serving = room or any(host.takes_guests for host in self._hosts)
         bounds: dict[Bound, int] = {"room" if is_serving else "hosts": room}
         for unit, held, each in zip(_QUOTAS, astuple(row.idle), astuple(flavor.size), strict=True):

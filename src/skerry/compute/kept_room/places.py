@@ -1,72 +1,156 @@
-"""Finding, filling and emptying a project's places. It alone changes `Host.kept`."""
+"""Finding, filling and emptying a project's places. It alone changes `Host.kept`.
+
+Every first boot claims its room through `take`, and every later change of a server passes through
+`follow`. So room returns to its reserve in the transaction that frees it.
+"""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from itertools import islice
 
+from skerry.compute.attachments.pins.wishes import wish_of
+from skerry.compute.kept_room import counting, opening
+from skerry.compute.kept_room.packing import packed
+from skerry.compute.launching.demands import promised
 from skerry.compute.launching.placement import suitable
-from skerry.compute.site.settings import settings_of
+from skerry.directory.catalog import is_flavor_for
 from skerry.mapper import Reader, Transaction, replace
+from skerry.models.directory import Flavor
 from skerry.models.hosts import Host
-from skerry.models.kept_room import KeptRoom, Place, RoomWanted
+from skerry.models.kept_room import KeptRoom, Place, RoomWanted, is_same
 from skerry.models.servers import Server, ServerFlavor, Shape
+from skerry.runtime.errors import Invalid
 
 
-def empty_for(reader: Reader, project_id: str, flavor: ServerFlavor) -> int:
+def empty_for(
+    reader: Reader,
+    project_id: str,
+    flavor: ServerFlavor,
+    among: Callable[[Host], bool] = lambda _: True,
+) -> int:
     """How many such servers fit into room that no other project sees."""
-    kept = reader.get(KeptRoom, project_id) or KeptRoom(project_id=project_id)
-    hosts = (reader.get(Host, p.host) for p in kept.places if p.host and _is_for(kept, p, flavor))
-    return sum(host.takes_guests for host in hosts if host)
+    names = opening.empty_places(reader, project_id, flavor).elements()
+    hosts = (reader.get(Host, name) for name in names)
+    return sum(host.takes_guests and among(host) for host in hosts if host)
 
 
-def open_to(tx: Transaction, kept: KeptRoom, flavor: ServerFlavor) -> None:
-    """Before its project's launch, in whose transaction `fill` must follow."""
-    places = (replace(p, host=None) if _is_for(kept, p, flavor) else p for p in kept.places)
-    _store(tx, kept, replace(kept, places=tuple(places)))
+def take(tx: Transaction, server: Server, host: Host) -> Host:
+    """Just before a first boot claims room on that host. Returns the host's current record."""
+    kept = tx.get(KeptRoom, server.project_id)
+    if kept is None or (kind := kept.kind_of(server.flavor)) is None:
+        return host
+    counting.note(tx, kept.wanted, server)
+    # If it has failed on another host, the place that it had there is found again as it is saved.
+    places = [Place(kind) if place.server_id == server.id else place for place in kept.places]
+    unused = [n for n, place in enumerate(places) if place.kind == kind and not place.server_id]
+    unused.sort(key=lambda n: (places[n].host != host.name, places[n].host is not None))
+    for n in unused:
+        # A host that has shrunk may keep more than it has, and so must give up several.
+        is_first, name = n == unused[0], places[n].host
+        if not is_first and (name != host.name or host.has_room_for(server.flavor.shape)):
+            break
+        places[n] = Place(kind, server.id if is_first else None)
+        if name and (keeper := tx.get(Host, name)):
+            keeper = tx.put(opening.without(tx, keeper, server.flavor.shape))
+            host = keeper if name == host.name else host
+    if unused:
+        tx.put(kept, places=tuple(places))
+    return host
 
 
-def fill(tx: Transaction, project_id: str, new_servers: Iterable[Server] = ()) -> None:
-    """After the project has gained or lost a server, before any other can take that room."""
-    if kept := tx.get(KeptRoom, project_id):
-        _store(tx, kept, arranged(tx, kept, kept.wanted, new_servers))
+def follow(tx: Transaction, server: Server) -> None:
+    """Before a server's record is replaced with this one or deleted, and after its claims are."""
+    if (kept := tx.get(KeptRoom, server.project_id)) is None:
+        return
+    stored = tx.get(Server, server.id) or server
+    may_free_room = stored.move or stored.host != server.host or server.status == "DELETED"
+    if counting.note(tx, kept.wanted, server) or may_free_room:
+        _store(tx, kept, Arrangement(tx, kept, kept.wanted, [server]).spread())
 
 
-def settle(tx: Transaction, project_id: str, wanted: RoomWanted, found: Iterable[Server]) -> None:
+def needs_room_of(reader: Reader, server: Server) -> bool:
+    """Whether its reserve would go short if it became something else on the same room."""
+    kept = reader.get(KeptRoom, server.project_id)
+    if kept is None or all(place.server_id != server.id for place in kept.places):
+        return False
+    left = Arrangement(reader, kept, kept.wanted, [replace(server, host=None)])
+    kind = kept.kind_of(server.flavor)
+    return kind is not None and Place(kind) in left.spread(but_for=server.host).places
+
+
+def settle(tx: Transaction, project_id: str, wanted: RoomWanted, found: list[Server]) -> None:
     kept = tx.get(KeptRoom, project_id) or KeptRoom(project_id=project_id)
-    _store(tx, kept, arranged(tx, kept, wanted, found))
+    for server in found:
+        counting.note(tx, wanted, server)
+    _store(tx, kept, Arrangement(tx, kept, wanted).best())
 
 
-def arranged(
-    reader: Reader, kept: KeptRoom, wanted: RoomWanted, new_servers: Iterable[Server] = ()
-) -> KeptRoom:
-    """As it should be now. A place stays with its server, or on its host, for as long as it can."""
-    held = (reader.get(Server, place.server_id) for place in kept.places if place.server_id)
-    servers = {server.id: server for server in (*held, *new_servers) if server and server.host}
-    hosts = reader.query(Host).all()
-    is_real = any(host.real_guests for host in hosts)
-    hosts = [host for host in hosts if host.real_guests == is_real and not host.is_failing]
-    own = _by_host([kept])
-    free = {host.name: _free_without(reader, host, own[host.name]) for host in hosts}
-    suits = [suitable(reader, flavor) for flavor, _ in wanted]
-    suiting = [dict.fromkeys(host.name for host in hosts if test(host)) for test in suits]
+class Arrangement:
+    """A place stays with its server, or on its host, for as long as it can."""
 
-    def on_one_of(names: Iterable[str], kind: int) -> Place:
-        """The emptiest, so that one host's death takes few places."""
-        shape = wanted[kind][0].shape
-        roomy = [name for name in names if name in suiting[kind] and free[name].covers(shape)]
+    def __init__(
+        self, reader: Reader, kept: KeptRoom, wanted: RoomWanted, newer: Iterable[Server] = ()
+    ) -> None:
+        """`newer` stands in for the stored records of those servers."""
+        hosts = reader.query(Host).all()
+        is_real, own = any(host.real_guests for host in hosts), _by_host([kept])
+        hosts = [host for host in hosts if host.real_guests == is_real and not host.is_failing]
+        self._whole = {h.name: opening.without(reader, h, own[h.name]).free for h in hosts}
+        self._free, self._shapes = dict(self._whole), [flavor.shape for flavor, _ in wanted]
+        tests = (_takes_launches(reader, kept.project_id, flavor) for flavor, _ in wanted)
+        self._suiting = [{host.name for host in hosts if test(host)} for test in tests]
+        by_id, places = {server.id: server for server in newer}, list[Place]()
+        for kind, (flavor, count) in enumerate(wanted):
+            ids = islice(counting.counted(reader, kept, flavor, by_id), count)
+            found, former = [Place(kind, server_id) for server_id in ids], kept.kind_of(flavor)
+            for name in (p.host for p in kept.places if p.host and p.kind == former):
+                if len(found) < count and (place := self._on(self._free, [name], kind)).host:
+                    found.append(place)
+            places += found + [Place(kind)] * (count - len(found))
+        places.sort(key=lambda place: -wanted[place.kind][0].vcpus)
+        # With only those of its places that a launch could still use.
+        self.present = replace(kept, wanted=wanted, places=tuple(places))
+
+    def spread(self, but_for: str | None = None) -> KeptRoom:
+        """With the missing places on the emptiest hosts, so that one host's death takes few."""
+        free = {name: room for name, room in self._free.items() if name != but_for}
+        found = (
+            p if p.server_id or p.host else self._on(free, free, p.kind)
+            for p in self.present.places
+        )
+        return replace(self.present, places=tuple(found))
+
+    def best(self) -> KeptRoom:
+        """Spread if they all fit so, or else with every empty place packed afresh."""
+        spread = self.spread()
+        if not spread.lacking or len(spread.wanted) == 1:
+            return spread
+        kinds = [place.kind for place in spread.places if not place.server_id]
+        counts = tuple(map(kinds.count, range(len(spread.wanted))))
+        if (empty := packed(self._whole, self._shapes, self._suiting, counts)) is None:
+            return spread
+        return replace(spread, places=(*(p for p in spread.places if p.server_id), *empty))
+
+    def _on(self, free: dict[str, Shape], names: Iterable[str], kind: int) -> Place:
+        shape = self._shapes[kind]
+        roomy = [name for name in names if name in self._suiting[kind] and free[name].covers(shape)]
         if name := max(roomy, key=lambda name: free[name].vcpus, default=None):
             free[name] -= shape
         return Place(kind, host=name)
 
-    places: list[Place] = []
-    for kind, (flavor, count) in enumerate(wanted):
-        own_kind = [Place(kind, s.id) for s in servers.values() if has_flavor(s, flavor)][:count]
-        for name in (p.host for p in kept.places if p.host and _is_for(kept, p, flavor)):
-            if len(own_kind) < count and (place := on_one_of([name], kind)).host:
-                own_kind.append(place)
-        places += own_kind + [Place(kind)] * (count - len(own_kind))
-    places.sort(key=lambda place: -wanted[place.kind][0].vcpus)
-    found = (p if p.server_id or p.host else on_one_of(free, p.kind) for p in places)
-    return replace(kept, wanted=wanted, places=tuple(found))
+
+def _takes_launches(reader: Reader, project_id: str, kept: ServerFlavor) -> Callable[[Host], bool]:
+    """By the flavor as a launch would get it now. No host keeps room that no launch could use."""
+    if (listed := reader.get(Flavor, kept.id)) is None:
+        return suitable(reader, kept)  # It has yet to reach this site.
+    try:
+        flavor = promised(listed)
+    except Invalid:
+        return lambda _: False
+    is_offered = not listed.deleted and is_flavor_for(project_id, listed)
+    if is_offered and is_same(flavor, kept) and not wish_of(flavor):
+        return suitable(reader, flavor)
+    return lambda _: False
 
 
 def _store(tx: Transaction, before: KeptRoom, after: KeptRoom) -> None:
@@ -78,18 +162,7 @@ def _store(tx: Transaction, before: KeptRoom, after: KeptRoom) -> None:
     totals = _by_host(tx.query(KeptRoom))
     for name in _by_host([before, after]):
         if (host := tx.get(Host, name)) and host.kept != totals.get(name):
-            tx.put(_keeping(tx, host, totals.get(name)))
-
-
-def _keeping(reader: Reader, host: Host, kept: Shape | None) -> Host:
-    host = replace(host, kept=kept)
-    return replace(host, capacity=host.capacity_at(settings_of(reader, host.site).ratios))
-
-
-def _free_without(reader: Reader, host: Host, own: Shape) -> Shape:
-    return (
-        _keeping(reader, host, (host.kept - own).at_least(Shape())).free if host.kept else host.free
-    )
+            tx.put(opening.keeping(tx, host, totals.get(name)))
 
 
 def _by_host(rows: Iterable[KeptRoom]) -> defaultdict[str, Shape]:
@@ -99,17 +172,3 @@ def _by_host(rows: Iterable[KeptRoom]) -> defaultdict[str, Shape]:
             if place.host:
                 totals[place.host] += kept.flavor_of(place).shape
     return totals
-
-
-def has_flavor(server: Server, flavor: ServerFlavor) -> bool:
-    """Until a resize is confirmed, it still has the room of its old flavor."""
-    held = (server.move.old_flavor, server.move.new_flavor) if server.move else (server.flavor,)
-    return any(_is_same(each, flavor) for each in held)
-
-
-def _is_for(kept: KeptRoom, place: Place, flavor: ServerFlavor) -> bool:
-    return _is_same(kept.flavor_of(place), flavor)
-
-
-def _is_same(one: ServerFlavor, other: ServerFlavor) -> bool:
-    return (one.id, one.shape) == (other.id, other.shape)

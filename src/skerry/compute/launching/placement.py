@@ -2,23 +2,25 @@
 
 import math
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from heapq import heappop, heappush
-from itertools import chain, islice, repeat
+from itertools import chain, islice
 from random import Random
 from typing import NamedTuple
 
-from msgspec.structs import astuple
-
-from skerry.compute.attachments.pins.books import count_fitting
+from skerry.compute.attachments.pins.books import all_fit
 from skerry.compute.attachments.pins.wishes import wish_of
 from skerry.compute.claims import host_named
+from skerry.compute.kept_room import opening
 from skerry.compute.launching import drivers
+from skerry.compute.launching.room import Room
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.groups import Members
 from skerry.compute.site.standing import NO_HANDICAP, Handicap, Standing
-from skerry.mapper import Homes, Reader, replace
+from skerry.mapper import Homes, Reader
 from skerry.mapper.large_tables import resumable
 from skerry.models.hosts import Aggregate, Claim, Host
+from skerry.models.kept_room import KeptRoom
 from skerry.models.layouts import HostLayout
 from skerry.models.servers import GroupRule, ServerFlavor, Shape
 from skerry.runtime.errors import Invalid, NoCapacity
@@ -40,6 +42,8 @@ class Need(NamedTuple):
     server_id: str | None = None
     avoid: tuple[str, ...] = ()
     runs_on: drivers.RunsOn = ""
+    # For a first boot: its project, whose reserve may keep room for it.
+    kept_for: str | None = None
 
 
 def suitable(reader: Reader, flavor: ServerFlavor) -> Callable[[Host], bool]:
@@ -72,21 +76,17 @@ def _takes_guests(host: Host) -> bool:
     return host.takes_guests
 
 
-async def room_for(homes: Homes, payer: str, flavor: ServerFlavor) -> int:
+async def room_for(
+    homes: Homes, payer: str, flavor: ServerFlavor, among: Callable[[Host], bool] = lambda _: True
+) -> int:
     """How many guests of that flavor the site's hosts could take, counted in the payer's turns."""
-    reader, is_pinned = homes.local, wish_of(flavor) is not None
-    shape, suits, counted = flavor.shape, suitable(reader, flavor), dict[object, int]()
+    reader = homes.local
+    room, suits = Room(reader, flavor), suitable(reader, flavor)
 
     def room_on(host: Host) -> int:
-        if not suits(host):
+        if not (suits(host) and among(host)):
             return 0
-        if not is_pinned:
-            return max(0, _fitting(host.free, shape))
-        row = reader.get(HostLayout, host.name)
-        likeness = host.physical, host.capacity, host.used, row and (row.layout, row.taken)
-        if likeness not in counted:
-            counted[likeness] = count_fitting(reader, host, repeat(flavor, MOST_PINNED_COUNTED))
-        return counted[likeness]
+        return room.count(host, MOST_PINNED_COUNTED) if room.is_pinned else room.at_most(host)
 
     hosts = resumable(reader.query(Host))
     return sum(await homes.runtime.long_work.collect(payer, map(room_on, hosts)))
@@ -108,9 +108,37 @@ class Scheduler:
         self._rounds: dict[drivers.RunsOn, list[tuple[Handicap, str]]] = {}
         self._last_read = ""
         self._random = Random(site)
+        self._spared: set[str] = set()
+
+    @contextmanager
+    def sparing(self, names: set[str]) -> Iterator[None]:
+        """Within one transaction: a server that exists goes there only if it fits nowhere else."""
+        self._spared = names
+        try:
+            yield
+        finally:
+            self._spared = set()
+
+    def takers(self, reader: Reader, hosts: list[Host], needs: list[Need]) -> Iterator[Host]:
+        """Those of the hosts that can take all of these together, whatever their group says."""
+        flavors = [need.flavor for need in needs]
+        suiting = [(need, suitable(reader, need.flavor)) for need in needs]
+        empty = {n.flavor.id: opening.empty_places(reader, n.kept_for, n.flavor) for n in needs}
+        for host in hosts:
+            is_fit = all(suits(host) and _is_eligible(reader, host, n) for n, suits in suiting)
+            if not is_fit or self.standing.is_lost(host.name):
+                continue
+            own = Shape()
+            for flavor in flavors:
+                if empty[flavor.id][host.name]:
+                    empty[flavor.id][host.name] -= 1
+                    own += flavor.shape
+            if all_fit(reader, opening.without(reader, host, own), flavors):
+                yield host
 
     def choose(self, reader: Reader, need: Need) -> Host:
-        if need.group or need.named_host is not None or need.server_id or wish_of(need.flavor):
+        is_special = need.group or need.named_host is not None or need.server_id
+        if is_special or wish_of(need.flavor) or _has_empty_place(reader, need):
             return host_named(reader, self.plan(reader, need, 1, 1)[0])
         shape, suits, runs_on = need.flavor.shape, suitable(reader, need.flavor), need.runs_on
         standing = self.standing
@@ -132,17 +160,13 @@ class Scheduler:
 
     def choose_for_all(self, reader: Reader, needs: list[Need]) -> Host:
         """One host for the members of an affinity group, which leave theirs together."""
-        hosts = [host for host in reader.query(Host) if not self.standing.is_lost(host.name)]
+        hosts, handicap = reader.query(Host).all(), self.standing.handicap
+        hosts.sort(
+            key=lambda h: (handicap(h, 0, False), h.name in self._spared, _order(h, h.free, False))
+        )
+        if host := next(self.takers(reader, hosts, needs), None):
+            return host
         shape = sum((need.flavor.shape for need in needs), Shape())
-        flavors = [need.flavor for need in needs]
-        hosts.sort(key=lambda h: (self.standing.handicap(h, 0, False), _order(h, h.free, False)))
-        suiting = [(need, suitable(reader, need.flavor)) for need in needs]
-        for host in hosts:
-            is_fit = all(
-                suits(host) and _is_eligible(reader, host, need) for need, suits in suiting
-            )
-            if is_fit and count_fitting(reader, host, flavors) == len(flavors):
-                return host
         raise NoCapacity(
             f"No valid host was found: no other host of {self._site} can take the {len(needs)} "
             f"servers of its affinity group, with {shape.vcpus} vCPUs, {shape.ram_mb} MB and "
@@ -163,42 +187,68 @@ class Scheduler:
         """A host for each of as many guests as fit. Any prefix of the plan is valid too."""
         if need.group and need.server_id and groups.is_deleted(reader, need.group):
             need = need._replace(group=None)
-        shape, standing = need.flavor.shape, self.standing
         members = Members(reader, need.group, need.server_id) if need.group else None
-        planned: list[str] = []
-        eligible = most_on_one = 0
-        is_pinned = wish_of(need.flavor) is not None
-        size = PINNING_WINDOW if is_pinned else max(WINDOW, 2 * max_count)
-        for hosts in self._candidates(reader, need, members, size):
-            if is_pinned:
-                hosts = [_as_far_as_it_pins(reader, h, need.flavor, max_count) for h in hosts]
-            eligible += len(hosts)
-            roomy = [host for host in hosts if host.has_room_for(shape)]
-            if _is_together(need) and roomy:
-                fit = {host.name: _fitting(host.free, shape) for host in roomy}
-                most_on_one = max(most_on_one, *fit.values())
-                ranked = [
-                    (standing.handicap(h, 0, False), -fit[h.name], -h.free.vcpus, h.name)
-                    for h in roomy
-                    if fit[h.name] >= min_count
-                ]
-                if ranked:
-                    name = min(ranked)[-1]
-                    return [name] * min(fit[name], max_count)
-            elif roomy:
-                packs = members is None and self._is_tight(hosts)
-                best_first = self._best_first(roomy, need, members, packs)
-                failing = {host.name for host in roomy if host.is_failing}
-                if failing and not need.named_host and self._spares_failing_hosts(reader, need):
-                    best_first = _each_once(failing, best_first)
-                planned += islice(best_first, max_count - len(planned))
-                if len(planned) == max_count:
-                    break
+        room, eligible = Room(reader, need.flavor), list[Host]()
+        size = PINNING_WINDOW if room.is_pinned else max(WINDOW, 2 * max_count)
+        apart = members if members and members.rule.policy == "soft-anti-affinity" else None
+
+        def noted(hosts: list[Host]) -> list[Host]:
+            eligible.extend(hosts)
+            return hosts
+
+        def is_useful(host: Host) -> bool:
+            return not (apart and apart.is_on(host.name)) and room.count(host, 1) > 0
+
+        windows: Iterator[list[Host]] = map(noted, self._candidates(reader, need, members, size))
+        if _is_together(need):
+            planned = self._on_one_host(windows, room, min_count, max_count)
+        else:
+            if apart or (room.is_pinned and members is None):
+                windows = _widened(windows, is_useful, max_count)
+            names = self._on_any_hosts(reader, windows, room, need, members)
+            planned = list(islice(names, max_count))
         if len(planned) < min_count:
-            raise self._no_room(reader, need, eligible, len(planned) or most_on_one, min_count)
+            raise self._no_room(reader, need, len(eligible), len(planned), min_count)
         if len(planned) > 1:
             self._rounds.clear()  # They were ranked before these guests.
         return planned
+
+    def _on_one_host(
+        self, windows: Iterator[list[Host]], room: Room, min_count: int, max_count: int
+    ) -> list[str]:
+        """It reads on until some host can take them all. A sound one goes before a roomier one."""
+        best: tuple[tuple[bool, int, int], list[str]] = (False, 0, 0), []
+        for hosts in windows:
+            handicaps = {host.name: self.standing.handicap(host, 0, False) for host in hosts}
+            ranked = sorted(
+                hosts, key=lambda h: (handicaps[h.name], -room.at_most(h), -h.free.vcpus, h.name)
+            )
+            for host in ranked:
+                count = room.count(host, max_count) if room.at_most(host) > len(best[1]) else 0
+                is_enough = count >= min_count
+                merit = is_enough, -handicaps[host.name][0] * is_enough, count
+                if merit > best[0]:
+                    best = merit, [host.name] * count
+                if len(best[1]) == max_count:
+                    return best[1]
+        return best[1]
+
+    def _on_any_hosts(
+        self,
+        reader: Reader,
+        windows: Iterator[list[Host]],
+        room: Room,
+        need: Need,
+        members: Members | None,
+    ) -> Iterator[str]:
+        for hosts in windows:
+            if roomy := [host for host in hosts if room.count(host, 1)]:
+                packs = members is None and self._is_tight(hosts)
+                best_first = self._best_first(roomy, room, need, members, packs)
+                failing = {host.name for host in roomy if host.is_failing}
+                if failing and not need.named_host and self._spares_failing_hosts(reader, need):
+                    best_first = _each_once(failing, best_first)
+                yield from best_first
 
     def _is_tight(self, hosts: list[Host]) -> bool:
         """A host on trial is left out, as its failures keep it empty."""
@@ -217,7 +267,7 @@ class Scheduler:
         return ranked[0][0], [name for each, _, name in ranked if each == ranked[0][0]]
 
     def _best_first(
-        self, roomy: list[Host], need: Need, members: Members | None, packs: bool
+        self, roomy: list[Host], room: Room, need: Need, members: Members | None, packs: bool
     ) -> Iterator[str]:
         """A host for each further guest, while there is room."""
         shape, may_try = need.flavor.shape, _may_be_a_trial(need)
@@ -248,13 +298,15 @@ class Scheduler:
                 planned[name] += 1
                 if members:
                     counts[name] += 1
-            if free[name].covers(shape) and counts.get(name, 0) < most:
+            more = planned[name] + 1
+            if counts.get(name, 0) < most and room.count(hosts[name], more) == more:
                 heappush(heap, rank(name))
 
     def _candidates(
         self, reader: Reader, need: Need, members: Members | None, size: int
     ) -> Iterator[list[Host]]:
-        """The eligible hosts of each window, and last of all those that fail their boots."""
+        """The eligible hosts of each window, then any that are spared, then those that fail."""
+        opened = opening.opener(reader, need.kept_for, need.flavor)
         suits, standing, may_try = (
             suitable(reader, need.flavor),
             self.standing,
@@ -265,6 +317,7 @@ class Scheduler:
         )
         seen: set[str] = set()
         failing: list[Host] = []
+        spared: list[Host] = []
         for window in self._windows(reader, need, members, size):
             sound: list[Host] = []
             for host in window:
@@ -273,8 +326,10 @@ class Scheduler:
                 seen.add(host.name)
                 if is_bound or not standing.is_lost(host.name):
                     fails = host.failed_boots and standing.handicap(host, 0, may_try)[0]
-                    (failing if fails else sound).append(host)
+                    among = failing if fails else spared if host.name in self._spared else sound
+                    among.append(opened(host))
             yield sound
+        yield spared
         if failing and not is_bound and self._spares_failing_hosts(reader, need):
             failing = [host for host in failing if not standing.is_resting(host)]
         yield failing
@@ -337,15 +392,23 @@ def _is_eligible(reader: Reader, host: Host, need: Need) -> bool:
     )
 
 
-def _as_far_as_it_pins(reader: Reader, host: Host, flavor: ServerFlavor, most: int) -> Host:
-    """The host, with room for just as many such guests as it can take."""
-    count, shape = count_fitting(reader, host, repeat(flavor, most)), flavor.shape
-    return replace(host, capacity=host.used + Shape(*(count * each for each in astuple(shape))))
+def _has_empty_place(reader: Reader, need: Need) -> bool:
+    if need.kept_for is None or reader.row(KeptRoom, need.kept_for) is None:
+        return False
+    return bool(opening.empty_places(reader, need.kept_for, need.flavor))
 
 
-def _fitting(free: Shape, shape: Shape) -> int:
-    pairs = zip(astuple(free), astuple(shape), strict=True)
-    return min(int(room // each) for room, each in pairs if each)
+def _widened(
+    windows: Iterator[list[Host]], is_useful: Callable[[Host], bool], count: int
+) -> Iterator[list[Host]]:
+    """The first is as many windows as it takes to have that many useful hosts."""
+    hosts: list[Host] = []
+    for window in windows:
+        hosts += window
+        if not (count := count - len(list(islice(filter(is_useful, window), count)))):
+            break
+    yield hosts
+    yield from windows
 
 
 def _each_once(limited: set[str], names: Iterator[str]) -> Iterator[str]:

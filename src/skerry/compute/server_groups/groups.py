@@ -45,6 +45,9 @@ class Members:
         enough = max(MOST_COUNTED, self.rule.max_per_host)
         return self._claims.where(host=host).limit(enough).count()
 
+    def is_on(self, host: str) -> bool:
+        return self._claims.where(host=host).limit(1).count() > 0
+
     def hosts(self) -> Iterator[str]:
         others, host = self._claims.keep(lambda claim: claim.server_id != self._server_id), ""
         while claim := others.where(host__gt=host).first():

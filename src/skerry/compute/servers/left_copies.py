@@ -5,6 +5,7 @@ one, and the host comes back into service, the server returns to that disk.
 """
 
 from skerry.compute import claims
+from skerry.compute.attachments.pins import books as pins
 from skerry.compute.server_groups import groups
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest
@@ -53,6 +54,7 @@ def to_return_to(reader: Reader, server: Server) -> Claim | None:
     if claim is None or claim.guest is None or not claim.is_left_copy:
         return None
     host, shape = claims.host_named(reader, claim.host), claim.guest.shape
+    host = pins.as_if_holding(reader, host, claim.guest.pins)
     is_open = host.up and not host.fenced and host.has_room_for(shape.at_least(server.flavor.shape))
     return claim if is_open and not groups.is_bound_elsewhere(reader, server, host.name) else None
 

@@ -1,11 +1,9 @@
 """Draining working hosts and evacuating fenced ones, a few servers to each transaction."""
 
-from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
 import msgspec
-from msgspec.structs import astuple
 
 from skerry.compute import claims
 from skerry.compute.orders import Emptied, Outcome
@@ -13,14 +11,15 @@ from skerry.compute.server_groups import groups
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING, STEPS
 from skerry.compute.site import hosts
+from skerry.compute.site.departures import Departures
 from skerry.compute.site.settings import reconciled_settings
 from skerry.compute.steps import engine, move, together
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.evacuate import rescue
 from skerry.compute.steps.stage import is_awaited
 from skerry.mapper import Reader, Transaction
-from skerry.models.hosts import Claim, Host, Stranded
-from skerry.models.servers import PastAction, Server, Shape
+from skerry.models.hosts import Claim, Stranded
+from skerry.models.servers import PastAction, Server
 from skerry.runtime.errors import Conflict, NoCapacity, Unavailable
 
 # Each one reads every host, and the site commits nothing else meanwhile.
@@ -149,13 +148,15 @@ def _send_away(
 ) -> Emptied:
     """`start` must refuse before it writes, as the batch commits whatever it refuses."""
     skip = set(batch.skip)
-    left = [server.id for server in _largest_first(tx, servers) if server.id not in skip]
+    departures = Departures(tx, books.scheduler, [s for s in servers if s.id not in skip])
+    left = [server.id for server in departures.in_order[:SERVERS_PER_TRANSACTION]]
     moving, staying, busy = [], {}, []
-    for server_id in tx.while_room(left[:SERVERS_PER_TRANSACTION]):
+    for position, server_id in tx.while_room(enumerate(left)):
         server = tx.get(Server, server_id)  # Again, as it may have left with its group.
         assert server is not None
         try:
-            leaving = start(server)
+            with books.scheduler.sparing(departures.needed_after(position)):
+                leaving = start(server)
         except (Conflict, NoCapacity, Unavailable) as refusal:
             staying[server_id] = refusal.message
             busy += [server_id] * _is_busy(tx, server)
@@ -179,21 +180,3 @@ def _is_busy(reader: Reader, server: Server) -> bool:
     if server.group and server.host and together.must_move_together(reader, server):
         return any(each.task for each in groups.members_on(reader, server.group, server.host))
     return server.task is not None
-
-
-def _largest_first(reader: Reader, servers: list[Server]) -> list[Server]:
-    """While the other hosts still have their biggest gaps. An affinity group counts as one server,
-    and a size is the largest share that it takes of any resource that the site has left."""
-
-    def unit(server: Server) -> str:
-        return server.group.id if server.group and server.group.policy == "affinity" else server.id
-
-    free = astuple(sum((host.free for host in reader.query(Host) if host.takes_guests), Shape()))
-    shapes = defaultdict[str, Shape](Shape)
-    for server in servers:
-        shapes[unit(server)] += server.flavor.shape
-    sizes = {
-        name: max(each / max(room, 1) for each, room in zip(astuple(shape), free, strict=True))
-        for name, shape in shapes.items()
-    }
-    return sorted(servers, key=lambda server: (-sizes[unit(server)], unit(server)))

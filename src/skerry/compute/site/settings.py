@@ -7,6 +7,7 @@ from msgspec.structs import asdict
 
 from skerry.compute import claims
 from skerry.compute.attachments.addresses.network import change_network, network_of
+from skerry.compute.attachments.pins import books as pins
 from skerry.compute.orders import SettingsChange
 from skerry.mapper import Lagging, Reader, Transaction, replace
 from skerry.models.hosts import Host, SiteSettings
@@ -262,7 +263,9 @@ def configure(tx: Transaction, site: Group, change: SettingsChange) -> SiteSetti
     if after.ratios != before.ratios:
         for host in tx.query(Host).all():
             capacity = host.capacity_at(after.ratios)
-            if not capacity.covers(host.used):
+            is_tighter = after.cpu_ratio < before.cpu_ratio
+            is_crowded = is_tighter and pins.crowded_nodes(tx, host.name, after.cpu_ratio)
+            if is_crowded or not capacity.covers(host.used):
                 raise Conflict(f"{host.name} holds more than those ratios allow. Drain it first.")
             tx.put(replace(host, capacity=capacity))
     return tx.put(after)

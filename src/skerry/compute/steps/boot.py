@@ -38,7 +38,8 @@ _NEVER_BUILT = "Its host fell silent, and never built it. Delete it, and launch 
 
 def need_of(tx: Transaction, server: Server, named_host: str | None = None) -> Need:
     runs_on = drivers.for_boot(tx, server)
-    return Need(server.flavor, server.group, named_host, server.id, server.failed_hosts, runs_on)
+    need = Need(server.flavor, server.group, named_host, server.id, server.failed_hosts, runs_on)
+    return need._replace(kept_for=server.project_id) if server.status == "BUILD" else need
 
 
 def boot_on(tx: Transaction, server: Server, host: Host) -> Server:

@@ -1,7 +1,6 @@
 """Deleting: it interrupts any step, and ends when every copy of the guest is gone."""
 
 from skerry.compute import attachments, claims
-from skerry.compute.kept_room import places
 from skerry.compute.servers import history, image_properties, left_copies
 from skerry.compute.sets import members
 from skerry.compute.steps.books import Books
@@ -50,7 +49,6 @@ def erase_records(tx: Transaction, books: Books, server: Server) -> Server:
     if server.has_setup:
         tx.delete(GuestSetup(server_id=server.id))
     tx.delete(server)
-    places.fill(tx, server.project_id)
     books.append_deletion(tx, deletions.unnumbered(server))
     return server
 

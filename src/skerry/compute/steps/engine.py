@@ -2,6 +2,7 @@
 
 from skerry.compute import claims
 from skerry.compute.agents.protocol import Report
+from skerry.compute.kept_room import places
 from skerry.compute.servers import left_copies
 from skerry.compute.servers.lifecycle import AWAITING_IMAGE
 from skerry.compute.site import silence
@@ -45,6 +46,7 @@ def save(tx: Transaction, books: Books, server: Server) -> Server:
     while server.task is not None and (claim := _stuck_on_fence(tx, server)):
         server = _answer_for_fenced(tx, books, server, claim)
     server = metered(tx, server)
+    places.follow(tx, server)
     if server.status == "DELETED":
         return delete.erase_records(tx, books, server)
     return tx.put(silence.marked(tx, server).stamped(tx.now_ms))

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from skerry.compute import claims
 from skerry.compute.attachments.pins.wishes import wish_of
+from skerry.compute.kept_room import places
 from skerry.compute.launching import drivers
 from skerry.compute.launching.placement import Need, suitable
 from skerry.compute.servers.lifecycle import allowed_step
@@ -49,6 +50,8 @@ def start(
     target = claims.host_named(tx, server.host)
     new = flavor or server.flavor
     either = claim.reserved.at_least(new.shape)
+    if flavor and places.needs_room_of(tx, server):
+        either = claim.reserved + new.shape  # What it has must go back to its reserve whole.
     stays = flavor and suitable(tx, new)(target) and (target.free + claim.reserved).covers(either)
     stays = stays and _can_change_in_place(target, server.flavor, new)
     if target.real_guests and new.disk_gb < server.flavor.disk_gb:

@@ -7,6 +7,7 @@ import msgspec
 
 from skerry.compute import claims
 from skerry.compute.attachments.pins import books as pins
+from skerry.compute.kept_room import places
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import STATUS_AT_REST, STEPS
 from skerry.compute.steps.books import MAX_HOSTS_TRIED, MAX_TRIES, Books
@@ -131,6 +132,8 @@ def instructed(
 def hold_for(
     tx: Transaction, host: Host, server: Server, flavor: ServerFlavor, guest: Guest | None
 ) -> None:
+    if server.status == "BUILD":
+        host = places.take(tx, server, host)
     claim = Claim(
         host=host.name,
         server_id=server.id,

@@ -16,23 +16,44 @@ from skerry.models.layouts import HostLayout, Layout, Pins, clashes
 from skerry.models.servers import ServerFlavor, Shape
 
 
-def count_fitting(reader: Reader, host: Host, flavors: Iterable[ServerFlavor]) -> int:
-    """How many of those, in their order, it has the room and the pins for."""
+def all_fit(reader: Reader, host: Host, flavors: Sequence[ServerFlavor]) -> bool:
+    if not any(map(wish_of, flavors)):
+        return host.has_room_for(sum((flavor.shape for flavor in flavors), Shape()))
+    return sum(1 for _ in each_fitting(reader, host, flavors)) == len(flavors)
+
+
+def each_fitting(reader: Reader, host: Host, flavors: Iterable[ServerFlavor]) -> Iterator[None]:
+    """It yields once for each in turn, for as long as the host has the room and the pins."""
     row = reader.get(HostLayout, host.name) or HostLayout(host=host.name, layout=Layout(()))
-    fitter, ratios, count = Fitter(row.layout, row.taken), _ratios(reader, host), 0
+    ratios = _ratios(reader, host)
+    fitter = Fitter(row.layout, row.taken, ratios.cpu)
     (pinned, cpus), least = _sum_of(row.taken), _always_withheld(row.layout)
     for flavor, alike in groupby(flavors):
         wish, shape = wish_of(flavor), flavor.shape
         for _ in alike:
             if wish:
                 if (pins := fitter.take(wish)) is None:
-                    return count
+                    return
                 pinned, cpus = pinned + pins.size, cpus + len(pins.cpus)
                 host = _with_pinned(host, pinned, cpus, least, ratios)
             if not host.has_room_for(shape):
-                return count
-            host, count = replace(host, used=host.used + shape), count + 1
-    return count
+                return
+            host = replace(host, used=host.used + shape)
+            yield
+
+
+def as_if_holding(reader: Reader, host: Host, pins: Pins | None) -> Host:
+    """With the capacity that those pins would bring, for a guest that returns to them."""
+    if pins is None or (row := reader.get(HostLayout, host.name)) is None:
+        return host
+    least = _always_withheld(row.layout)
+    return _with_pinned(host, *_sum_of([*row.taken, pins]), least, _ratios(reader, host))
+
+
+def crowded_nodes(reader: Reader, host: str, cpu_ratio: float) -> list[int]:
+    """Its NUMA nodes to which more shared vCPUs are confined than that ratio allows."""
+    row = reader.get(HostLayout, host)
+    return Fitter(row.layout, row.taken, cpu_ratio).crowded_cells() if row and row.taken else []
 
 
 def choose(reader: Reader, host: Host, flavor: ServerFlavor) -> Pins | None:
@@ -40,7 +61,7 @@ def choose(reader: Reader, host: Host, flavor: ServerFlavor) -> Pins | None:
     if (wish := wish_of(flavor)) is None:
         return None
     row = reader.get(HostLayout, host.name)
-    pins = fit(row.layout, row.taken, wish) if row else None
+    pins = fit(row.layout, row.taken, wish, _ratios(reader, host).cpu) if row else None
     assert pins is not None, f"{host.name} cannot pin flavor {flavor.id}"
     return pins
 
@@ -84,6 +105,9 @@ def flaws(reader: Reader) -> Iterator[tuple[str, str] | None]:
             others = [other for each, other in held.items() if each != server_id]
             if lost := ", ".join(clashes(row.layout, pins, others)):
                 yield row.host, f"{server_id} has {lost}, which the host lacks or another has too."
+        if host := reader.get(Host, row.host):
+            for number in crowded_nodes(reader, host.name, _ratios(reader, host).cpu):
+                yield host.name, f"Too many shared vCPUs are confined to NUMA node {number}."
         yield None
 
 

@@ -2,10 +2,10 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import islice
+from itertools import filterfalse, islice
 
 from skerry.compute.attachments.pins.wishes import LARGEST_PAGE, GuestCell, Wish
-from skerry.models.layouts import Cell, CellPins, Layout, Pins, memory_of
+from skerry.models.layouts import Cell, CellPins, Layout, Pins
 
 # Ways to lay a guest's NUMA nodes on a host's. This is all of them for two on sixteen.
 MAX_WAYS_TRIED = 240
@@ -14,40 +14,69 @@ MAX_WAYS_TRIED = 240
 class Fitter:
     """Pins one guest after another, in a time that does not grow with those before it."""
 
-    def __init__(self, layout: Layout, taken: Sequence[Pins]) -> None:
-        self._layout, self._held_mb = layout, memory_of(taken)
-        self._busy = {cpu for pins in taken for cpu in pins.cpus}
-        self._given = {address for pins in taken for address in pins.devices}
+    def __init__(self, layout: Layout, taken: Sequence[Pins], cpu_ratio: float) -> None:
+        self._layout, self._cpu_ratio = layout, cpu_ratio
+        self._busy, self._given = set[int](), set[str]()
+        self._held_mb = Counter[tuple[int, int]]()
+        # By cell, the vCPUs that share those of its CPUs which are not dedicated.
+        self._sharing = Counter[int]()
+        for pins in taken:
+            self._book(pins)
 
     def take(self, wish: Wish) -> Pins | None:
-        if pins := _fit(self._layout, self._busy, self._held_mb, self._given, wish):
-            self._busy.update(pins.cpus)
-            self._given.update(pins.devices)
-            for cell in pins.cells:
-                self._held_mb[cell.host_cell, cell.page_kb] += cell.ram_mb
-        return pins
+        """It fills the fuller cells first, which leaves room for large guests."""
+        left = sorted(
+            map(self._left_of, self._layout.cells),
+            key=lambda cell: (len(cell.cores), cell.ram_mb, cell.number),
+        )
+        choices = [
+            [pins for c in left if (pins := _in_cell(c, own, wish)) and self._has_cpus(c, pins)]
+            for own in wish.cells
+        ]
+        if chosen := _with_devices(self._layout, self._given, wish, choices):
+            self._book(chosen)
+        return chosen
 
+    def crowded_cells(self) -> list[int]:
+        left = map(self._left_of, self._layout.cells)
+        return [c.number for c in left if not self._can_share(c, 0, len(c.shared_cpus))]
 
-def fit(layout: Layout, taken: Sequence[Pins], wish: Wish) -> Pins | None:
-    return Fitter(layout, taken).take(wish)
+    def _book(self, pins: Pins) -> None:
+        self._busy.update(pins.cpus)
+        self._given.update(pins.devices)
+        for cell in pins.cells:
+            self._held_mb[cell.host_cell, cell.page_kb] += cell.ram_mb
+            self._sharing[cell.host_cell] += 0 if cell.cpus else len(cell.vcpus)
 
-
-def _fit(
-    layout: Layout, busy: set[int], held_mb: Counter[tuple[int, int]], given: set[str], wish: Wish
-) -> Pins | None:
-    """It fills the fuller cells first, which leaves room for large guests."""
-    left = [
-        Cell(
+    def _left_of(self, cell: Cell) -> Cell:
+        busy, held_mb = self._busy, self._held_mb
+        return Cell(
             cell.number,
             cell.ram_mb - held_mb[cell.number, 0],
             tuple(core for core in cell.cores if core and busy.isdisjoint(core)),
-            cell.shared_cpus,
+            tuple(filterfalse(busy.__contains__, cell.shared_cpus)),
             tuple((kb, mb - held_mb[cell.number, kb]) for kb, mb in cell.huge_mb if kb),
         )
-        for cell in layout.cells
-    ]
-    left.sort(key=lambda cell: (len(cell.cores), cell.ram_mb, cell.number))
-    choices = [[pins for c in left if (pins := _in_cell(c, own, wish))] for own in wish.cells]
+
+    def _has_cpus(self, left: Cell, pins: CellPins) -> bool:
+        """On a host that lends its idle cores, dedicating one takes it from those who share."""
+        if not pins.cpus:
+            return self._can_share(left, len(pins.vcpus), len(left.shared_cpus))
+        if not (self._layout.lends_idle and self._sharing[left.number]):
+            return True
+        return self._can_share(left, 0, len({*left.shared_cpus} - {*pins.cpus, *pins.idle_cpus}))
+
+    def _can_share(self, cell: Cell, more_vcpus: int, cpus: int) -> bool:
+        return self._sharing[cell.number] + more_vcpus <= cpus * self._cpu_ratio
+
+
+def fit(layout: Layout, taken: Sequence[Pins], wish: Wish, cpu_ratio: float = 1.0) -> Pins | None:
+    return Fitter(layout, taken, cpu_ratio).take(wish)
+
+
+def _with_devices(
+    layout: Layout, given: set[str], wish: Wish, choices: list[list[CellPins]]
+) -> Pins | None:
     for may_be_far in (False, True) if wish.devices_may_be_far else (False,):
         for cells in islice(_ways(choices), MAX_WAYS_TRIED):
             near = None if may_be_far or not cells else {None, *(c.host_cell for c in cells)}
