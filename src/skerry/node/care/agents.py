@@ -53,13 +53,25 @@ class AgentMailbox:
     def __init__(self, homes: Homes) -> None:
         self._homes, self._rpc = homes, homes.rpc
         self._polls: dict[str, asyncio.Future[Mail]] = {}
-        self._answers: dict[tuple[str, int], asyncio.Future[Answer]] = {}
+        self._unanswered: dict[tuple[str, int], tuple[Mail, asyncio.Future[Answer]]] = {}
         homes.rpc.serve(POLL, self._poll, self._is_own_agent)
         self._site_changed = asyncio.Event()
         homes.rpc.serve(WATCH, self._watch, self._is_own_agent)
         homes.rpc.serve(ANSWER, self._answer, self._is_own_agent)
         homes.rpc.serve(FOR_AGENT, self._pass_on, operators)
         homes.topology.watch(self._announce)
+        homes.while_leading(self._hold_polls)
+
+    async def _hold_polls(self) -> None:
+        """One that outlived the term might be dead, and would keep orders from the new leader."""
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self._end_polls()
+
+    def _end_polls(self, site: Group | None = None) -> None:
+        while self._polls:
+            self._polls.popitem()[1].set_result(Mail(self._rpc.name, site))
 
     def _is_own_agent(self, peer: Identity) -> bool:
         return peer.role == "agent" and peer.site == self._rpc.group
@@ -71,6 +83,10 @@ class AgentMailbox:
         # The agent talks to the leader anyway, so a poll there needs no connection of its own.
         if not self._homes.is_leader:
             raise Elsewhere(f"{rpc.name} does not lead its site.", self._homes.leader)
+        # An agent answers before it polls again, so either this order or its answer was lost.
+        for (name, _), (lost, answer) in self._unanswered.items():
+            if name == agent.name and not answer.done():
+                return lost
         self._polls[agent.name] = mail = asyncio.get_running_loop().create_future()
         try:
             await asyncio.wait([mail], timeout=HOLD_S)
@@ -91,20 +107,20 @@ class AgentMailbox:
         if group:
             self._site_changed.set()
             self._site_changed = asyncio.Event()
-        while group and self._polls:
-            self._polls.popitem()[1].set_result(Mail(self._rpc.name, group))
+            self._end_polls(group)
 
     async def _pass_on(self, _: Identity, request: tuple[str, Order]) -> Report:
         (agent, order), ticket = request, self._rpc.runtime.random.getrandbits(62)
         if poll := self._polls.pop(agent, None):
             answer: asyncio.Future[Answer] = asyncio.get_running_loop().create_future()
-            self._answers[agent, ticket] = answer
-            poll.set_result(Mail(self._rpc.name, None, order, ticket))
+            mail = Mail(self._rpc.name, None, order, ticket)
+            self._unanswered[agent, ticket] = mail, answer
+            poll.set_result(mail)
             patience_s = CHECK_TIMEOUT_S if isinstance(order, Restart) else CALL_TIMEOUT_S
             try:
                 await asyncio.wait([answer], timeout=patience_s)
             finally:
-                del self._answers[agent, ticket]
+                del self._unanswered[agent, ticket]
             if answer.done() and (error := answer.result().error):
                 raise error.unpack()
             if answer.done() and (report := answer.result().report):
@@ -112,7 +128,7 @@ class AgentMailbox:
         raise Elsewhere(f"{agent[:100]} is not connected to its site.")
 
     async def _answer(self, agent: Identity, answer: Answer) -> None:
-        waiting = self._answers.get((agent.name, answer.ticket))
+        _, waiting = self._unanswered.get((agent.name, answer.ticket), (None, None))
         if waiting and not waiting.done():
             waiting.set_result(answer)
 
