@@ -31,6 +31,7 @@ SCENARIOS = (
     "networks",
     "homes",
     "sets",
+    "room",
 )
 # A seed of a whole fleet costs as much as about twenty of the store's.
 FLEET_EVERY = 100
@@ -63,6 +64,8 @@ class Seed(NamedTuple):
             return cls("homes", number)
         if number % (2 * FLEET_EVERY) == FLEET_EVERY - 2:
             return cls("sets", number)
+        if number % FLEET_EVERY == FLEET_EVERY - 3:
+            return cls("room", number)
         if number % RESUMPTION_EVERY == 3:
             return cls("resumption", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)

@@ -20,14 +20,17 @@ def add_flavor(admin: Client, name: str, cores: int, specs: dict[str, str], ram_
 
 
 def booked_twice(layout: Layout, all_pins: list[Pins]) -> Counter[object]:
+    """At a site that overcommits no CPUs."""
     held = Counter[object]()
     for pins in all_pins:
         held.update(pins.devices)
         for cell in pins.cells:
             held.update(cell.cpus + cell.idle_cpus)
             held[cell.host_cell, cell.page_kb] += cell.ram_mb
+            held[cell.host_cell, "CPUs"] += len(cell.vcpus + cell.idle_cpus)
     held.subtract(device.address for device in layout.devices)
     for there in layout.cells:
         held.subtract(cpu for core in there.cores for cpu in core)
         held.subtract({(there.number, kb): mb for kb, mb in ((0, there.ram_mb), *there.huge_mb)})
+        held[there.number, "CPUs"] -= len(set(there.shared_cpus).union(*there.cores))
     return +held

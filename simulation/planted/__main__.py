@@ -19,6 +19,7 @@ from simulation.planted import (
     in_networks,
     in_quota,
     in_repairs,
+    in_room,
     in_scripts,
     in_sets,
     in_store,
@@ -39,6 +40,7 @@ BUGS = {
         *in_networks.BUGS,
         *in_quota.BUGS,
         *in_repairs.BUGS,
+        *in_room.BUGS,
         *in_scripts.BUGS,
         *in_sets.BUGS,
         *in_witnesses.BUGS,
@@ -57,6 +59,7 @@ MOST_SEEDS = {
     "disks": 600,
     "hosts": 300,
     "sets": 200,
+    "room": 200,
 }
 
 
