@@ -1,11 +1,14 @@
 # A failed boot does not try the hosts that keep room for it
 
-**Open.** No fix has been tried yet.
-
 **Found by** a model, testing the core.
 
 **How it shows.** A reserve keeps all of a site's room, and one host fails a boot. The server ends in ERROR beside sound, empty hosts.
 
-**Cause,** from reading the code. `next_host` in `compute/steps/books.py` chooses a host without opening the project's kept room.
+**Cause in 0.7.0.** `next_host` in `compute/steps/books.py` chooses a host without opening the project's kept room.
 
-**Test.** `test_a_failed_boot_goes_on_to_a_host_that_keeps_room_for_it` in `tests/compute/test_open_room.py` is expected to fail.
+**Fix.** The scheduler itself sees the room that is kept for `Need.kept_for`, and `hold_for` gives the place up as it is claimed. So a launch, a failed boot and a boot on a silent host all go one way.
+The launch no longer opens and refills its places.
+
+**Cost.** A launch looks for its project's reserve once more for each server.
+
+**Test.** `test_a_failed_boot_goes_on_to_a_host_that_keeps_room_for_it` in `tests/compute/test_kept_room_counting.py`.

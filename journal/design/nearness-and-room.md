@@ -31,9 +31,10 @@ Only the last option was built.
 | A placeholder server with a claim. | Agents, listings, drains and restores would each have to know to skip it. |
 | An empty place lowers one host's capacity. | Chosen. Every way of claiming room already respects capacity. |
 
-The project's launch opens its places, launches as usual, and places the rest again, all in one transaction. A delete takes the room back in its own
-transaction too, or another tenant's waiting launch would get it. So every launch and every delete makes one look-up, which finds nothing for
-a project with no such reserve.
+At first the project's launch opened its places, launched as usual, and placed the rest again, and a delete took the room back. Every other way
+of taking or freeing room forgot the reserve, which caused five bugs. Now the scheduler sees a first boot's kept room, `places.take` gives
+a place up as it is claimed, and `places.follow` sees every later change of a server in its own transaction. For a project with no such
+reserve, each is one look-up that finds nothing.
 
 ## Figures
 
