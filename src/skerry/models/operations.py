@@ -70,7 +70,7 @@ RESIZE = Operation("resize_migrating", "cleanly", disk="grow")
 REVERT = Operation("resize_reverting", "cleanly", disk="undo_growth")
 ARRIVE = Operation("resize_finish", disk="fetch", proves_disk=True)
 RETURN = Operation("resize_returning", proves_disk=True)
-CONFIRM = Operation("resize_confirming", proves_disk=True, keeps_power=True)
+CONFIRM = Operation("resize_confirming", proves_disk=True)
 # Copies its disk into an image, and changes nothing of the guest.
 SNAPSHOT = Operation("image_snapshot", since=V0_7, keeps_power=True)
 REMOVE = Operation("deleting")

@@ -83,8 +83,6 @@ def found_with(server: Server, power: Power) -> Server:
 def erase_source(tx: Transaction, _: Books, server: Server, answer: Answer) -> Server:
     move, kept = move_of(server), answer.claim.guest
     assert kept is not None
-    if kept.operation.keeps_power and answer.power != kept.power:
-        claims.withdraw(tx, answer.claim, kept := replace(kept, power=answer.power))
     server = replace(server, power=kept.power)
     if not move.goes_back:
         server = replace(server, host=move.target, flavor=move.new_flavor)
