@@ -160,3 +160,12 @@ def test_a_site_that_may_alone_have_a_restored_regions_changes_is_not_retired(of
     office.start(silent)
     office.world.run_for(30)
     office.run(removal.retire, left)
+
+
+def test_one_full_node_at_each_other_site_keeps_no_keeper_from_retiring(office):
+    fleet = office.fleet
+    for site in {*fleet.sites} - {office.first, office.second}:
+        fleet.leader(site).program.shelf.room_bytes = lambda: 0
+    office.stop(office.first)
+    office.run(removal.retire, office.first)
+    assert len(holding_sites(fleet, office.image) - {office.first}) == 2

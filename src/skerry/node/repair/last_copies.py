@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.placement import home_of
+from skerry.images.protocol import LEAST_COPIES
 from skerry.images.settling import ADD_KEEPERS, KEEPING_SITES
 from skerry.images.stock import KEPT_AT, Kept, Stock
 from skerry.models.images import ImageFile
@@ -198,9 +199,9 @@ class _Survey:
         return chosen
 
     async def _can_fetch(self, site: str, image: Kept) -> bool:
-        """Its leader fetches the file, and any node may lead."""
+        """Any node with room fetches the file, and one full node does not speak for its site."""
         stocks = self._stocks.get(site, {}).values()
-        if not stocks or any(stock.room_bytes < image.file.size for stock in stocks):
+        if sum(stock.room_bytes >= image.file.size for stock in stocks) < LEAST_COPIES:
             return False
         if site not in self._serves:
             statuses = (await self._crew.statuses(site)).values()
