@@ -4,7 +4,7 @@ from simulation.fleet.client import COMPUTE
 from simulation.fleet.images import IMAGES
 from skerry.api.messages import Request
 from skerry.api.streams import Inflow
-from tests.images.owner import new_image, show
+from tests.images.owner import new_image, show, uploaded
 from tests.networks.neutron import Neutron, in_groups
 
 NODE = "site-001/node-1"
@@ -27,6 +27,14 @@ def test_a_refused_upload_makes_the_sdk_fail(fleet):
     fleet.admin.at(NODE).put(quota, {"images": {"limit_mb": 0}}).expect(200)
     reply = tenant.put(file, bytes(5000), SDK | {"content-type": "application/octet-stream"})
     assert reply.status == 303
+
+
+def test_a_refused_download_or_import_makes_the_sdk_fail(fleet):
+    tenant, image = fleet.tenant.at(NODE), f"{IMAGES}/{uploaded(fleet.tenant, b'data')}"
+    tenant.post(f"{image}/actions/deactivate", None).expect(204)
+    tenant.get(f"{image}/file").expect(403)
+    tenant.request("GET", f"{image}/file", None, SDK).expect(303)
+    tenant.request("POST", f"{image}/import", {}, SDK).expect(303)
 
 
 def test_a_deleted_user_cannot_finish_its_upload(fleet):

@@ -286,7 +286,7 @@ class Gateway:
             recorded = self._recorder.record(request, visit.route, response, took_s)
         except Exception as error:
             self._runtime.report_bug(error, f"recording {request.id}")
-        if response.status >= 400 and request.method != "GET":
+        if response.status >= 400 and (request.method != "GET" or request.path.endswith("/file")):
             response = made_plain(request, response)
         if response.status == 401:
             response.headers["WWW-Authenticate"] = f'Keystone uri="{request.base_url}/identity"'

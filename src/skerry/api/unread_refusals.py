@@ -2,7 +2,7 @@
 
 It never looks at the status of a change of roles, or of an image's deactivation, so `openstack role
 remove` would exit with 0 while the access stays. It reads a refused check of a role as "absent",
-Ansible sets tags through it unchecked, and `upload_image` passes over a refused upload. It does
+Ansible sets tags through it unchecked, and `image save` writes a refusal into its file. It does
 follow a redirect, and raises an error that quotes the address if it cannot. So that client alone is
 sent to one that spells the refusal.
 """
@@ -23,7 +23,8 @@ _UNREAD = {
     r"HEAD /identity/v3/.+/(users|groups)/[^/]+/roles/.+": (404,),
     r"POST /image/v2/images/[^/]+/actions/[^/]+": (),
     r"PUT .*/servers/[^/]+/tags": (404,),
-    r"PUT /image/v2/images/[^/]+/file": (),
+    r"(GET|PUT) /image/v2/images/[^/]+/file": (),
+    r"POST /image/v2/images/[^/]+/import": (),
 }
 # Ansible sends this when it has no tags to change.
 _NO_TAGS = re.compile(rb'{"tags": ?null}')
