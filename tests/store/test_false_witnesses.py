@@ -153,7 +153,7 @@ def test_witnesses_that_a_vouch_dismissed_are_not_taken_for_false_ones(world):
     site.lose_power(site.leader(), *site.hosts)
     world.run_for(2)
     for node in site.awake():
-        site.ask(VOUCH, Vouch(), node)
+        site.ask(VOUCH, Vouch(without_witnesses=True), node)
     assert site.add_within(10) == 2
     for each in site.hosts:
         each.start()

@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
 from skerry.store.messages import BLACKOUTS, VoteRequest
 from skerry.store.operations import VOUCH, Vouch
 from skerry.store.replica import Replica
 from skerry.store.timing import SITE
+from skerry.store.witnesses.polls import WitnessPolls
 from tests.store.releases import Releases
 from tests.store.witnessed import WitnessedSite
 
@@ -179,7 +180,9 @@ def test_losing_a_replica_and_the_witnesses_at_once_holds_writes_up(site, role, 
         site.hosts[0].start()
         site.world.run_until(lambda: not site.status(held[0]).held_up, 2)
     else:
-        site.ask(VOUCH, Vouch(), held[0])
+        with pytest.raises(Conflict, match="--without-witnesses"):
+            site.ask(VOUCH, Vouch(), held[0])
+        site.ask(VOUCH, Vouch(without_witnesses=True), held[0])
     assert site.add_within(10) == 2
 
 
@@ -225,7 +228,7 @@ def test_later_witnesses_outweigh_those_that_a_vouch_dismissed_in_their_absence(
     site.operator.start()
     world.run_for(2)
     for node in (leader, forgetful):
-        site.ask(VOUCH, Vouch(), node)
+        site.ask(VOUCH, Vouch(without_witnesses=True), node)
     assert site.add_within(10) == 2
     world.run_for(3)
     site.lose_power(leader, forgetful)
@@ -237,8 +240,8 @@ def test_later_witnesses_outweigh_those_that_a_vouch_dismissed_in_their_absence(
     assert site.add_within(10) == 3
 
 
-def go_back_to_before_a_vouch(site, told):
-    """The witnesses are down for the vouch. Those that are `told` return before the disk does."""
+def vouch_with_the_witnesses_down(site, vouch):
+    """Returns a function that kills the leader, and takes the other disk back to before it."""
     leader, forgetful, behind = site.roles()
     site.operator.kill()
     site.lose_power(forgetful, behind, *site.hosts)
@@ -247,26 +250,62 @@ def go_back_to_before_a_vouch(site, told):
     site.operator.start()
     site.world.run_for(5)
     for node in (leader, forgetful):
-        site.ask(VOUCH, Vouch(), node)
-    assert site.add_within(10) == 2
-    for host in told:
-        host.start()
-    site.world.run_for(3)
-    site.lose_power(leader, forgetful, *told)
-    forgetful.drive.restore(image)
-    for machine in (forgetful, behind, *site.hosts):
-        machine.start()
+        site.ask(VOUCH, vouch, node)
+
+    def go_back():
+        site.lose_power(leader, forgetful, *site.hosts)
+        forgetful.drive.restore(image)
+        for machine in (forgetful, behind, *site.hosts):
+            machine.start()
+        return leader
+
+    return go_back
 
 
 def test_dismissed_witnesses_are_told_so_though_too_few_hosts_are_left_for_others(site):
-    go_back_to_before_a_vouch(site, told=site.hosts[:2])
+    go_back = vouch_with_the_witnesses_down(site, Vouch(without_witnesses=True))
+    assert site.add_within(10) == 2
+    for host in site.hosts[:2]:
+        host.start()
+    site.world.run_for(3)
+    go_back()
     assert site.add_within(20) is None
 
 
-@pytest.mark.xfail(strict=True, reason="No machine that runs has ever heard of the vouch.")
-def test_witnesses_that_all_missed_a_vouch_are_no_evidence(site):
-    go_back_to_before_a_vouch(site, told=[])
+@pytest.mark.parametrize("told", [0, 1])
+@pytest.mark.parametrize("accept_loss", [False, True])
+def test_a_vouch_that_its_witnesses_would_miss_confirms_no_write(site, told, accept_loss):
+    vouch_with_the_witnesses_down(site, Vouch(accept_loss))
+    for host in site.hosts[:told]:
+        host.start()
     assert site.add_within(20) is None
+    assert "host-2, host-3); if that cannot" in site.status(site.awake()[0]).recovering
+
+
+def test_a_vouch_goes_ahead_once_two_witnesses_have_it_and_they_then_show_it(site, monkeypatch):
+    # Only the vouch tells them, as a leader may die before it has.
+    monkeypatch.setattr(WitnessPolls, "_has_no_witnesses", lambda _: False)
+    go_back = vouch_with_the_witnesses_down(site, Vouch())
+    for host in site.hosts[:2]:
+        host.start()
+    assert site.add_within(10) == 2
+    leader = go_back()
+    assert site.add_within(20) is None
+    leader.start()
+    assert site.add_within(10) == 3
+
+
+def test_a_vouch_that_waits_does_not_stop_a_site_whose_last_node_returns(site):
+    vouch_with_the_witnesses_down(site, Vouch())
+    site.hosts[0].start()
+    site.world.run_for(5)
+    next(node for node in site.nodes if not node.running).start()
+    assert site.add_within(10) == 2
+    for host in site.hosts[1:]:
+        host.start()
+    site.world.run_for(15)
+    site.lose_power(site.leader())
+    assert site.add_within(10) == 3
 
 
 @pytest.mark.parametrize("gap_s", [1.5, 3, 10])
@@ -411,7 +450,7 @@ def test_a_replica_behind_one_of_the_last_release_makes_a_majority(site, monkeyp
 def test_with_its_witnesses_gone_too_it_asks_for_a_vouch(site, monkeypatch):
     behind = start_behind_an_old_replica(site, monkeypatch, *site.hosts[:3])
     assert "0.6.0" in site.status(behind).held_up
-    site.ask(VOUCH, Vouch(), behind)
+    site.ask(VOUCH, Vouch(without_witnesses=True), behind)
     assert site.add_within(10) == 3
 
 

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -115,6 +116,9 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
 # It brings a group back with no backup. It is off because acknowledged writes may be lost. Give it
 # when the replica that has them will not return in time (journal/design/vouching.md).
 @click.option("--accept-loss", is_flag=True, help="Go on even with a disk known to be damaged.")
+# It brings a site back whose hosts are gone. It is off because witnesses that missed a vouch can
+# later hide a disk that went back (journal/bugs/one-witness-could-spoil-a-resumption.md).
+@click.option("--without-witnesses", is_flag=True, help="Go on though they cannot be told.")
 def vouch(
     fleet_dir: Path,
     as_json: bool,
@@ -122,6 +126,7 @@ def vouch(
     patience_s: int,
     name: str,
     accept_loss: bool,
+    without_witnesses: bool,
     **word: Any,
 ) -> None:
     """Let GROUP serve again after a power cut that one replica did not survive.
@@ -129,6 +134,9 @@ def vouch(
     A rebooted replica cannot tell whether its disk went back in time, so it waits for the others.
     This is your word that none of the running replicas was restored from an image or a copy.
     A region does not rely on that word: it asks the other groups, as after a restore.
+
+    A site goes on once two of its witnesses have stored the vouch. With --without-witnesses you
+    also promise to put no node's disk back to before now, while those hosts may yet return.
 
     \b
     Example:
@@ -139,9 +147,10 @@ def vouch(
             group.name == name and group.kind == "region" for group in register.groups()
         )
     confirm(yes, f"Are the disks at {name} as they were when it stopped, and no older copies?")
+    give = partial(replicas.vouch, accept_loss=accept_loss, without_witnesses=without_witnesses)
     vouched, unheard = with_crew(
         fleet_dir,
-        lambda c: replicas.vouch(c, name, accept_loss=accept_loss, word=word_from(c, **word)),
+        lambda c: give(c, name, word=word_from(c, **word)),
         patience_s,
         sends_map=accept_loss or is_region,
     )

@@ -33,6 +33,8 @@ class Vouch(msgspec.Struct, frozen=True):
     accept_loss: bool = False
     # From `leap`, and the same for every replica. With none, the replica goes by its own clock.
     term: Count = 0
+    # Go on before the witnesses have stored it. A disk that later goes back may then go unnoticed.
+    without_witnesses: bool = False
 
 
 class MemberChange(msgspec.Struct, frozen=True):
@@ -99,9 +101,12 @@ class Operations:
                     " changed. Bring them back, or vouch again and accept the loss."
                 )
             # A region has no hosts that could show a loss, so it takes every vouch for one.
-            recovery.vouch(term, vouch.accept_loss or self._rpc.identity.role == "region")
+            accepts_loss = vouch.accept_loss or self._rpc.identity.role == "region"
+            recovery.vouch(term, accepts_loss, vouch.without_witnesses)
             self._raft.stable.set_blackout(True)
         elif self._raft.is_held_up(clock.monotonic()):
+            if (hold_up := self._replica.status().held_up) and not vouch.without_witnesses:
+                raise Conflict(f"{self._rpc.name} is held up: {hold_up}. Nothing was changed.")
             self._raft.dismiss_witnesses(term, clock.monotonic())
             self._replica.wake()
         return self._replica.status()

@@ -15,6 +15,8 @@ they prove that it lacks nothing.
 
 On an operator's word any majority will do, though the others may then know of terms that it has
 not heard of. So the replica first leaps to a term past all of those, and never acts in one of them.
+The leap dismisses the witnesses, who must first store that. If they all missed it, and this disk
+later went back, they would show that the absent replica had missed nothing.
 """
 
 import math
@@ -40,6 +42,7 @@ from skerry.store.witnesses.panel import Panel, host_of, in_force
 
 # A fetch is repeated every heartbeat, so a lossy WAN link must carry its answer in less than one.
 MAX_COPY_BYTES = 32 << 10
+WITHOUT_WITNESSES = "if that cannot be mended, see `skerry group vouch --without-witnesses`"
 
 
 class Phase(Enum):
@@ -69,6 +72,7 @@ class Recovery:
         self._proven_since = math.inf
         # What an operator's word adds to the incarnations, should the word be needed.
         self._word: dict[str, int] = {}
+        self._tells_witnesses, self._awaits_witnesses = True, False
         # A majority is recovering, so a commit may have been known only to disks that went back.
         self.is_unwitnessed = False
         self.source = ""
@@ -83,8 +87,8 @@ class Recovery:
     def accepts_entries(self) -> bool:
         return self.phase in (Phase.COPY, Phase.SEAL)
 
-    def vouch(self, term: int, accepts_loss: bool) -> None:
-        self._word[VOUCHED] = term
+    def vouch(self, term: int, accepts_loss: bool, without_witnesses: bool = False) -> None:
+        self._word[VOUCHED], self._tells_witnesses = term, not without_witnesses
         if accepts_loss:
             self._word[LOSS_ACCEPTED] = term
 
@@ -161,13 +165,18 @@ class Recovery:
             else "most of the group's disks are empty or went back in time"
         )
         witnessing = in_force(config, self._stable.state)
+        if self._awaits_witnesses and witnessing.seats:
+            return (
+                f"it is vouched for, and goes on once {witnessing.must_store} of its witnesses have"
+                f" stored that, so start their agents ({self._panel.silent_hosts(witnessing)});"
+                f" {WITHOUT_WITNESSES}"
+            )
         if silent and witnessing.seats and self._panel.latest_since > witnessing.since:
             cause += f", as {self._panel.latest_host} says that the site has had later witnesses"
         elif silent and self._panel.testimony(witnessing) is not None:
             cause += ", as its witnesses cannot show that the others have every write"
         elif silent and self._panel.is_asking(witnessing):
-            unheard = map(host_of, filter(self._panel.awaits, witnessing.seats))
-            cause += f", or from its silent witnesses ({', '.join(unheard)})"
+            cause += f", or from its silent witnesses ({self._panel.silent_hosts(witnessing)})"
         return f"{cause}; if that cannot be mended, vouch for the disks with `skerry group vouch`"
 
     def _survey(self, phase: Phase, now: float) -> None:
@@ -264,6 +273,12 @@ class Recovery:
             bool(self._word) and heard >= (config.quorum if has_waited else len(config.voters)) > 0
         )
 
+    def _has_told_witnesses(self, config: Config) -> bool:
+        witnessing = in_force(config, self._stable.state)
+        must_tell = self._tells_witnesses and witnessing.stage is not Stage.NAMED
+        self._awaits_witnesses = must_tell and not self._panel.dismiss(witnessing)
+        return not self._awaits_witnesses
+
     def _leap(self, now: float) -> None:
         self._stable.learn_incarnations(self._word)
         if self._word[VOUCHED] > self._stable.state.term:
@@ -272,7 +287,7 @@ class Recovery:
     def _conclude(self, now: float) -> None:
         position, holder, config = self._best()
         if not self._has_evidence(config, now):
-            if not self._has_vouched_quorum(config, now):
+            if not (self._has_vouched_quorum(config, now) and self._has_told_witnesses(config)):
                 return
             self._leap(now)
         stable = self._stable

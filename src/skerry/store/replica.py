@@ -39,6 +39,7 @@ from skerry.store.messages import (
 )
 from skerry.store.outcomes import ReceiptKeeper, Replayed
 from skerry.store.raft import Raft
+from skerry.store.recovery import WITHOUT_WITNESSES
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.transactions import Request, Transactions
@@ -382,12 +383,11 @@ class Replica:
         if rival := self.raft.old_rival:
             return (
                 f"it may not vote for {rival}, whose later writes were stored by 0.6.0, and needs"
-                " its witnesses or the other replicas back; if that cannot be mended, run"
-                " `skerry group vouch`"
+                f" its witnesses or the other replicas back; {WITHOUT_WITNESSES}"
             )
         return (
             f"it has lost a replica and most of its witnesses ({', '.join(map(host_of, seats))}) at"
-            " once, and needs either back; if that cannot be mended, run `skerry group vouch`"
+            f" once, and needs either back; {WITHOUT_WITNESSES}"
         )
 
     def _disk_fault(self) -> str | None:

@@ -44,17 +44,25 @@ class Vouched(NamedTuple):
     unheard: list[str]
 
 
-async def vouch(crew: Crew, name: str, *, accept_loss: bool, word: Word = NO_WORD) -> Vouched:
+async def vouch(
+    crew: Crew,
+    name: str,
+    *,
+    accept_loss: bool,
+    without_witnesses: bool = False,
+    word: Word = NO_WORD,
+) -> Vouched:
     """Returns once the group serves. A region goes back even if no loss is accepted."""
     group = crew.group(name)
     going_back.check_word(crew, group, word)
     goes_back = accept_loss or group.kind == "region"
-    members = await _end_wait(crew, group, accept_loss, goes_back, word)
+    given = Vouch(accept_loss, without_witnesses=without_witnesses)
+    members = await _end_wait(crew, group, given, goes_back, word)
     return Vouched(members, await going_back.finish(crew, group, word) if goes_back else [])
 
 
 async def _end_wait(
-    crew: Crew, group: Group, accept_loss: bool, goes_back: bool, word: Word
+    crew: Crew, group: Group, given: Vouch, goes_back: bool, word: Word
 ) -> list[str]:
     statuses = await crew.statuses(name := group.name)
     heard = [status for status in statuses.values() if isinstance(status, Status)]
@@ -73,13 +81,15 @@ async def _end_wait(
             "see `skerry group backup --from` and `skerry group restore`."
         )
     waiting = [status for status in heard if status.recovering or status.held_up]
-    if not accept_loss and (damaged := [status.name for status in waiting if status.is_damaged]):
+    if not given.accept_loss and (
+        damaged := [status.name for status in waiting if status.is_damaged]
+    ):
         raise Conflict(
             f"The disk of {listed(damaged)} is empty, damaged or rolled back, so going on may lose "
             "acknowledged writes. Nothing was changed. Bring back the other replicas, or give "
             "--accept-loss."
         )
-    if accept_loss and 2 * len(heard) < len(statuses):
+    if given.accept_loss and 2 * len(heard) < len(statuses):
         raise Unavailable(
             f"Only {len(heard)} of the {len(statuses)} members of {name} answer as voters. Lost "
             "writes may have made the others a majority by themselves. Nothing was changed. Start "
@@ -88,13 +98,13 @@ async def _end_wait(
     if goes_back:
         await going_back.check_versions(crew, group, word)
         logbook.write(crew.register, name, Unfinished())
-    await vouch_for(crew, group, heard, accept_loss, word if goes_back else None)
+    await vouch_for(crew, group, heard, given, word if goes_back else None)
     await crew.until_well(name, [status.name for status in heard])
     return [status.name for status in waiting]
 
 
 async def vouch_for(
-    crew: Crew, group: Group, heard: list[Status], accept_loss: bool, word: Word | None
+    crew: Crew, group: Group, heard: list[Status], given: Vouch, word: Word | None
 ) -> None:
     """Those of them that wait. With a `word`, the group goes back, and is briefed first."""
     known = (max(status.term, status.commit) for status in heard)
@@ -106,7 +116,7 @@ async def vouch_for(
         await going_back.brief(crew, group, nodes, term, word)
     for status in heard:
         if status.recovering or status.held_up:
-            await crew.rpc.call(status.name, VOUCH, Vouch(accept_loss, term), CALL_TIMEOUT_S)
+            await crew.rpc.call(status.name, VOUCH, replace(given, term=term), CALL_TIMEOUT_S)
 
 
 async def hand_over(crew: Crew, name: str, to: str | None) -> str:

@@ -41,6 +41,8 @@ class Panel:
         self._asked = UNWITNESSED
         self.nonce = 0
         self._answers: dict[str, Statement] = {}
+        # Those that cannot answer, as they belong to a later set by now.
+        self._moved_on: set[str] = set()
         # The latest set of witnesses that any host has spoken of, and that host. Nothing can check
         # this, so it may only be a reason to refuse.
         self.latest_since: Position = (0, 0)
@@ -71,12 +73,20 @@ class Panel:
             witnessing.since, witnessing.seats, state.term, state.incarnations, left_out or {}
         )
         self.question, self._asked = sealed(question, witnessing.key), witnessing
-        self.nonce, self._answers = self._random.getrandbits(62) + 1, {}
+        self.nonce, self._answers, self._moved_on = self._random.getrandbits(62) + 1, {}, set()
 
     def retire(self, witnessing: Witnessing) -> None:
         question = self.question
         if not (question and self.is_asking(witnessing) and EVERYBODY in question.left_out):
             self.ask(witnessing, {EVERYBODY: 1})
+
+    def dismiss(self, witnessing: Witnessing) -> bool:
+        """Returns whether so many are no longer its witnesses that any recovery will hear of it."""
+        self.retire(witnessing)
+        return len(self._answers.keys() | self._moved_on) >= witnessing.must_store
+
+    def silent_hosts(self, witnessing: Witnessing) -> str:
+        return ", ".join(map(host_of, filter(self.awaits, witnessing.seats)))
 
     def has_retired(self, witnessing: Witnessing) -> bool:
         """Whether those witnesses, and any that this replica has heard of, are no longer proof."""
@@ -98,6 +108,8 @@ class Panel:
         if stored.since > self.latest_since:
             self.latest_since, self.latest_host = stored.since, host_of(seat)
         question = self.question
+        if question and stored.since > question.since and seat in question.seats:
+            self._moved_on.add(seat)
         if question and (nonce, stored.since) == (self.nonce, question.since) and self.awaits(seat):
             self._answers[seat] = stored
             if EVERYBODY in question.left_out and self.is_stored(self._asked):
