@@ -41,13 +41,15 @@ def test_a_restored_entry_site_does_not_end_an_attempt_that_it_has_forgotten(fle
     assert launch().expect(202).id == first
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/fence-made-old-rows-current.md")
-def test_a_key_that_only_a_fenced_host_knows_makes_no_second_server(make_site):
+@pytest.mark.parametrize("fenced_for_s", [0, 2 * KEY_LIFE_S])
+def test_the_key_of_a_fenced_hosts_server_makes_no_second_one(make_site, fenced_for_s):
     backup = back_up(site := make_site())
     first = site.tenant.boot(1, site.name, key="a")
     site.switch_off(host := site.host_of(first))
+    site.world.run_for(1)
     go_back(site, backup)
     fence(site, host)
+    site.world.run_for(fenced_for_s)
     again = site.tenant.launch(1, site.name, key="a").expect(202, 503)
     assert again.status == 503 or again.id == first
 

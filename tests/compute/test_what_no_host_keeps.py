@@ -1,4 +1,4 @@
-"""What a restore still undoes, as no host was told of it."""
+"""What a restore would undo, as no host was told of it."""
 
 import pytest
 
@@ -11,7 +11,7 @@ from tests.compute.test_recalled_deletes import boot, delete
 from tests.compute.test_restore import back_up
 from tests.compute.test_restored_guests import do
 
-pytestmark = pytest.mark.xfail(
+still_open = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="journal/bugs/restore-undoes-what-no-host-was-told.md",
@@ -33,6 +33,7 @@ def test_a_new_leader_hands_out_a_delete_that_has_ended(site):
     site.admin.show(server_id).expect(404)
 
 
+@still_open
 def test_a_restore_keeps_a_servers_actions(site):
     server_id, backup = boot(site), back_up(site)
     do(site, server_id, "os-stop", status="SHUTOFF")
@@ -42,6 +43,7 @@ def test_a_restore_keeps_a_servers_actions(site):
     assert site.admin.get(path).json == before
 
 
+@still_open
 def test_a_restore_keeps_a_sites_settings(site):
     backup = back_up(site)
     site.configure(confirm_resize_after_s=600)

@@ -9,6 +9,7 @@ from simulation.fleet.racks import RackHost
 from skerry.agent import deletes
 from skerry.compute.agents.feed import Feed
 from skerry.compute.agents.protocol import Deleted
+from skerry.models.deletions import GonePort
 from skerry.models.hosts import Host
 from skerry.runtime import batches
 from tests.compute.sites import Site
@@ -79,25 +80,29 @@ def test_a_delete_that_is_done_again_undoes_no_later_change_to_its_port(
     assert (shown["name"], shown["device_id"]) == ("later", holder)
 
 
-def still_open(entry):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
-
-
-@still_open("restore-undoes-what-no-host-was-told")
-def test_a_new_leader_hands_out_the_notes_that_the_last_one_owed(site, neutron, flat):
+@pytest.mark.parametrize("owed_for_s", [0, 25])
+@pytest.mark.parametrize("whole_site", [False, True])
+def test_a_new_leader_hands_out_the_notes_that_the_last_one_owed(
+    site, neutron, flat, whole_site, owed_for_s
+):
+    edited, deleted = neutron.port(flat), neutron.port(flat)
     backup = back_up(site)
     site.agent.kill()
-    port = neutron.port(flat)
-    (leader := site.fleet.leader(FAR)).kill()
+    neutron.port(flat, name="new")
+    neutron.put("port", edited, name="edited").expect(200)
+    neutron.delete("port", deleted).expect(204)
+    site.world.run_for(owed_for_s)
+    for node in (dead := site.fleet.nodes(FAR) if whole_site else [site.fleet.leader(FAR)]):
+        node.power_off()
     site.world.run_for(5)
-    leader.start()
-    site.agent.start()
+    for machine in (*dead, site.agent):
+        machine.start()
     site.world.run_for(30)
+    assert not site.store.query(GonePort).all()
     go_back(site, backup)
-    neutron.get("port", port).expect(200)
+    assert sorted(each["name"] for each in neutron.listed("port")) == ["edited", "new"]
 
 
-@still_open("restore-undoes-what-no-host-was-told")
 def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat):
     backup, port = back_up(site), neutron.port(flat)
     site.world.run_for(2)

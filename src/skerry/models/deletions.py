@@ -22,3 +22,21 @@ class RecalledDelete(Record, kw_only=True, frozen=True):
     """
 
     server_id: str
+
+
+@model("gone_port", home="site", key=("id",))
+class GonePort(Record, kw_only=True, frozen=True):
+    """A port or floating address that the site no longer has.
+
+    It is kept until hosts have saved that, and while a restored site has a host to hear.
+    """
+
+    id: str
+
+
+@model("notes_saved", home="site", key=("site",))
+class NotesSaved(Record, kw_only=True, frozen=True):
+    """Hosts have saved the note of every change up to that revision."""
+
+    site: str
+    up_to: int

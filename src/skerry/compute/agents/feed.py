@@ -65,7 +65,7 @@ class Feed:
             self._is_watching = True
             self._homes.watch(Deletion, self._pass_on_deletes)
             self._homes.watch(Claim, self._pass_on)
-            self.safekeeping.watch_ports()
+            self.safekeeping.watch_rows()
         self.safekeeping.begin_term()
 
     def answer(self, session: Session, after: int | None) -> asyncio.Future[News]:
@@ -174,6 +174,8 @@ class Feed:
     def _pass_on_deletes(self, changes: list[RecordChange[Deletion]] | None) -> None:
         """Those that have ended before any host had them in a keepsake."""
         local = self._homes.local
+        if changes is None:
+            self.safekeeping.note_missed_changes()
         for change in changes if changes and self._homes.is_leader else ():
             if (deletion := change.after) is None:
                 continue

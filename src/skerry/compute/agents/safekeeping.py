@@ -1,13 +1,16 @@
 """Seeing that some host has saved each note that a restored site will need.
 
 A delete goes to its server's own host, in a keepsake. If that host does not soon say that it has
-saved it, or there is none, other agents are given it. So is every change to a free port. An agent
-says so by asking for more news. It is all in the leader's memory, so no change waits for it
-(journal/design/notes-for-a-restore.md).
+saved it, or there is none, other agents are given it. So is every change to a free port, and every
+launch's key. An agent says so by asking for more news.
+
+No change waits for that. The leader stores now and then how far hosts have saved, and the next one
+makes the later notes again from the records (journal/design/notes-for-a-restore.md).
 """
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -15,9 +18,15 @@ from typing import Any
 from skerry.compute.agents.protocol import Deleted
 from skerry.compute.agents.session import Session
 from skerry.compute.restores import free_ports, keepsakes
-from skerry.mapper import Homes, RecordChange, replace
+from skerry.compute.site.settings import holder_of_later_record
+from skerry.listing import deletions
+from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
+from skerry.mapper.large_tables import resumable
+from skerry.models.deletions import GonePort, NotesSaved
 from skerry.models.hosts import Claim
 from skerry.models.ports import FloatingRow, PortRow
+from skerry.models.servers import LaunchKey
+from skerry.runtime.errors import SkerryError
 
 # So many agents are given a note that no host of its own has saved.
 STAND_INS = 3
@@ -25,6 +34,12 @@ STAND_INS = 3
 PATIENCE_S = 0.5
 # While no agent saves any, so many of the newest wait.
 MAX_OWED = 100_000
+# A new leader hands the notes of about this long out a second time.
+RECORD_EVERY_S = 10.0
+# Keys are many, so hosts take turns at them, and no file fills much faster than the others.
+REVISIONS_A_TURN = 4096
+ROWS_A_SWEEP = 500
+_NOTED: tuple[type[Any], ...] = PortRow, FloatingRow, GonePort, LaunchKey
 
 
 @dataclass(slots=True)
@@ -35,6 +50,8 @@ class _Owed:
     note: Deleted | None
     due_at: float
     savers: frozenset[str] = frozenset()
+    # So many agents are passed over for it.
+    turn: int = 0
 
 
 class Safekeeping:
@@ -46,10 +63,14 @@ class Safekeeping:
         # By the id of a server, port or floating address. A later note replaces an earlier one.
         self._owed: dict[str, _Owed] = {}
         self._timer: asyncio.TimerHandle | None = None
+        # The revision of the latest change that may have needed a note.
+        self._latest = 0
+        self._has_missed_changes = False
+        homes.while_leading(self._keep_account)
 
-    def watch_ports(self) -> None:
-        self._homes.watch(PortRow, self._spread_changes)
-        self._homes.watch(FloatingRow, self._spread_changes)
+    def watch_rows(self) -> None:
+        for kind in _NOTED:
+            self._homes.watch(kind, self._spread_changes)
 
     def begin_term(self) -> None:
         """The last leader may have told nobody of the deletes that are still under way."""
@@ -63,12 +84,15 @@ class Safekeeping:
 
     def note_ended(self, server_id: str, make_note: Callable[[], Deleted]) -> None:
         """Its claim has gone, perhaps before its host has said that it saved the delete."""
+        self._latest = self._homes.local.revision
         if owed := self._owed.get(server_id):
             owed.note = make_note()
 
     def spread(self, note: Deleted) -> None:
-        self._owe(note.server_id, owed := _Owed("", note, 0))
-        self._hand_out(note.server_id, owed, self._listeners())
+        self._hand_out(note.server_id, self._spread_soon(note), self._listeners())
+
+    def note_missed_changes(self) -> None:
+        self._has_missed_changes = True
 
     def note_poll(self, session: Session, has_unsaved: bool) -> None:
         """Its agent has had all that it was sent."""
@@ -83,10 +107,63 @@ class Safekeeping:
         session.unconfirmed.clear()
 
     def _spread_changes(self, changes: list[RecordChange[Any]] | None) -> None:
-        if changes and self._homes.is_leader:
-            note_of = partial(free_ports.note_of, self._homes.local, self._homes.site)
-            for note in filter(None, map(note_of, changes)):
-                self.spread(note)
+        self._has_missed_changes |= changes is None
+        for change in changes if changes and self._homes.is_leader else ():
+            if change.after:
+                self._spread_row(change.after)
+
+    def _spread_row(self, row: free_ports.Noteworthy) -> None:
+        self._latest = max(self._latest, row.revision)
+        if (note := free_ports.note_of(self._homes.local, self._homes.site, row)) is None:
+            return
+        if not isinstance(row, LaunchKey):
+            return self.spread(note)
+        # Waking three agents would cost more than the launch, so that is left to the timer.
+        owed = self._spread_soon(note)
+        owed.turn = row.revision // REVISIONS_A_TURN
+
+    def _spread_soon(self, note: Deleted) -> _Owed:
+        self._latest = max(self._latest, note.revision)
+        self._owe(note.server_id, owed := _Owed("", note, 0))
+        return owed
+
+    async def _keep_account(self) -> None:
+        homes, self._has_missed_changes = self._homes, True
+        while True:
+            while self._has_missed_changes:
+                self._has_missed_changes = False
+                await homes.runtime.long_work.collect("notes", self._owe_again())
+            unsaved = (owed.note.revision - 1 for owed in self._owed.values() if owed.note)
+            up_to = max(min(unsaved, default=self._latest), self._saved_up_to())
+            with suppress(SkerryError):
+                while up_to > self._saved_up_to() or _needless(homes.local, up_to):
+                    await homes.write_now(partial(self._record, up_to))
+            await asyncio.sleep(RECORD_EVERY_S)
+
+    def _saved_up_to(self) -> int:
+        saved = self._homes.local.get(NotesSaved, self._homes.site)
+        return saved.up_to if saved else 0
+
+    def _owe_again(self) -> Iterator[None]:
+        local, after = self._homes.local, self._saved_up_to()
+        for deletion in deletions.recorded_after(local, after):
+            server = deletions.server_of(deletion)
+            # Its host may have been fenced then, whatever it is now.
+            self._spread_soon(keepsakes.delete_of(local, server, deletion.revision, True))
+            yield
+        for kind in _NOTED:
+            for seen in resumable(local.query(kind)):
+                # It may have changed since its page was read.
+                if seen.revision > after and (
+                    row := local.get(kind, *kind.schema.primary.values(seen))
+                ):
+                    self._spread_row(row)
+                yield
+
+    def _record(self, up_to: int, tx: Transaction) -> None:
+        tx.put(NotesSaved(site=self._homes.site, up_to=up_to))
+        for gone in _needless(tx, up_to):
+            tx.delete(gone)
 
     def _owe(self, note_id: str, owed: _Owed) -> None:
         self._owed[note_id] = owed
@@ -120,7 +197,16 @@ class Safekeeping:
             del self._owed[note_id]
             return
         owed.due_at = self._now() + PATIENCE_S
-        for session in others[: STAND_INS - len(owed.savers)]:
+        first = owed.turn % len(others) if others else 0
+        for session in (others[first:] + others[:first])[: STAND_INS - len(owed.savers)]:
             # With no host, so that it takes the place of no guest's keepsake.
             session.unkept["", note_id] = owed.note
             self._wake(session)
+
+
+def _needless(reader: Reader, saved_up_to: int) -> list[GonePort]:
+    """One batch. There is none while an unheard host may still bring such a port back."""
+    if holder_of_later_record(reader, None):
+        return []
+    found = reader.query(GonePort).limit(ROWS_A_SWEEP)
+    return [gone for gone in found if gone.revision <= saved_up_to]

@@ -14,6 +14,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
+from skerry.compute.restores.adoption import possible_holder
 from skerry.compute.site.settings import require_all_known
 from skerry.mapper import Homes, Procedure, Reader, Record, Transaction
 from skerry.models.servers import KeyClaim, KeyReminder, LaunchKey, LaunchRoute, Server
@@ -105,7 +106,8 @@ def clear_away(homes: Homes, kind: type[Record]) -> None:
 
 
 def _has_servers(reader: Reader, row: Row) -> bool:
-    return isinstance(row, LaunchKey) and any(reader.row(Server, i) for i in row.server_ids)
+    ids = row.server_ids if isinstance(row, LaunchKey) else ()
+    return any(reader.row(Server, each) or possible_holder(reader, each) for each in ids)
 
 
 def _keys_held(site: str, reader: Reader, named: list[Named]) -> list[bool]:

@@ -65,12 +65,17 @@ def require_not_forgotten(reader: Reader, server_id: str) -> None:
     if settings := reader.last(SiteSettings):
         try:
             require_all_known(reader, settings.site)
-            if _may_be_lost(reader, server_id) and (host := holder_of_later_record(reader, None)):
+            if host := possible_holder(reader, server_id):
                 raise only_fenced(settings.site, host)
         except Unavailable:
             latest = reader.query(Deletion).order_by("-number").limit(DELETIONS_SEARCHED)
             if not any(server_id.encode() in deletion.server for deletion in latest):
                 raise
+
+
+def possible_holder(reader: Reader, server_id: str) -> str | None:
+    """An unheard host that may yet bring back that server, which has no record."""
+    return holder_of_later_record(reader, None) if _may_be_lost(reader, server_id) else None
 
 
 def _may_be_lost(reader: Reader, server_id: str) -> bool:

@@ -2,73 +2,96 @@
 
 Hosts keep them among their deletes. Each host has only some, and they come back in any order. So a
 note has the whole row, the later change counts, and a deletion is recorded for good.
+
+A launch's key goes the same way, as the one host that has its keepsake may be fenced.
 """
 
 import msgspec
 
 from skerry.compute.agents.protocol import Deleted
 from skerry.compute.attachments.ports import recovery
-from skerry.compute.site.settings import SERVERS
-from skerry.mapper import Reader, RecordChange, Transaction
-from skerry.models.deletions import RecalledDelete
+from skerry.compute.restores import recalled_keys
+from skerry.compute.usage import lapses
+from skerry.mapper import Reader, Transaction, replace
+from skerry.models.deletions import GonePort, RecalledDelete
 from skerry.models.ports import FloatingRow, PortRow, Trail
+from skerry.models.servers import LaunchKey
 from skerry.models.usage import Lapse
+
+Noteworthy = PortRow | FloatingRow | GonePort | LaunchKey
 
 
 class Noted(msgspec.Struct, frozen=True, array_like=True):
-    """With neither row, it was deleted."""
+    """With no row, it was deleted."""
 
     # A port's id does not say, as it may have moved.
     site: str
     port: PortRow | None = None
     floating: FloatingRow | None = None
+    key: LaunchKey | None = None
 
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Noted).decode
 
 
-def note_of(
-    reader: Reader, site: str, change: RecordChange[PortRow] | RecordChange[FloatingRow]
-) -> Deleted | None:
-    row = change.after
+def note_of(reader: Reader, site: str, row: Noteworthy) -> Deleted | None:
+    if isinstance(row, LaunchKey):
+        return _note_of_key(site, row)
     if isinstance(row, PortRow):
         noted = None if row.server_id else Noted(site, port=row)
-    elif row:
+    elif isinstance(row, FloatingRow):
         noted = None if row.port_id else Noted(site, floating=row)
     else:
-        row = change.before
-        noted = None if isinstance(row, PortRow) and not _is_missed(reader, row) else Noted(site)
-    return Deleted(row.id, change.revision, port=_encode(noted)) if row and noted else None
+        noted = Noted(site) if _was_deleted(reader, row.id) else None
+    return noted and Deleted(row.id, row.revision, port=_encode(noted))
 
 
-def _is_missed(reader: Reader, gone: PortRow) -> bool:
-    """One that was made with its server goes with that. One that moved away may come back."""
-    trail = reader.get(Trail, gone.id)
-    return gone.port.is_lasting and (trail is None or trail.is_here)
+def _note_of_key(site: str, key: LaunchKey) -> Deleted | None:
+    """Under an id that no server has, or a leader of 0.7.0 would delete that server."""
+    if not key.server_ids:
+        return None
+    noted = Noted(site, key=replace(key, server_ids=key.server_ids[:1], sealed_password=None))
+    return Deleted(f"key-{key.server_ids[0].replace('-', '')}", key.revision, port=_encode(noted))
+
+
+def _was_deleted(reader: Reader, row_id: str) -> bool:
+    """A port that moved away may come back."""
+    trail = reader.get(Trail, row_id)
+    return not _has_row(reader, row_id) and (trail is None or trail.is_here)
 
 
 def was_lost(reader: Reader, site: str, note: Deleted) -> bool:
-    lapse = reader.last(Lapse)
-    if lapse is None or lapse.ports_after is None or note.revision <= lapse.ports_after:
-        return False
     try:
-        return note.revision < lapse.restored_at and _decode(note.port).site == site
+        noted = _decode(note.port)
     except msgspec.DecodeError:
         return False
+    if noted.site != site or (lapse := reader.last(Lapse)) is None:
+        return False
+    if noted.key:
+        return bool(noted.key.server_ids and lapses.that_lost(reader, note.revision))
+    return lapse.ports_after is not None and lapse.ports_after < note.revision < lapse.restored_at
 
 
 def redo(tx: Transaction, note: Deleted) -> None:
     noted = _decode(note.port)
-    if not (noted.port or noted.floating):
+    if noted.key:
+        recalled_keys.take_back(tx, noted.key, noted.key.server_ids[0], is_live=False)
+    elif not (noted.port or noted.floating):
         tx.put(RecalledDelete(server_id=note.server_id))
         recovery.drop_by_id(tx, note.server_id)
-    elif not SERVERS.is_pending(tx) and not _has_row(tx, note.server_id):
-        return  # The site has served without this host, so its tenant may have deleted it since.
+    elif _has_gone_since(tx, note):
+        return
     elif noted.port:
         recovery.take_back_free_port(tx, noted.port)
     elif noted.floating:
         recovery.take_back_free_floating(tx, noted.floating)
+
+
+def _has_gone_since(reader: Reader, note: Deleted) -> bool:
+    """The site may have served for long without the host that tells."""
+    gone = reader.get(GonePort, note.server_id)
+    return gone is not None and gone.revision > note.revision and not _has_row(reader, gone.id)
 
 
 def _has_row(reader: Reader, row_id: str) -> bool:

@@ -4,6 +4,7 @@ from ipaddress import IPv4Address
 
 from skerry.compute.restores import keepsakes
 from skerry.mapper import Reader, Transaction, replace
+from skerry.models.deletions import GonePort
 from skerry.models.hosts import Address
 from skerry.models.ports import FloatingRow, Outlet, Port, PortRow
 from skerry.models.servers import Server
@@ -39,6 +40,7 @@ def delete_port(tx: Transaction, row: PortRow) -> None:
     if port.is_lasting:
         shares.count(tx, row.project_id, "port", -1)
         shares.thaw(tx, row.project_id, {port.id})
+        tx.put(GonePort(id=port.id))
     shares.hold(tx, row.project_id, port.id, uses_of(port), set())
     tx.delete(row)
 
@@ -100,6 +102,7 @@ def delete_floating(tx: Transaction, row: FloatingRow) -> Server | None:
     server = unbind(tx, row)
     free_address(tx, row.floating.address, row.id)
     shares.count(tx, row.project_id, "floatingip", -1)
+    tx.put(GonePort(id=row.id))
     tx.delete(row)
     return server
 
