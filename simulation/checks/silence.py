@@ -4,7 +4,9 @@ from collections.abc import Container, Iterable, Mapping
 
 from simulation.checks import Violation
 from simulation.fleet import Fleet
+from skerry.compute.claims import hosts_of
 from skerry.models.hosts import Host, UnmarkedHost
+from skerry.models.restores import UNHEARD_HOST
 from skerry.models.servers import Server
 
 POWER_UNKNOWN = "power is unknown exactly while the host is down"
@@ -16,8 +18,17 @@ def check_marks(
     for server in servers:
         host = hosts.get(server.host or "")
         mark = host.name if host and not host.up else None
+        if server.silent_host == UNHEARD_HOST and _may_be_old(server, hosts):
+            continue
         if server.silent_host != mark and server.host not in half_marked:
             raise Violation(POWER_UNKNOWN, f"{server} on {host}")
+
+
+def _may_be_old(server: Server, hosts: Mapping[str, Host]) -> bool:
+    unheard = {
+        name for name, host in hosts.items() if host.reconciled_restore < host.fenced_restore
+    }
+    return bool(unheard if server.power == "absent" else unheard.intersection(hosts_of(server)))
 
 
 def check_marks_at(fleet: Fleet, site: str) -> None:

@@ -187,12 +187,30 @@ def test_a_read_just_after_a_restore_waits_for_the_host(site):
     assert site.tenant.show(server_id).expect(200).server["name"] == "later"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/fence-made-old-rows-current.md")
-def test_no_listing_gives_a_fenced_hosts_old_row_as_current(site):
-    server_id = site.tenant.boot(1, site.name)
-    backup, host = back_up(site), site.host_of(server_id)
-    rename(site, server_id)
-    go_back_without(site, backup, host)
-    fence(site, host)
-    for row in site.tenant.list().expect(200, 503).json.get("servers", ()):
-        assert row["name"] == "later" or row["status"] == "UNKNOWN"
+@pytest.mark.parametrize("fate", ["returns", "given up"])
+def test_no_listing_gives_a_fenced_hosts_old_row_as_current(make_site, fate):
+    def statuses(path="/servers/detail"):
+        site.world.run_for(10)
+        replies = (site.admin.at(name).get(COMPUTE + path).expect(200) for name in site.fleet.sites)
+        first, *others = ({r["id"]: r.get("status") for r in e.json["servers"]} for e in replies)
+        assert others == [first]
+        return [first[each] for each in (old, moved, other)]
+
+    site = make_site(sites=2, hosts=3, workers=1)
+    old, moved, other = boot(site), *(site.admin.boot(1, f"{site.name}:{HOST_2}") for _ in "ab")
+    backup = back_up(site)
+    migrate(site, moved, HOST_1)
+    do(site, moved, "confirmResize")
+    go_back_without(site, backup, HOST_1)
+    fence(site, HOST_1)
+    assert statuses() == ["UNKNOWN", "UNKNOWN", "ACTIVE"]
+    assert statuses("/servers") == ["UNKNOWN", "UNKNOWN", None]
+    site.admin.get(f"{COMPUTE}/servers?complete=true").expect(503)
+
+    if fate == "returns":
+        site.switch_on(HOST_1)
+    else:
+        do(site, old, "evacuate", {})
+        site.run(site.hosts.remove(None, site.host(HOST_1)))
+    assert "UNKNOWN" not in statuses()
+    site.admin.get(f"{COMPUTE}/servers?complete=true").expect(200)

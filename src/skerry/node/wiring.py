@@ -23,7 +23,7 @@ from skerry.compute.launching.canvass import serve_region_room
 from skerry.compute.server_groups.affinity import serve_pins
 from skerry.compute.service import Compute
 from skerry.compute.site.outlines import serve_outlines
-from skerry.compute.site.settings import SERVERS, awaited_host, unheard_host
+from skerry.compute.site.settings import SERVERS, awaited_host, holder_of_later_record, unheard_host
 from skerry.compute.usage.users import serve_site_users
 from skerry.directory import Directory, Tokens, ticks
 from skerry.directory.moves.heir import serve_moves
@@ -166,7 +166,8 @@ def _site_services(
         knows_its_use=lambda: not unheard_host(homes.local, homes.site),
         is_in_doubt=lambda tx: awaited_host(tx, homes.site) is not None,
     )
-    listing = SiteListing(homes, tokens, disk, SERVERS.is_pending)
+    any_unheard = partial(holder_of_later_record, server=None)
+    listing = SiteListing(homes, tokens, disk, SERVERS.is_pending, any_unheard)
     compute = Compute(homes, tokens, directory, quota, listing)
     image_data = ImageData(homes, tokens, directory, shelf)
     serve_ports(homes, tokens)

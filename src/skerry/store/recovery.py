@@ -38,7 +38,7 @@ from skerry.store.messages import (
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.witnesses.evidence import Proof, Survivor, proof_in
-from skerry.store.witnesses.panel import Panel, host_of, in_force
+from skerry.store.witnesses.panel import Panel, in_force
 
 # A fetch is repeated every heartbeat, so a lossy WAN link must carry its answer in less than one.
 MAX_COPY_BYTES = 32 << 10

@@ -196,6 +196,8 @@ def remove(tx: Transaction, name: str) -> None:
             "may not be empty. Nothing was done. Start its agent, or make sure that it is off and "
             "fence it."
         )
+    if claims.is_unheard(tx, name):
+        silence.mark_all_soon(tx)
     for tombstone in tx.query(Claim).where(host=name).all():
         assert tombstone.guest is not None
         tx.delete(tombstone)

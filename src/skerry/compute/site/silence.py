@@ -3,6 +3,8 @@
 It is written on each server, so that every listing and every poll shows it too. A server has that
 mark exactly while its host is down, so whatever changes a server's host, or a host's `up`, writes
 the marks in the same transaction. Those that do not fit in it follow at once.
+
+A restored site marks in the same way each server of which a fenced host may know more.
 """
 
 import asyncio
@@ -10,8 +12,11 @@ from functools import partial
 
 from skerry.compute import claims
 from skerry.compute.servers.lifecycle import DELETING
+from skerry.compute.site.settings import holder_of_later_record
 from skerry.mapper import Homes, Reader, Transaction, replace
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.hosts import Claim, HalfDeleted, Host, UnmarkedHost
+from skerry.models.restores import UNHEARD_HOST
 from skerry.models.servers import Server
 from skerry.runtime.errors import SkerryError
 
@@ -21,25 +26,38 @@ RETRY_S = 1.0
 def marked(tx: Transaction, server: Server) -> Server:
     if server.move and server.task == DELETING and not tx.get(Claim, server.host or "", server.id):
         tx.put(HalfDeleted(server_id=server.id))
-    mark = _mark_of(tx, server.host)
+    mark = mark_of(tx, server)
     return server if server.silent_host == mark else replace(server, silent_host=mark)
 
 
 def put_host(tx: Transaction, host: Host) -> Host:
     """For any change that may take it up or down."""
-    was_up = claims.host_named(tx, host.name).up
+    old = claims.host_named(tx, host.name)
     host = tx.put(host)
-    if host.up != was_up:
+    changes_doubts = _restores_of(old) != _restores_of(host) and any(
+        _is_passed_over(each) for each in (old, *tx.query(Host))
+    )
+    if changes_doubts:
+        mark_all_soon(tx)
+    if changes_doubts or host.up != old.up:
         mark_servers(tx, host.name)
     return host
 
 
+def mark_all_soon(tx: Transaction) -> None:
+    """A server whose guest was not found, on whatever host, may have moved to an unheard one."""
+    for host in tx.query(Host).all():
+        if host.guests:
+            tx.put(UnmarkedHost(name=host.name))
+
+
 def mark_servers(tx: Transaction, name: str) -> None:
     """One batch of that host's. The leader sees to any that are left."""
-    mark, servers = _mark_of(tx, name), claims.servers_on(tx, name)
+    servers = claims.servers_on(tx, name)
     servers += [server for _, server in tx.query(HalfDeleted).join("server_id", Server)]
-    behind = iter([each for each in servers if each.host == name and each.silent_host != mark])
-    for server in tx.while_room(behind):
+    marks = ((each, mark_of(tx, each)) for each in servers if each.host == name)
+    behind = iter([(server, mark) for server, mark in marks if server.silent_host != mark])
+    for server, mark in tx.while_room(behind):
         tx.put(server.stamped(tx.now_ms), silent_host=mark)
     if next(behind, None):
         tx.put(UnmarkedHost(name=name))
@@ -68,6 +86,20 @@ def finish_marking(homes: Homes) -> None:
     homes.while_leading(run)
 
 
-def _mark_of(reader: Reader, name: str | None) -> str | None:
-    host = reader.get(Host, name) if name else None
-    return name if host and not host.up else None
+def mark_of(reader: Reader, server: Server) -> str | None:
+    if (host := reader.get(Host, server.host) if server.host else None) is None:
+        return None
+    holder = holder_of_later_record(reader, server)
+    # A site of 0.7.0 would take it for no mark at all.
+    if holder and _is_passed_over(claims.host_named(reader, holder)) and fleet_uses(reader, V0_8):
+        return UNHEARD_HOST
+    return None if host.up else host.name
+
+
+def _is_passed_over(host: Host) -> bool:
+    """It has had a fence since a restore, so listings may go on, but it is still unheard."""
+    return host.reconciled_restore < host.fenced_restore
+
+
+def _restores_of(host: Host) -> tuple[int, int]:
+    return host.reconciled_restore, host.fenced_restore

@@ -77,8 +77,13 @@ class SiteListing:
         tokens: Tokens,
         disk: Disk | None = None,
         lacks_servers: Callable[[Reader], bool] = lambda _: False,
+        unheard_host: Callable[[Reader], str | None] = lambda _: None,
     ) -> None:
-        """`lacks_servers` holds while a restored site's hosts may yet bring some back."""
+        """`lacks_servers` holds while a restored site waits for its hosts to bring some back.
+
+        It does not wait for a fenced one, which `unheard_host` still gives.
+        """
+        self._unheard_host: Callable[[], str | None] = lambda: unheard_host(homes.local)
         self._lacks_servers: Callable[[], bool] = lambda: lacks_servers(homes.local)
         self._rpc, self._topology, self._tokens = homes.rpc, homes.topology, tokens
         self._clock, self._counts = homes.runtime.clock, homes.runtime.counts
@@ -124,6 +129,11 @@ class SiteListing:
                 page = await self._page_with_own_writes(caller, query, start, filters, showing)
             if (lacked_servers or self._lacks_servers()) and query.site in (None, self._rpc.site):
                 page = self._of_restored_site(page, query, showing)
+            if query.complete and query.site in (None, self._rpc.site) and self._unheard_host():
+                raise Unavailable(
+                    f"{self._rpc.site} was restored, and a fenced host may have servers that it "
+                    "does not know of. Start or remove that host, or leave out complete=true."
+                )
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters, showing):
