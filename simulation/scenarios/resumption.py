@@ -60,8 +60,8 @@ class ResumptionScenario(StoreScenario):
     def run(self) -> Counter[str]:
         tally = super().run()
         if not self._vouches:
-            self._betray_with_a_spent_mark()
-            self._lose_one_rack_of_two()
+            self._betray_with_a_spent_mark(voters := self._sound_voters())
+            self._lose_one_rack_of_two(voters)
             self._lose_power_and_a_minority()
         return tally
 
@@ -95,9 +95,9 @@ class ResumptionScenario(StoreScenario):
         names = group.leader().program.replica.status().voters
         return [node for node in group.nodes if node.name in names]
 
-    def _betray_with_a_spent_mark(self) -> None:
+    def _betray_with_a_spent_mark(self, voters: list[Process]) -> None:
         """A storm seldom takes all these steps in order."""
-        group, voters = self.group, self._sound_voters()
+        group = self.group
         if len(voters) != 3:
             return
         honest, traitor, behind = self.chance.sample(voters, 3)
@@ -118,8 +118,10 @@ class ResumptionScenario(StoreScenario):
         honest.start()
         group.wait_for_agreement()
 
-    def _lose_one_rack_of_two(self) -> None:
-        group, chance, voters = self.group, self.chance, self._sound_voters()
+    def _lose_one_rack_of_two(self, voters: list[Process]) -> None:
+        """Soon after nodes have lost power, when some hosts have yet to find them again."""
+        group, chance = self.group, self.chance
+        self.world.run_for(chance.uniform(0, STALE_POLL_S))
         edge = chance.randint(2, len(self._hosts) - 2)
         hosts = chance.choice((self._hosts[:edge], self._hosts[edge:], self._hosts[::2]))
         rack = [*chance.sample(voters, (len(voters) - 1) // 2), *hosts]

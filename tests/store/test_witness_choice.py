@@ -131,3 +131,16 @@ def test_a_rack_that_returns_soon_has_witnesses_again(world, first):
     for machine in racks[1]:
         machine.power_off()
     assert site.add_within(3) == 3
+
+
+@pytest.mark.parametrize("role", [0, 1])
+@pytest.mark.parametrize("after_s", [2, 5])
+def test_the_rack_that_is_first_back_from_a_power_cut_does_not_get_every_seat(world, role, after_s):
+    site = WitnessedSite(world, hosts=8)
+    site.lose_power(*(late := site.hosts[4:]))
+    world.run_for(after_s)
+    for machine in (site.roles()[role], *site.hosts[:4]):
+        machine.power_off()
+    for host in late:
+        host.start()
+    assert site.add_within(3) == 2

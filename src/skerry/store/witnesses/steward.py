@@ -27,6 +27,8 @@ MIN_VOTERS = 3
 NEXT_STEP_S = 0.02
 # For this long a rack that has returned has no witness, and another may have them all.
 SETTLE_S = 1.0
+# By then a witness's poll of a node that lost power has timed out, and it has called again.
+FINDING_S = 10.0
 MAX_LAG_TO_REJOIN = 4 * MAX_LAZY_ENTRIES
 # A replica that is left out has delayed writes, so one that often does so waits longer.
 FIRST_REJOIN_S = 1.0
@@ -58,6 +60,7 @@ class Steward:
         self._stable, self._log, self._timing = stable, stable.log, timing
         self._leadership, self._panel = leadership, panel
         self._all_in_sync_at = self._present_since = now
+        self._began_at, self._inherited = now, self._witnessing()
         # The first probe since it has wanted other witnesses, or 0.
         self._probe_before_end = 0
         self._present: list[str] = []
@@ -172,9 +175,18 @@ class Steward:
         # Each change leaves a moment with no witnesses, so a whole set waits for hosts to settle.
         if seats and now - self._present_since < SETTLE_S and set(seats) <= set(present):
             return seats
+        if self._expects_more_hosts(now):
+            return ()
         if present != self._spread[0]:
             self._spread = present, spread(present)
         return self._spread[1]
+
+    def _expects_more_hosts(self, now: float) -> bool:
+        """Those that are first back from a power cut may all be in one rack."""
+        if now - self._began_at >= FINDING_S or not any(self._inherited.since):
+            return False
+        seated = set(map(host_of, self._inherited.seats))
+        return not seated or not seated <= set(map(host_of, self._panel.present_until))
 
     def _fit_to_await(self, now: float) -> list[str]:
         log, leadership, fit = self._log, self._leadership, []
