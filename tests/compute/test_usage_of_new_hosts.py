@@ -1,4 +1,4 @@
-"""An open bug of a restored site's usage."""
+"""A site that went back with no operator learns from its region which hosts it has forgotten."""
 
 import pytest
 
@@ -9,9 +9,6 @@ from tests.compute.test_restore import back_up
 from tests.compute.test_usage import ALWAYS, core_seconds
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/restored-usage-lacks-a-newer-host.md"
-)
 def test_a_report_is_refused_or_has_the_usage_of_a_host_that_is_newer_than_the_backup(site):
     backup = back_up(site)
     (host,) = add_rack(site.fleet, site.name, 1)
@@ -22,5 +19,7 @@ def test_a_report_is_refused_or_has_the_usage_of_a_host_that_is_newer_than_the_b
     used = core_seconds(site.admin)
     host.power_off()
     go_back(site, backup)
-    reply = site.admin.get(f"{COMPUTE}/os-simple-tenant-usage?{ALWAYS}").expect(200, 503)
-    assert reply.status == 503 or core_seconds(site.admin) == pytest.approx(used, abs=0.1)
+    site.admin.get(f"{COMPUTE}/os-simple-tenant-usage?{ALWAYS}").expect(503)
+    host.start()
+    site.world.run_for(10)
+    assert core_seconds(site.admin) == pytest.approx(used, abs=0.1)

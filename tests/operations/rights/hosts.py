@@ -40,6 +40,7 @@ RIGHTS = {
     # Background traffic, in which a site speaks only for itself. Regions are index nodes here.
     "outlines.has_aggregate": SITES,
     "outlines.is_heard": PEER | SITES,
+    "rosters.own": SITES,
     "rosters.read": NODES | OPERATOR | ADMIN,
     "rosters.tell": SITES,
     "outlines.own_network": SITES,

@@ -4,13 +4,17 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
+from skerry.compute.orders import HostSpec
 from skerry.compute.site.admin_calls import AdminGate, Signed, admin_procedure, read_at_regions
+from skerry.compute.site.hosts import expect
+from skerry.compute.site.settings import region_doubt
 from skerry.directory import Caller
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.hosts import Host, SiteSettings
-from skerry.models.restores import HeardRestore
+from skerry.models.restores import Briefed, HeardRestore
 from skerry.models.rosters import Roster
-from skerry.runtime.errors import Forbidden, SkerryError
+from skerry.runtime.errors import Forbidden, Refused, SkerryError
 
 # A new host is told of after the first gap at most, and any other change after the second.
 LEAST_GAP_S, GAP_S = 1.0, 30.0
@@ -20,6 +24,7 @@ REPEAT_S = 600.0
 _UNHEARD = "Its site is unreachable"
 
 _TELL = Procedure[list[Host], None]("rosters.tell", list[Host], None)
+_OWN = Procedure[None, list[Roster]]("rosters.own", None, list[Roster])
 _READ: Procedure[Signed[list[str]], list[Roster]] = admin_procedure(
     "rosters.read", list[str], list[Roster]
 )
@@ -28,6 +33,7 @@ _READ: Procedure[Signed[list[str]], list[Roster]] = admin_procedure(
 def serve_rosters(homes: Homes, gate: AdminGate) -> None:
     """For region nodes."""
     homes.serve_write(_TELL, _store, lambda peer: peer.role == "site")
+    homes.serve_read(_OWN, _own_roster, lambda peer: peer.role == "site")
     gate.read(_READ, _rosters)
 
 
@@ -39,6 +45,28 @@ def _store(tx: Transaction, hosts: list[Host]) -> None:
 
 def _rosters(reader: Reader, sites: list[str]) -> list[Roster]:
     return [roster for site in sites if (roster := reader.get(Roster, site))]
+
+
+def _own_roster(reader: Reader, _: None) -> list[Roster]:
+    return _rosters(reader, [reader.peer.site])
+
+
+async def _take_back_hosts(homes: Homes, region: str) -> None:
+    """After a loss that the site noticed by itself, so that no operator has named its hosts."""
+
+    def store(tx: Transaction) -> None:
+        tx.put(Briefed(restored_at=restored_at))
+        for host in (host for roster in rosters for host in roster.hosts):
+            spec = HostSpec(
+                host.name, host.physical.vcpus, host.physical.ram_mb, host.physical.disk_gb
+            )
+            with suppress(Refused):
+                expect(tx, homes.topology.group(homes.site), [spec])
+
+    restored_at = (local := homes.local).restored_at
+    if restored_at and not local.row(Briefed, restored_at) and fleet_uses(local, V0_8):
+        rosters = await homes.read(region, _OWN, None)
+        await homes.write_now(store)
 
 
 def on_new_region(homes: Homes, notify: Callable[[], None]) -> None:
@@ -68,8 +96,12 @@ def keep_roster_told(homes: Homes) -> None:
             if state != told:
                 told = None
                 with suppress(SkerryError):
-                    await homes.write(region, _TELL, hosts)
-                    told = state
+                    await _take_back_hosts(homes, region)
+                    # Until a loss is ruled out and made good, the region may know of more hosts.
+                    is_whole = len(hosts) == homes.local.query(Host).count()
+                    if is_whole and not region_doubt(homes.local, homes.site):
+                        await homes.write(region, _TELL, hosts)
+                        told = state
                 await asyncio.sleep(LEAST_GAP_S)
             if told:
                 with suppress(TimeoutError):
