@@ -157,31 +157,18 @@ def test_nor_do_several(site):
     assert shown(site) == UNKNOWN
 
 
-class PowerShown(Exception):
-    pass
-
-
-marks_come_late = pytest.mark.xfail(
-    strict=True, raises=PowerShown, reason="journal/bugs/down-hosts-server-showed-its-power.md"
-)
-
-
-def expect_marks(site):
-    if (power := shown(site)) == RUNNING:
-        raise PowerShown
-    assert power == UNKNOWN
-
-
-@marks_come_late
 def test_nor_does_a_reboot_of_every_node(site):
     site.agent.kill()
     site.world.run_for(12)
     reboot(site.fleet, site.name)
     site.world.run_for(8)
-    expect_marks(site)
+    assert shown(site) == UNKNOWN
+    assert site.host(HOST_1).up
+    site.agent.start()
+    site.world.run_for(5)
+    assert shown(site) == RUNNING
 
 
-@marks_come_late
 def test_nor_does_a_time_without_a_leader(site):
     site.agent.kill()
     site.world.run_for(4)
@@ -192,7 +179,11 @@ def test_nor_does_a_time_without_a_leader(site):
     for node in majority:
         node.start()
     site.world.run_for(6)
-    expect_marks(site)
+    assert shown(site) == UNKNOWN
+    assert site.host(HOST_1).up
+    site.agent.start()
+    site.world.run_for(5)
+    assert shown(site) == RUNNING
 
 
 @pytest.mark.parametrize(("after_s", "then_s"), [(8, 6), (14, 3)])

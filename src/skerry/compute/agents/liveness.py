@@ -3,11 +3,15 @@
 Silence is counted in a leader's ticks, and never read from a clock. So no host is blamed for a
 stalled leader, a wrong date, or a time without a leader. A count is stored only while its host
 is overdue, so a healthy site writes nothing (journal/bugs/down-hosts-server-showed-its-power.md).
+
+A break in the site's work may hide any length of silence. So a host that is not heard soon after
+one shows no power, though it has all its ticks before it is down.
 """
 
 from collections.abc import Iterable
 
 from skerry.compute import claims
+from skerry.compute.site.silence import mark_servers
 from skerry.mapper import Reader, Transaction
 from skerry.models.hosts import Host, QuietHost
 
@@ -23,6 +27,10 @@ class Silences:
 
     def __init__(self, reader: Reader) -> None:
         self.ticks_led = 0
+        # For each host that has been silent since a break: the ticks since then.
+        self._since_break = {
+            q.name: FINDING_TICKS for q in reader.query(QuietHost) if q.hides_power
+        }
         self._ticks = {each.name: each.ticks for each in reader.query(QuietHost)}
         self.follow_hosts(reader)
 
@@ -30,33 +38,46 @@ class Silences:
         """Those that are up. Any other is followed from when it is heard."""
         self._ticks = {h.name: self._ticks.get(h.name, 0) for h in reader.query(Host) if h.up}
 
+    def note_break(self) -> None:
+        self._since_break = dict.fromkeys(self._ticks, 0) | self._since_break
+
     def tick(self, heard: Iterable[str]) -> None:
         self.ticks_led += 1
         self._ticks = {name: ticks + 1 for name, ticks in self._ticks.items()}
         self._ticks |= dict.fromkeys(heard, 0)
+        self._since_break = {n: t + 1 for n, t in self._since_break.items() if self._ticks.get(n)}
 
     def down(self, reader: Reader) -> list[str]:
         """The hosts that count as up, and should no longer."""
         silent = self._silent_for(reader, DOWN_TICKS)
         return [host.name for host in silent if self._has_had_its_chance(reader, host)]
 
-    def unsaved(self, reader: Reader) -> list[tuple[str, int]]:
+    def unsaved(self, reader: Reader) -> list[QuietHost]:
         """The counts that the next leader would not find. Zero ends one."""
         # A host that has yet to reach this leader is overdue too, or short terms would not add up.
         overdue = self._silent_for(reader, min(OVERDUE_TICKS, max(self.ticks_led, 2)))
-        wanted = {host.name: self._ticks[host.name] for host in overdue}
-        stored = {each.name: each.ticks for each in reader.query(QuietHost)}
-        counts = dict.fromkeys(stored, 0) | wanted
-        return [(name, ticks) for name, ticks in counts.items() if ticks != stored.get(name)]
+        wanted = {
+            h.name: (self._ticks[h.name], self._since_break.get(h.name, 0) >= FINDING_TICKS)
+            for h in overdue
+        }
+        stored = {each.name: (each.ticks, each.hides_power) for each in reader.query(QuietHost)}
+        return [
+            QuietHost(name=name, ticks=ticks, hides_power=hides_power)
+            for name, (ticks, hides_power) in (dict.fromkeys(stored, (0, False)) | wanted).items()
+            if (ticks, hides_power) != stored.get(name)
+        ]
 
     def save(self, tx: Transaction) -> bool:
         """One batch. Returns whether any are left."""
         rest = iter(self.unsaved(tx))
-        for name, ticks in tx.while_room(rest):
-            if ticks:
-                tx.put(QuietHost(name=name, ticks=ticks))
-            elif ended := tx.get(QuietHost, name):
-                tx.delete(ended)
+        for quiet in tx.while_room(rest):
+            stored = tx.get(QuietHost, quiet.name)
+            if quiet.ticks:
+                tx.put(quiet)
+            elif stored:
+                tx.delete(stored)
+            if quiet.hides_power != bool(stored and stored.hides_power):
+                mark_servers(tx, quiet.name)
         return next(rest, None) is not None
 
     def _silent_for(self, reader: Reader, least: int) -> list[Host]:

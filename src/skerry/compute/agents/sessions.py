@@ -5,6 +5,7 @@ in the leader's memory, so a heartbeat writes nothing and a new leader reconcile
 """
 
 import asyncio
+import math
 import re
 from contextlib import suppress
 from functools import partial
@@ -13,7 +14,7 @@ from skerry.compute import claims
 from skerry.compute.agents import host_identity
 from skerry.compute.agents.boots import Boots
 from skerry.compute.agents.feed import Feed
-from skerry.compute.agents.liveness import TICK_S, Silences
+from skerry.compute.agents.liveness import FINDING_TICKS, TICK_S, Silences
 from skerry.compute.agents.protocol import (
     ATTACH,
     EXCHANGE,
@@ -413,10 +414,15 @@ class Sessions:
         self._standing.begin_term()
         homes, loop = self._homes, asyncio.get_running_loop()
         silences, ticked_at = Silences(homes.local), loop.time()
+        # An earlier leader has dealt with any break before this time.
+        noted_at = homes.runtime.clock.monotonic() - 2 * FINDING_TICKS * TICK_S
         try:
             while True:
                 await asyncio.sleep(ticked_at + TICK_S - loop.time())
                 ticked_at = loop.time()
+                if noted_at < (resumed_at := homes.replica.working_since) < math.inf:
+                    noted_at = resumed_at
+                    silences.note_break()
                 heard = [session for session in self._sessions.values() if session.is_heard]
                 silences.tick(host for session in heard for host in session.hosts)
                 for session in heard:

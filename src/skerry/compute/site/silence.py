@@ -1,8 +1,8 @@
 """Telling tenants that nothing is known of their guests, as their host is down.
 
 It is written on each server, so that every listing and every poll shows it too. A server has that
-mark exactly while its host is down, so whatever changes a server's host, or a host's `up`, writes
-the marks in the same transaction. Those that do not fit in it follow at once.
+mark exactly while its host is down, or has missed the site's return from a break. Whatever changes
+that, or a server's host, writes the marks in the same transaction. Any that do not fit follow.
 
 A restored site marks in the same way each server of which a fenced host may know more.
 """
@@ -15,7 +15,7 @@ from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.site.settings import holder_of_later_record
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.formats import V0_8, fleet_uses
-from skerry.models.hosts import Claim, HalfDeleted, Host, UnmarkedHost
+from skerry.models.hosts import Claim, HalfDeleted, Host, QuietHost, UnmarkedHost
 from skerry.models.restores import UNHEARD_HOST
 from skerry.models.servers import Server
 from skerry.runtime.errors import SkerryError
@@ -93,7 +93,8 @@ def mark_of(reader: Reader, server: Server) -> str | None:
     # A site of 0.7.0 would take it for no mark at all.
     if holder and _is_passed_over(claims.host_named(reader, holder)) and fleet_uses(reader, V0_8):
         return UNHEARD_HOST
-    return None if host.up else host.name
+    quiet = reader.get(QuietHost, host.name)
+    return host.name if not host.up or (quiet and quiet.hides_power) else None
 
 
 def _is_passed_over(host: Host) -> bool:
