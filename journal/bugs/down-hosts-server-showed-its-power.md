@@ -48,8 +48,15 @@ Three rules protect a live host from an inherited count.
 Time without a leader is not counted, as no agent can be heard in it. So a site that has no leader for more than about 4 s of a silence marks the host
 after the 20 s. There is less to spare, about 1 s, if the leader is lost before the count is first stored or just as it ends.
 
+## So did reboots, and times without a leader
+
+With every node rebooted at 8, 12 or 14 s, the mark came at 23.7, 27.7 or 29.7 s. A host needs its whole 15 s before it is *down*, but not before its power is *unknown*.
+After a break in the site's work, the servers of a host that is not heard within 3.5 s now get the mark, and the host stays up. The simulator's rule is as exact as before, with that case added.
+The cost is two writes of each server on a host that boots more slowly than the nodes. `test_nor_does_a_reboot_of_every_node` and `test_nor_does_a_time_without_a_leader` show it.
+
 ## Still open
 
+For those 3.5 s after a break, a host that died long before still shows its power. Very short terms also put the mark off.
 These are single runs in the simulator. The site was answering reads before each of these marks.
 
 | During the silence | Seconds until the mark |
@@ -58,6 +65,5 @@ These are single runs in the simulator. The site was answering reads before each
 | It is killed at 14 and 17 s | 19.6 |
 | It is killed at 12, 15 and 18 s | 20.1 |
 | It is killed every 3 s, six times | 20.6 |
-| Every node reboots at 8, 12 or 14 s, and the site answers again within 2 s | 23.7, 27.7 or 29.7 |
 
-`tests/compute/test_silent_hosts.py` has expected failures for that reboot, and for 10 s without a leader.
+`tests/compute/test_silent_hosts.py` has an expected failure for the first moments after a break.

@@ -10,9 +10,14 @@
 
 **Cost.** A site with under four hosts needs a vouch when a node reboots while another is dead.
 
-**Still open:** every witness stays down from before a vouch until the vouched leader is dead and the other disk has gone back to before the vouch. The survivors and the witnesses then hold just
-what they would after a plain power cut. So no vouch that goes ahead without them can be safe, if they may return with their files.
-A vouch could wait for two of them, unless the operator declares their files erased. That would close the gap, and keep a held-up site down until somebody reaches those hosts. It has not been tried.
+**Witnesses that missed a vouch.** Every witness could stay down from before a vouch until the vouched leader was dead and the other disk had gone back. The survivors and the witnesses then held just
+what they would after a plain power cut, so no vouch that goes ahead without them can be safe. A vouched replica now retires its witnesses first, and leaps only when two have stored that.
+It is the note that a vote for a node of 0.6.0 already used, so no format changes. The recovery model has that note, but no vouch at a site with witnesses.
+
+We first meant to give them the vouch's term. But if the last node returns while the vouch waits, the site never leaps, and those hosts would refute every later resumption.
+
+**Cost.** A site with under two live witnesses, as any held-up one is, needs `--without-witnesses`, with which the operator takes the old risk on.
+A restore does not wait for them either, as a backup does not say who they are. A host that has joined a set which no vouched disk knows counts as told, and hears of the vouch only from the next leader.
 
 **Tests.** `test_no_site_loses_a_write_to_one_witness_whose_disk_goes_back` in `tests/store/test_false_witnesses.py`. In `tests/store/test_resuming.py`,
-`test_dismissed_witnesses_are_told_so_though_too_few_hosts_are_left_for_others`, and `test_witnesses_that_all_missed_a_vouch_are_no_evidence`, which is expected to fail.
+`test_a_vouch_that_its_witnesses_would_miss_confirms_no_write` and the two after it replace the expected failure, which needed such a vouch to succeed. Five tests of vouches with no witness now give the option.

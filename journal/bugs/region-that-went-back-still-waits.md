@@ -16,6 +16,12 @@ data in two histories that are safe today.
   confirmed network, and would drop it on its return.
 - The region grew to five, and both disks went back to before that. Each side of a partition is then a majority by its own count.
 
+**Two histories,** with only one reboot. C is cut off in both. In the first, A leads, and B reboots with its disk whole. In the second, A is paused for a moment before the cut, B and C elect a leader and confirm
+a write, and B then reboots with its disk from before that. A and B hold the same bytes in both, and hear only each other. Going on is right in the first, and loses that write in the second.
+
+This holds for any design in which two replicas alone confirm a write. If the cut comes well before the reboot, A could have noted with B that C had nothing more, and the patch below does so.
+That case is therefore open, and not impossible.
+
 A sound fix needs evidence from outside the region, of its members and of who had every write. [Witnesses](../design/witnesses.md) give a site that. Sites could
 be a region's witnesses. That was [built and left out](../design/witnesses-of-regions.md), as one stolen site could then cost the region a write.
 

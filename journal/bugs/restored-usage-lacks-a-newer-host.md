@@ -1,11 +1,13 @@
 # A restored site's usage lacks a silent host that is newer than the backup
 
-**Open.** No fix has been tried yet.
-
 **Found by** a model, reviewing the manual's limits and the journal's open cases.
 
-**How it shows.** Until that host connects, a report gets 200 and leaves out what its servers used.
+**How it showed.** Until that host connected, a report got 200 and left out what its servers used.
 
-**Cause,** by reading. The site waits only for hosts that it knows of, and records no gap for any other.
+**Cause.** The site waits only for hosts that it knows of. `skerry group restore` names the others, but nothing did when a site noticed a loss by itself.
 
-**Test.** `test_a_report_is_refused_or_has_the_usage_of_a_host_that_is_newer_than_the_backup` in `tests/compute/test_open_usage_of_new_hosts.py` is expected to fail.
+**Fix.** Such a site takes them from its region's roster, and does not overwrite that roster while a loss is in doubt. A cut site learns of them only at the heal.
+
+**Cost.** A host that was removed after the region last heard of the site's hosts is awaited again, until it is fenced and removed once more.
+
+**Test.** `tests/compute/test_usage_of_new_hosts.py`.

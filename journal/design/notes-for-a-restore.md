@@ -1,6 +1,6 @@
 # One way to hand hosts what a restore will need
 
-**Decision.** A site's leader owes its hosts a note of each delete, and of each change to a free port or floating address, until an agent says that it has saved it.
+**Decision.** A site's leader owes its hosts a note of each delete, of each launch's key, and of each change to a free port or floating address, until an agent says that it has saved it.
 `compute/agents/safekeeping.py` keeps that debt. Hosts append all notes to one file, and tell a restored site those that are newer than its backup.
 
 ## The problem
@@ -23,6 +23,11 @@ Only the last was built, and none was timed.
 Notes of ports hold the whole row, so their order does not matter. A restored site ignores those that its backup already had. It finds that revision from its projects' counts of ports,
 which every creation and deletion writes.
 
+A debt must outlive its leader. A row for each note would double a port's write, and add one to each delete. So the leader stores one revision every 10 s, up to which all are saved,
+and the next makes the later notes again from the records. A note that comes twice does no harm.
+
+Keys wait up to half a second, so that a launch wakes no further agent. Hosts take turns at them. At a site of three hosts, a keyed server still leaves four notes on a host's file for each one before, so the file reaches a quarter as far back.
+
 ## Costs
 
 The leader decodes each changed port, reads a keyed server's key at its delete, and reads its claims once when it begins to lead. A restored site keeps one small row for each port whose deletion it recalled.
@@ -30,6 +35,6 @@ The leader decodes each changed port, reads a keyed server's key at its delete, 
 
 ## What can still be lost
 
-- A change to a port, or a delete that has ended, whose leader dies before any agent has it. A new leader takes over only the deletes that are still under way.
-- A new port whose three hosts are all fenced at the restore. When they return, the site cannot tell it from one that has been deleted since.
+- A change that no agent has had when the site loses its disks.
+- A new port whose three hosts are all fenced at the restore, if its address is given out before one returns.
 - Whatever is older than a host's last million notes.

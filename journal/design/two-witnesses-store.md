@@ -20,7 +20,7 @@ after a power cut with no such commit. So a site that ever resumes by itself mus
 That binds only a site that resumes after a power cut that kills a node. One with `await_every_replica = false` gives that up, and [outlives any rack](../bugs/rack-with-most-witnesses-stops-a-site.md) once its replicas are all well.
 
 Only the hosts that have found the leader count. Seed 110 of `resumption` lost a rack 2 s after its nodes had come back from a power cut, when three of seven hosts had yet to, and was held up.
-The scenario now requires that the seats come to be spread over all hosts, and takes the rack after that.
+We first had the scenario wait until the seats were spread, which only hid [that stop](../bugs/rack-with-most-witnesses-stops-a-site.md). The leader now waits for those hosts, and the scenario does not.
 
 **The model.** Each run has three replicas, two elections and one crash.
 

@@ -41,12 +41,22 @@ def test_a_restored_entry_site_does_not_end_an_attempt_that_it_has_forgotten(fle
     assert launch().expect(202).id == first
 
 
-@pytest.mark.parametrize("fenced_for_s", [0, 2 * KEY_LIFE_S])
-def test_the_key_of_a_fenced_hosts_server_makes_no_second_one(make_site, fenced_for_s):
+NOT_YET_NOTED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/fence-made-old-rows-current.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("lost_after_s", "fenced_for_s"),
+    [(1, 0), (1, 2 * KEY_LIFE_S), pytest.param(0, 0, marks=NOT_YET_NOTED)],
+)
+def test_the_key_of_a_fenced_hosts_server_makes_no_second_one(
+    make_site, lost_after_s, fenced_for_s
+):
     backup = back_up(site := make_site())
     first = site.tenant.boot(1, site.name, key="a")
     site.switch_off(host := site.host_of(first))
-    site.world.run_for(1)
+    site.world.run_for(lost_after_s)
     go_back(site, backup)
     fence(site, host)
     site.world.run_for(fenced_for_s)

@@ -186,6 +186,20 @@ def test_nor_does_a_time_without_a_leader(site):
     assert shown(site) == RUNNING
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/down-hosts-server-showed-its-power.md"
+)
+def test_no_power_is_shown_in_the_first_moments_after_a_long_break(site):
+    for machine in (site.agent, *(nodes := site.fleet.nodes(site.name))):
+        machine.kill()
+    site.world.run_for(60)
+    for node in nodes:
+        node.start()
+    site.world.run_for(3)
+    reply = site.tenant.show(site.ids[0])
+    assert reply.status == 503 or reply.server["OS-EXT-STS:power_state"] == 0
+
+
 @pytest.mark.parametrize(("after_s", "then_s"), [(8, 6), (14, 3)])
 def test_a_new_leader_calls_no_host_down_early(site, after_s, then_s):
     """The host has its 15 s, and then time to find that leader."""
