@@ -1,6 +1,6 @@
 # One way to hand hosts what a restore will need
 
-**Decision.** A site's leader owes its hosts a note of each delete, of each launch's key, and of each change to a free port or floating address, until an agent says that it has saved it.
+**Decision.** A site's leader owes its hosts a note of each delete, of each launch's key and server's edit, and of each change to a free port or floating address, until an agent says that it has saved it.
 `compute/agents/safekeeping.py` keeps that debt. Hosts append all notes to one file, and tell a restored site those that are newer than its backup.
 
 ## The problem
@@ -26,7 +26,7 @@ which every creation and deletion writes.
 A debt must outlive its leader. A row for each note would double a port's write, and add one to each delete. So the leader stores one revision every 10 s, up to which all are saved,
 and the next makes the later notes again from the records. A note that comes twice does no harm.
 
-Keys wait up to half a second, so that a launch wakes no further agent. Hosts take turns at them. At a site of three hosts, a keyed server still leaves four notes on a host's file for each one before, so the file reaches a quarter as far back.
+Keys and edits wait up to half a second, so that a launch wakes no further agent. Hosts take turns at them. At a site of three hosts, a keyed server still leaves four notes on a host's file for each one before, so the file reaches a quarter as far back.
 
 ## Costs
 

@@ -102,7 +102,10 @@ def test_a_batchs_key_is_answered_with_its_first_server_whichever_come_back(site
         assert site.tenant.launch(1, site.name, **batch).expect(202).id == first
 
 
-def test_a_repeat_is_not_called_invalid_while_a_host_that_may_have_its_key_is_silent(site):
+def test_a_repeat_is_not_called_invalid_while_a_host_that_may_have_its_key_is_silent(
+    site, monkeypatch
+):
+    monkeypatch.setattr("skerry.compute.restores.free_ports._note_of_key", lambda *_: None)
     order, backup = {"key": "k", "flavorRef": new_flavor(site.fleet, "brief")}, back_up(site)
     site.world.run_for(5)
     first = site.tenant.launch(1, site.name, **order).expect(202).id

@@ -8,7 +8,7 @@ from skerry.compute.site.settings import settings_of
 from tests.compute.sites import HOST_1
 from tests.compute.test_adoption import go_back
 from tests.compute.test_recalled_deletes import boot, delete
-from tests.compute.test_restore import back_up
+from tests.compute.test_restore import back_up, restore
 from tests.compute.test_restored_guests import do
 
 still_open = pytest.mark.xfail(
@@ -31,6 +31,27 @@ def test_a_new_leader_hands_out_a_delete_that_has_ended(site):
     site.world.run_for(30)
     go_back(site, backup)
     site.admin.show(server_id).expect(404)
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+@pytest.mark.parametrize("is_own_host_first", [False, True])
+def test_a_restore_keeps_the_edits_that_a_down_host_missed(site, is_own_host_first, leader_dies):
+    (other := RackHost(site.fleet, site.name, 1, 16)).start()
+    site.world.run_for(5)
+    old, backup, new = boot(site), back_up(site), boot(site)
+    site.agent.kill()
+    for each in (old, new):
+        site.admin.put(f"{COMPUTE}/servers/{each}", {"server": {"name": "later"}}).expect(200)
+    if leader_dies:
+        (leader := site.fleet.leader(site.name)).kill()
+        leader.start()
+    site.world.run_for(10)
+    other.agent.kill()
+    restore(site, backup)
+    for agent in (site.agent, other.agent) if is_own_host_first else (other.agent, site.agent):
+        agent.start()
+        site.world.run_for(10)
+    assert [site.admin.show(each).server["name"] for each in (old, new)] == ["later"] * 2
 
 
 @still_open

@@ -24,6 +24,15 @@ class RecalledDelete(Record, kw_only=True, frozen=True):
     server_id: str
 
 
+@model("recalled_edit", home="site", key=("server_id",))
+class RecalledEdit(Record, kw_only=True, frozen=True):
+    """Another host has told a restored site of this edit, before the server itself came back."""
+
+    server_id: str
+    # Its record as that left it, encoded.
+    server: bytes
+
+
 @model("gone_port", home="site", key=("id",))
 class GonePort(Record, kw_only=True, frozen=True):
     """A port or floating address that the site no longer has.

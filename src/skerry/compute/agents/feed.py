@@ -160,6 +160,8 @@ class Feed:
             self._boots.note_change(change, claim)
             if after and after.is_removal and keepsakes.is_kept(after):
                 self.safekeeping.expect(after.host, after.server_id)
+            elif after and change.before and after.guest == change.before.guest:
+                self.safekeeping.note_touched(after)
             if session := self._of_host.get(claim.host):
                 if after is None:
                     session.changed.pop((claim.host, claim.server_id), None)

@@ -2,7 +2,7 @@
 
 A delete goes to its server's own host, in a keepsake. If that host does not soon say that it has
 saved it, or there is none, other agents are given it. So is every change to a free port, and every
-launch's key. An agent says so by asking for more news.
+launch's key and server's edit. An agent says so by asking for more news.
 
 No change waits for that. The leader stores now and then how far hosts have saved, and the next one
 makes the later notes again from the records (journal/design/notes-for-a-restore.md).
@@ -25,7 +25,7 @@ from skerry.mapper.large_tables import resumable
 from skerry.models.deletions import GonePort, NotesSaved
 from skerry.models.hosts import Claim
 from skerry.models.ports import FloatingRow, PortRow
-from skerry.models.servers import LaunchKey
+from skerry.models.servers import LaunchKey, Server
 from skerry.runtime.errors import SkerryError
 
 # So many agents are given a note that no host of its own has saved.
@@ -39,7 +39,8 @@ RECORD_EVERY_S = 10.0
 # Keys are many, so hosts take turns at them, and no file fills much faster than the others.
 REVISIONS_A_TURN = 4096
 ROWS_A_SWEEP = 500
-_NOTED: tuple[type[Any], ...] = PortRow, FloatingRow, GonePort, LaunchKey
+_WATCHED: tuple[type[Any], ...] = PortRow, FloatingRow, GonePort, LaunchKey
+_NOTED: tuple[type[Any], ...] = *_WATCHED, Server
 
 
 @dataclass(slots=True)
@@ -69,7 +70,7 @@ class Safekeeping:
         homes.while_leading(self._keep_account)
 
     def watch_rows(self) -> None:
-        for kind in _NOTED:
+        for kind in _WATCHED:
             self._homes.watch(kind, self._spread_changes)
 
     def begin_term(self) -> None:
@@ -90,6 +91,12 @@ class Safekeeping:
 
     def spread(self, note: Deleted) -> None:
         self._hand_out(note.server_id, self._spread_soon(note), self._listeners())
+
+    def note_touched(self, claim: Claim) -> None:
+        """An edit writes its server's claims as they were."""
+        server = self._homes.local.get(Server, claim.server_id)
+        if server and server.edited_at >= claim.revision:
+            self._spread_row(server)
 
     def note_missed_changes(self) -> None:
         self._has_missed_changes = True
@@ -116,9 +123,9 @@ class Safekeeping:
         self._latest = max(self._latest, row.revision)
         if (note := free_ports.note_of(self._homes.local, self._homes.site, row)) is None:
             return
-        if not isinstance(row, LaunchKey):
+        if not isinstance(row, LaunchKey | Server):
             return self.spread(note)
-        # Waking three agents would cost more than the launch, so that is left to the timer.
+        # Waking three agents would cost more than the change, so that is left to the timer.
         owed = self._spread_soon(note)
         owed.turn = row.revision // REVISIONS_A_TURN
 
@@ -153,8 +160,9 @@ class Safekeeping:
             yield
         for kind in _NOTED:
             for seen in resumable(local.query(kind)):
+                changed_at = seen.edited_at if kind is Server else seen.revision
                 # It may have changed since its page was read.
-                if seen.revision > after and (
+                if changed_at > after and (
                     row := local.get(kind, *kind.schema.primary.values(seen))
                 ):
                     self._spread_row(row)

@@ -26,7 +26,8 @@ from skerry.compute.steps.books import Books
 from skerry.compute.usage import meter
 from skerry.listing import deletions
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.deletions import Deletion, RecalledDelete
+from skerry.mapper.schema import decode_record, encode_record
+from skerry.models.deletions import Deletion, RecalledDelete, RecalledEdit
 from skerry.models.hosts import Claim, Guest, Host, SiteSettings
 from skerry.models.servers import (
     GroupRule,
@@ -87,6 +88,25 @@ def _may_be_lost(reader: Reader, server_id: str) -> bool:
     return not is_gone and made_at_ms(server_id) <= lapse.until_ms + CLOCK_SLACK_MS
 
 
+def redo_edit(tx: Transaction, edited: Server) -> None:
+    """From a note, which may come before or after the keepsake of the server's own host."""
+    if server := tx.get(Server, edited.id):
+        if server.project_id == edited.project_id and server.edited_at < edited.edited_at:
+            _relabel(tx, server, edited)
+    elif _may_be_lost(tx, edited.id):
+        held = tx.get(RecalledEdit, edited.id)
+        if held is None or decode_record(Server, held.server).edited_at < edited.edited_at:
+            tx.put(RecalledEdit(server_id=edited.id, server=encode_record(edited)))
+
+
+def _relabel(tx: Transaction, server: Server, kept: Server) -> None:
+    # 0.6.0 dated no edit, so the later row has the later labels.
+    if (kept.edited_at, kept.revision) > (server.edited_at, server.revision):
+        labels = {name: getattr(kept, name) for name in _LABELS}
+        if (relabelled := take_back(tx, replace(server, **labels), kept)) != server:
+            tx.put(relabelled.stamped(tx.now_ms))
+
+
 class Adoption:
     """One transaction's."""
 
@@ -99,13 +119,12 @@ class Adoption:
         if kept is None:
             return
         if server := tx.get(Server, guest.server_id):
-            # 0.6.0 dated no edit, so the later row has the later labels.
-            if (kept.server.edited_at, kept.server.revision) > (server.edited_at, server.revision):
-                labels = {name: getattr(kept.server, name) for name in _LABELS}
-                if (relabelled := take_back(tx, replace(server, **labels), kept.server)) != server:
-                    tx.put(relabelled.stamped(tx.now_ms))
+            _relabel(tx, server, kept.server)
         elif self._is_forgotten(guest):
             self._revive(kept, guest)
+            if edit := tx.get(RecalledEdit, guest.server_id):
+                tx.delete(edit)
+                redo_edit(tx, decode_record(Server, edit.server))
 
     def as_built(self, server: Server, guest: Guest) -> Server:
         """For the guest that the server is about to follow."""

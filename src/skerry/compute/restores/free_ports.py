@@ -3,22 +3,23 @@
 Hosts keep them among their deletes. Each host has only some, and they come back in any order. So a
 note has the whole row, the later change counts, and a deletion is recorded for good.
 
-A launch's key goes the same way, as the one host that has its keepsake may be fenced.
+A launch's key goes the same way, as the one host that has its keepsake may be fenced. So does
+a server's edit, as that host may be down.
 """
 
 import msgspec
 
 from skerry.compute.agents.protocol import Deleted
 from skerry.compute.attachments.ports import recovery
-from skerry.compute.restores import recalled_keys
+from skerry.compute.restores import adoption, recalled_keys
 from skerry.compute.usage import lapses
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.deletions import GonePort, RecalledDelete
 from skerry.models.ports import FloatingRow, PortRow, Trail
-from skerry.models.servers import LaunchKey
+from skerry.models.servers import LaunchKey, Server
 from skerry.models.usage import Lapse
 
-Noteworthy = PortRow | FloatingRow | GonePort | LaunchKey
+Noteworthy = PortRow | FloatingRow | GonePort | LaunchKey | Server
 
 
 class Noted(msgspec.Struct, frozen=True, array_like=True):
@@ -29,6 +30,7 @@ class Noted(msgspec.Struct, frozen=True, array_like=True):
     port: PortRow | None = None
     floating: FloatingRow | None = None
     key: LaunchKey | None = None
+    edited: Server | None = None
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -38,21 +40,27 @@ _decode = msgspec.msgpack.Decoder(Noted).decode
 def note_of(reader: Reader, site: str, row: Noteworthy) -> Deleted | None:
     if isinstance(row, LaunchKey):
         return _note_of_key(site, row)
+    if isinstance(row, Server):
+        return Deleted(_id_of("new", row.id), row.edited_at, port=_encode(Noted(site, edited=row)))
     if isinstance(row, PortRow):
         noted = None if row.server_id else Noted(site, port=row)
     elif isinstance(row, FloatingRow):
         noted = None if row.port_id else Noted(site, floating=row)
     else:
         noted = Noted(site) if _was_deleted(reader, row.id) else None
-    return noted and Deleted(row.id, row.revision, port=_encode(noted))
+    return Deleted(row.id, row.revision, port=_encode(noted)) if noted else None
 
 
 def _note_of_key(site: str, key: LaunchKey) -> Deleted | None:
-    """Under an id that no server has, or a leader of 0.7.0 would delete that server."""
     if not key.server_ids:
         return None
     noted = Noted(site, key=replace(key, server_ids=key.server_ids[:1], sealed_password=None))
-    return Deleted(f"key-{key.server_ids[0].replace('-', '')}", key.revision, port=_encode(noted))
+    return Deleted(_id_of("key", key.server_ids[0]), key.revision, port=_encode(noted))
+
+
+def _id_of(kind: str, server_id: str) -> str:
+    """No server has it, or a leader of 0.7.0 would delete that server. `kind` has three letters."""
+    return f"{kind}-{server_id.replace('-', '')}"
 
 
 def _was_deleted(reader: Reader, row_id: str) -> bool:
@@ -68,6 +76,8 @@ def was_lost(reader: Reader, site: str, note: Deleted) -> bool:
         return False
     if noted.site != site or (lapse := reader.last(Lapse)) is None:
         return False
+    if noted.edited:
+        return lapses.that_lost(reader, note.revision) is not None
     if noted.key:
         return bool(noted.key.server_ids and lapses.that_lost(reader, note.revision))
     return lapse.ports_after is not None and lapse.ports_after < note.revision < lapse.restored_at
@@ -75,7 +85,9 @@ def was_lost(reader: Reader, site: str, note: Deleted) -> bool:
 
 def redo(tx: Transaction, note: Deleted) -> None:
     noted = _decode(note.port)
-    if noted.key:
+    if noted.edited:
+        adoption.redo_edit(tx, noted.edited)
+    elif noted.key:
         recalled_keys.take_back(tx, noted.key, noted.key.server_ids[0], is_live=False)
     elif not (noted.port or noted.floating):
         tx.put(RecalledDelete(server_id=note.server_id))
