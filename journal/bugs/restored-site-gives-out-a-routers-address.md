@@ -1,0 +1,12 @@
+# A restored site gives out a router's address
+
+**Open.** Found by a model, testing the operator's tools with real guests. No fix has been tried.
+
+A guest was launched behind a router after its site's backup. The project's region died, and the site, which belongs to another region, was restored.
+A second project then launched a guest with the address from which the router still sent. The two took that address from each other, and the first
+guest's pings failed meanwhile. The doctor reported no `unclaimed_address`. The launch asked for the address. In a small network, chance could give it too.
+
+**Cause.** Only the site stores an `Outlet`, so the restore frees its address. A host keeps its routers until the site has the project's plan again
+(`agent/guard/service.py`), but it never tells the site their addresses. The site gives addresses out as soon as its own region has answered.
+
+**Test.** `test_a_restored_site_holds_the_outlet_that_its_host_keeps`, in `tests/networks/test_open_restores.py`, is expected to fail unless the backup has the outlet.
