@@ -15,6 +15,7 @@ from verification.record.checks.judge import judge
 from verification.record.checks.record import Record
 from verification.record.checks.report import report, violations
 from verification.record.doctor.examine import examine
+from verification.record.faults.disks import DISK_PROFILES
 from verification.record.faults.profiles import PROFILES
 from verification.record.faults.wan import enter_own_network
 from verification.record.lab import CouldNotRun
@@ -44,7 +45,7 @@ def _judge_folder(folder: Path, show: int) -> NoReturn:
 
 
 def _run_and_judge(folder: Path, settings: Settings, show: int) -> NoReturn:
-    if settings.profile == "grey":
+    if settings.profile == "grey" or settings.split_index:
         enter_own_network()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))  # So that the lab is taken down.
     print("seed", settings.seed, flush=True)
@@ -61,7 +62,7 @@ def main() -> None:
 @_folder_argument
 @_seed_option
 @_show_option
-@_setting("profile", f"{', '.join(PROFILES)}, disks, or kinds of fault joined by commas.")
+@_setting("profile", f"{', '.join(PROFILES | DISK_PROFILES)}, or kinds of fault joined by commas.")
 @_setting("seconds", "How long faults go on.")
 @_setting("sites", "Sites in the lab.")
 @_setting("regions", "Regions in the lab.")
@@ -74,6 +75,9 @@ def main() -> None:
 @_setting("hot", "Clients that churn servers at the first site, whose leader is then the target.")
 @_setting("parts", "The clients to run beside those of servers.")
 @_setting("new-region", "Regions to add with no homes, for the profile `homes`.")
+@click.option(
+    "--split-index", is_flag=True, help="Each of three regions keeps a part of the index."
+)
 def run(folder: Path, show: int, **settings: Any) -> None:
     """Record a run in FOLDER, and judge it."""
     _run_and_judge(folder, Settings(**settings), show)

@@ -17,12 +17,13 @@ from verification.record.clients.setup import (
 )
 from verification.record.clients.things import ThingClient
 from verification.record.faults.base import Faults
-from verification.record.faults.disks import DISKS, inflict_on_disks, preload
+from verification.record.faults.disks import DISK_PROFILES, inflict_on_disks, preload
 from verification.record.faults.grey import GREY, inflict_grey
 from verification.record.faults.profiles import PROFILES, inflict, nemesis
 from verification.record.faults.repairs import remove_strays
 from verification.record.faults.wan import WanLab
 from verification.record.lab import Lab, need, request
+from verification.record.split_index import split_index
 from verification.record.workload import HOST_SIZE, HOSTS, now
 
 
@@ -42,15 +43,19 @@ class Settings:
     hot: int = 0
     parts: str = "nets,directory,sets,usage"
     new_region: int = 0
+    split_index: bool = False
 
     @property
     def kinds(self) -> list[str]:
-        return {**PROFILES, "grey": GREY, "disks": DISKS}.get(self.profile, self.profile.split(","))
+        return {**PROFILES, "grey": GREY, **DISK_PROFILES}.get(
+            self.profile, self.profile.split(",")
+        )
 
 
 async def inflict_all(faults: Faults, settings: Settings) -> None:
     """Returns once the faults are over, and the fleet has had its time to mend."""
-    strike = {"grey": inflict_grey, "disks": inflict_on_disks}.get(settings.profile, inflict)
+    special = {"grey": inflict_grey} | dict.fromkeys(DISK_PROFILES, inflict_on_disks)
+    strike = special.get(settings.profile, inflict)
     end = now() + settings.seconds
     work = [
         nemesis(faults, strike, settings.kinds, end, settings.gap) for _ in range(settings.overlap)
@@ -91,7 +96,10 @@ async def drive(load: Load, client: ThingClient, settings: Settings) -> None:
     if "site_restore" in settings.kinds:
         await remove_strays(faults)
     await asyncio.gather(end_servers(load), end_things(client))
-    code, out, _ = await faults.run(lab.skerry, "doctor", "--json", "--fleet", lab.dir / "fleet")
+    built = list(faults.members) if settings.split_index else []
+    code, out, _ = await faults.run(
+        lab.skerry, "doctor", *built, "--json", "--fleet", lab.dir / "fleet"
+    )
     load.note(op="doctor", t=now(), code=code, out=out[:20000], final=True)
     cpu.cancel()
 
@@ -112,12 +120,14 @@ def start_lab(lab: Lab, settings: Settings) -> None:
             "--boot-ms": settings.boot_ms,
             "--replicas": settings.replicas,
         }
-    if settings.profile == "disks":
+    if settings.profile in DISK_PROFILES:
         preload("failing_disk", lab.dir.parent)
     lab.start(*(word for flag in flags.items() for word in flag))
     for _ in range(settings.new_region):
         lab.do("grow", "--sites", 1, "--new-region")
         lab.read_sites()
+    if settings.split_index:
+        split_index(lab)
 
 
 def write_record(lab: Lab, path: Path, settings: Settings) -> None:
@@ -135,7 +145,7 @@ def write_record(lab: Lab, path: Path, settings: Settings) -> None:
 
 def record_run(skerry: Path, folder: Path, settings: Settings) -> None:
     need(skerry.exists(), "run this in a checkout after `make setup`, or set SKERRY")
-    if settings.profile not in ("grey", "disks"):
+    if settings.profile not in ("grey", *DISK_PROFILES):
         unknown = set(settings.kinds).difference(*PROFILES.values())
         need(not unknown, f"there is no profile or fault named {', '.join(sorted(unknown))}")
     folder.mkdir(parents=True, exist_ok=True)

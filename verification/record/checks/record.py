@@ -42,6 +42,7 @@ class Record:
             n: s for ns in self.meta["regions"].values() for n, s in ns.items()
         }
         self.more = next(iter(self.by["more"]), None)
+        self.is_split = any(line["args"].get("split_index") == "True" for line in self.by["args"])
         # The gathering steps fill these in, before the checks that read them.
         self.launches = defaultdict(list)  # Every try of a launch, by its name.
         self.servers = {}  # What is known of each server, by its id.
@@ -120,7 +121,13 @@ class Record:
         )
 
     def index_out(self, t0: float, t1: float):
-        return all(self.is_lost(n, t0, t1) for n in self.meta["indexes"])
+        """A retired region keeps no index. If it is split, each of the others keeps one part, and
+        no client knows which part it needs."""
+        gone = {line["region"] for line in self.by["retired"] if line["t"] <= t1}
+        keepers = [[n for n in self.meta["indexes"] if n.split("/")[0] not in gone]]
+        if self.is_split:
+            keepers = [nodes.keys() & keepers[0] for nodes in self.meta["regions"].values()]
+        return any(all(self.is_lost(n, t0, t1) for n in part) for part in keepers)
 
     def near_indexes_out(self, t0: float, t1: float):
         """An endpoint may give up after two regions, though a third answers."""

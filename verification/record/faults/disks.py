@@ -9,7 +9,10 @@ from verification.record.faults.base import Faults
 from verification.record.faults.profiles import inflict
 from verification.record.lab import Lab, run_command
 
-DISKS = ["failing_disk", "failing_disk", "failing_disk", "kill_leader", "cut"]
+DISK_PROFILES = {
+    "disks": ["failing_disk", "failing_disk", "failing_disk", "kill_leader", "cut"],
+    "many_disks": ["failing_disks", "failing_disks", "failing_disks", "failing_host_disk", "cut"],
+}
 
 
 class Disk(enum.IntEnum):
@@ -34,23 +37,37 @@ def set_disk(lab: Lab, node: str, disk: Disk) -> None:
     draft.rename(setting)
 
 
+async def choose_machines(faults: Faults, kind: str, group: str) -> list[str]:
+    rng, members = faults.rng, faults.members[group]
+    if kind == "failing_host_disk":
+        return [f"{group}/agent"]
+    if kind == "failing_disks":
+        return rng.sample(members, rng.choice([len(members) // 2 + 1, len(members)]))
+    return [rng.choice([await faults.leader(group), rng.choice(members)])]
+
+
 async def inflict_on_disks(faults: Faults, kind: str) -> None:
-    """One replica's disk fails for a while. A node that stops for that is started again."""
-    if kind != "failing_disk":
+    """Some of a group's disks fail for a while. A process that stops for that is started again."""
+    if not kind.startswith("failing"):
         await inflict(faults, kind)
         return
-    group = faults.rng.choice(list(faults.members))
+    is_host = kind == "failing_host_disk"
+    group = faults.rng.choice(faults.load.sites if is_host else list(faults.members))
     if group in faults.busy:
         return
     faults.busy.add(group)
-    node = faults.rng.choice([await faults.leader(group), faults.rng.choice(faults.members[group])])
+    machines = await choose_machines(faults, kind, group)
     disk = faults.rng.choice([each for each in Disk if each != Disk.WELL])
-    with faults.span(kind, [node], how=disk.name):
-        set_disk(faults.lab, node, disk)
+    with faults.span(kind, machines, how=disk.name):
+        for machine in machines:
+            set_disk(faults.lab, machine, disk)
         await faults.hold()
-        set_disk(faults.lab, node, Disk.WELL)
-        await asyncio.sleep(3)  # A node that is stopping has time to end.
-        if not faults.process(node)["pid"]:
-            await faults.lab_command("start", node)
+        for machine in machines:
+            set_disk(faults.lab, machine, Disk.WELL)
+        await asyncio.sleep(3)  # A process that is stopping has time to end.
+        if stopped := [name for name in machines if not faults.process(name)["pid"]]:
+            if is_host:
+                faults.save_guests(stopped[0])
+            await faults.lab_command("start", *stopped)
         await faults.mended(group)
     faults.busy.discard(group)

@@ -52,6 +52,19 @@ async def fail(faults: Faults, nodes: list[str], how="kill", least=0, **facts) -
             await faults.mended(group)
 
 
+async def fail_minority(faults: Faults, site: str) -> None:
+    """As many replicas fail as may, each in its own way: the leader, and then its successor."""
+    failing = {}
+    for _ in range(len(faults.members[site]) // 2):
+        node = await faults.leader(site)
+        if node in failing:
+            node = faults.rng.choice([n for n in faults.members[site] if n not in failing])
+        how = faults.rng.choice(["kill", "pause", "wipe", "old", "reboot"])
+        failing[node] = asyncio.ensure_future(fail(faults, [node], how, least=2))
+        await asyncio.sleep(faults.rng.choice([0, 0.3, 1, 2]))
+    await asyncio.gather(*failing.values())
+
+
 async def cut(faults: Faults, site: str, inside=None) -> None:
     with faults.span("cut", [site]):
         await faults.lab_command("cut", site)

@@ -3,7 +3,7 @@
 import asyncio
 
 from verification.record.faults.base import Faults
-from verification.record.faults.nodes import crowd, cut, fail, one_dead
+from verification.record.faults.nodes import crowd, cut, fail, fail_minority, one_dead
 from verification.record.faults.repairs import home_move, restore, work_on_host
 from verification.record.workload import now
 
@@ -92,6 +92,7 @@ PROFILES = {
         "cut",
         "kill_leader",
     ],
+    "five": ["two_of_five", "two_of_five", "two_of_five", "one_dead", "power_cut", "cut", "agent"],
     "resume": ["one_dead", "one_dead", "one_dead", "cut", "agent", "kill_leader"],
     "homes": ["home_move", "home_move", "region_leader", "region_leader", "cut", "kill_leader"],
     "region_restore": [
@@ -169,6 +170,8 @@ async def inflict(faults: Faults, kind: str) -> None:
                 await fail(
                     faults, rng.sample(nodes, len(nodes) // 2 + 1), rng.choice(["kill", "pause"])
                 )
+            case "two_of_five":
+                await fail_minority(faults, site)
             case "pause_all":
                 await fail(faults, nodes, "pause")
             case "power_cut":
