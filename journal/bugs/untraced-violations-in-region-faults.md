@@ -1,6 +1,6 @@
 # The outside check fails while regions fail
 
-**Found by** a model, running `verification/record` at `--pace .5` on `85c13507`, with eight cores for each of four runs. **It is open,** and has no test.
+**Found by** a model, running `verification/record` at `--pace .5` on `85c13507`, with eight cores for each of four runs.
 
 **How it showed.**
 
@@ -13,7 +13,13 @@
 
 The records were not kept, and only the first 200 characters of each verdict were. So a loss is not ruled out in the first two runs.
 
-**Cause.** Not traced, and we do not know whether 0.7.0 does the same. The two reads may be [a site's old copy while its region is down](../design/keepers-pass-changes-on.md).
-Reads that rest on a silent region [name the sites that house it](dead-region-named-healthy-sites.md), which may explain some of the named sites.
+**Causes.** Later runs of those two seeds kept their records. A seed does not fix the timing, so they showed the same kinds of violation, but not the same cases. Neither showed a loss.
 
-**Next.** Run `regions` and `homes` on idle cores, with both releases, and keep the records.
+| Violation | Cause |
+|---|---|
+| A free name got 409 | [The check of a name ignored endings](free-name-got-409.md). |
+| A read showed a deleted rule | [A connected site showed an old plan](connected-site-showed-an-old-plan.md). It now refuses, but [still lacks the change](plans-are-not-passed-on.md). |
+| Healthy sites were named, 28 and 3 times | [A list of ports named every site while its region was silent](port-lists-named-healthy-sites.md). |
+| In another run of `homes`, healthy sites were named and polls refused | The check was wrong: it counted a retired region's index nodes as running. One model corrected that, and another read the change. |
+
+After those fixes, one run of `regions` at `--pace .45` held (seed 761336, 50,203 calls). The one named site in `all` was not traced.
