@@ -4,7 +4,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.directory.placement import project_region
-from tests.networks.neutron import SSH, Neutron, in_groups, on, path_of
+from tests.networks.neutron import SSH, Neutron, in_groups, on
 from tests.networks.test_moving_ports import plan_at
 
 GROUP, NEAR, FAR = "security_group", "site-002", "site-004"
