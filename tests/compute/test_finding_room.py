@@ -93,7 +93,7 @@ def test_room_at_a_site_that_cannot_check_the_quota_makes_it_503(fleet):
     tenant.boot(1, "site-002")
     fill(fleet, "site-001")
     fleet.cut("site-002")
-    assert "site-003 has room" in tenant.launch().expect(503).body.decode()
+    assert "site-003 was chosen, but could not take" in tenant.launch().expect(503).body.decode()
 
 
 def test_the_sites_of_a_lost_region_are_still_found(make_fleet):

@@ -35,4 +35,4 @@ def test_a_launch_with_no_site_says_which_site_lacked_rights(make_fleet, monkeyp
     fleet.world.run_for(3)
     monkeypatch.setattr(Mail, "_accept", lambda *_: None)
     text = tenant.launch(key=key).expect(503).body.decode()
-    assert f"{HOLDER} has room, but could not take the launch: Cannot check the quota" in text
+    assert f"{HOLDER} was chosen, but could not take the launch: Cannot check the quota" in text

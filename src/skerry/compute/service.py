@@ -1,7 +1,7 @@
 """The compute service of one node. Any site takes any call, and sends it to the server's home."""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -133,17 +133,25 @@ class Compute:
         serve_aggregates(gate, homes.topology.group(homes.site))
 
     async def launch(
-        self, caller: Caller, order: LaunchOrder, request_id: str, claimed_as: bytes = b""
+        self,
+        caller: Caller,
+        order: LaunchOrder,
+        request_id: str,
+        claimed_as: bytes = b"",
+        hinted: Sequence[str] = (),
     ) -> Launched:
-        """`claimed_as` is the fingerprint of its claim, if its site was taken from its host."""
+        """`claimed_as` is the fingerprint of its claim, if its site was taken from its host.
+
+        `hinted` are the sites to try first, if it names none.
+        """
         caller.require("member" if order.host is None else "admin")
         check_order(order)
         try:
             if order.idempotency_key is None:
                 launch = await self._resolve(caller, order, request_id)
-                launched = await self._send(caller, launch)
+                launched = await self._send(caller, launch, hinted)
             else:
-                launched = await self._launch_keyed(caller, order, request_id, claimed_as)
+                launched = await self._launch_keyed(caller, order, request_id, claimed_as, hinted)
         except TooLarge:
             raise Invalid(
                 "Each server stores its flavor's specs and its key too, so that many are too "
@@ -207,6 +215,13 @@ class Compute:
         check_order(order)
         first = await self._recall(caller, order, asks_region=True)
         return first and self._noted(caller, first)
+
+    async def first_answer_on_host(self, caller: Caller, order: LaunchOrder) -> Launched | None:
+        """The same, for one that names only a host, which may have been at another site."""
+        if (key := order.idempotency_key) is None:
+            return None
+        claim = await self._key_claims.find(caller.project_id, key, keys.fingerprint(order))
+        return claim and await self.first_answer(caller, replace(order, site=claim.sent_to))
 
     async def first_answer_anywhere(self, caller: Caller, order: LaunchOrder) -> Launched | None:
         """The same, for one whose site was taken from its host, which no site has any more."""
@@ -333,7 +348,12 @@ class Compute:
             self._listing.forwarded.add_lost(caller.project_id)
 
     async def _launch_keyed(
-        self, caller: Caller, order: LaunchOrder, request_id: str, claimed_as: bytes
+        self,
+        caller: Caller,
+        order: LaunchOrder,
+        request_id: str,
+        claimed_as: bytes,
+        hinted: Sequence[str],
     ) -> Launched:
         """A repeat gets its first answer, even if the order could not be accepted today."""
         may_wait = order.site is None or self._may_lead_elsewhere(order.group_id)
@@ -346,7 +366,13 @@ class Compute:
                 return first
             raise
         launch = replace(launch, claimed_as=claimed_as)
-        return await self._send(caller, launch)
+        try:
+            return await self._send(caller, launch, hinted)
+        except Invalid:
+            # Its group's region refuses for a deleted group, before any site has seen the key.
+            if launch.group and (first := await self.first_answer(caller, order)):
+                return first
+            raise
 
     def _may_lead_elsewhere(self, group_id: str | None) -> bool:
         """An affinity group may have moved since, and only its region knows of a deleted group."""
@@ -372,15 +398,14 @@ class Compute:
                 reused = error  # There it is another request's. This one may have landed elsewhere.
         claim = None
         if asks_region or reused:
-            with suppress(Unavailable):  # The order's own refusal is then true enough.
-                claim = await self._key_claims.find(caller.project_id, key, ask.fingerprint)
+            claim = await self._key_claims.find(caller.project_id, key, ask.fingerprint)
         if claim and (first := await recall_at(homes, claim.sent_to, ask, time_left())):
             return first
         if reused:
             raise reused
         return None
 
-    async def _send(self, caller: Caller, launch: Launch) -> Launched:
+    async def _send(self, caller: Caller, launch: Launch, hinted: Sequence[str]) -> Launched:
         wanted, rule, key = launch.order.site, launch.group, launch.order.idempotency_key
 
         async def launch_at(site: str, turn: int) -> Launched:
@@ -390,12 +415,13 @@ class Compute:
             return await self._siting.launch_at(site, in_turn)
 
         if rule is not None and rule.policy == "affinity":
-            search = self._siting.search(launch, caller.project_id)
+            search = self._siting.search(launch, caller.project_id, hinted)
+            preferred = hinted[0] if hinted else self._homes.site
             return await self._affinity.launch(
-                caller.token, rule, wanted, search, MIN_ATTEMPT_S, launch_at
+                caller.token, rule, wanted, preferred, search, MIN_ATTEMPT_S, launch_at
             )
         if wanted is None:
-            return await self._siting.launch(launch, caller.project_id)
+            return await self._siting.launch(launch, caller.project_id, hinted)
         return await self._siting.launch_at(wanted, launch)
 
     async def site_of(self, server_id: str) -> str:

@@ -46,7 +46,7 @@ def test_the_site_chosen_for_a_launch_may_blame_the_healthy_only_if_it_is_cut(
     story, refuser, broken
 ):
     cause = f"{LACKS_RIGHTS} site-0, region did not answer."
-    message = f"{refuser} has room, but could not take the launch: {cause}"
+    message = f"{refuser} was chosen, but could not take the launch: {cause}"
     story.out("site-2", "cut", 2, 50)
     story.launch(3, "a", 503, home=-1, message=message)
     assert story.broken == broken
@@ -57,7 +57,7 @@ def test_the_site_chosen_for_a_launch_may_blame_the_healthy_only_if_it_is_cut(
 @pytest.mark.parametrize(("status", "blamed"), [(503, "site-2"), (504, "site-0"), (429, "site-0")])
 def test_that_cut_site_may_only_refuse_and_may_not_blame_itself(story, status, blamed):
     cause = f"{LACKS_RIGHTS} {blamed}, region did not answer."
-    message = f"site-2 has room, but could not take the launch: {cause}"
+    message = f"site-2 was chosen, but could not take the launch: {cause}"
     story.out("site-2", "cut", 2, 50)
     story.launch(3, "a", status, home=-1, message=message)
     assert story.broken == {"service"}

@@ -40,7 +40,7 @@ def group_names(call: Call, given: list[str]) -> tuple[str, ...]:
 
 
 async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> LaunchOrder:
-    """With what the site needs to know of its names, and with any site that its networks choose."""
+    """With what the site needs to know of its names, and with any site that its NICs require."""
     services, request = call.services, call.request
     project_id, networks, keys = request.caller.project_id, services.networks, []
     for name in given_groups:
@@ -56,16 +56,21 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
             site = await sites.site_for(services, request, project_id, order.nics, site)
     except NotFound as error:
         raise Invalid(error.message) from None
-    # A repeat must name the same site through any endpoint.
-    here = None if order.idempotency_key else services.homes.site
-    site = site or sites.hinted_site(services, project_id, order.nics, here)
     names = networks.names(project_id)
     own = {key: names.groups.get(key, "") for key in keys if key not in FIXED_GROUPS}
     if not (own or order.nics):
         return order
-    if own and site in (None, services.homes.site):
+    first = site or next(iter(hinted_sites(call, order)), None)
+    if own and first in (None, services.homes.site):
         await networks.require_can_learn(project_id, own)
     return replace(order, site=site, known=KnownNames(project_id, names.sequence, own))
+
+
+def hinted_sites(call: Call, order: LaunchOrder) -> list[str]:
+    """The sites to try first. Copies of a keyed launch try the same one through any endpoint."""
+    services = call.services
+    here = None if order.idempotency_key else services.homes.site
+    return sites.hinted_sites(services, call.request.caller.project_id, order.nics, here)
 
 
 def site_for_repeats(call: Call, order: LaunchOrder) -> str | None:

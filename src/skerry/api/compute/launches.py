@@ -36,7 +36,8 @@ from skerry.api.routing import Access
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
-from skerry.runtime.errors import Conflict, Invalid, NotFound, Unavailable
+from skerry.models.formats import V0_8, fleet_uses
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 from skerry.runtime.timing import Spent, spent
 
 MAX_LIST_ITEMS = 16
@@ -174,16 +175,23 @@ async def _send_with_networks(
     call: Call, order: LaunchOrder, site: str | None, given: list[str]
 ) -> Launched:
     compute, caller = call.services.compute, call.request.caller
-    if order.idempotency_key:
-        site = site or launch_networks.site_for_repeats(call, order)
+    if order.idempotency_key and not site:
+        order = replace(order, site=(site := launch_networks.site_for_repeats(call, order)))
+    follows_host = bool(order.host and not order.site)
     try:
         there = await launch_networks.resolved(call, replace(order, site=site), given)
     except (Invalid, Conflict, Unavailable):
-        if first := await compute.first_answer(caller, replace(order, site=site)):
+        first = await compute.first_answer(caller, replace(order, site=site))
+        if follows_host and not first:
+            first = await compute.first_answer_on_host(caller, order)
+        if first:
             return first
         raise
-    order = there if order.nics else replace(there, site=order.site)
-    attempt = partial(_send, call, order, site)
+    order = replace(there, site=None) if follows_host else there
+    if there.site is None and (hinted := launch_networks.hinted_sites(call, order)):
+        attempt = partial(_send_hinted, call, order, hinted)
+    else:
+        attempt = partial(_send, call, order, site)
     launched = await call.services.networks.when_ready(caller, there.site or "", attempt)
     if order.nics:
         await sites.learn_of_ports(call.services, caller.project_id)
@@ -195,6 +203,22 @@ def _send(call: Call, order: LaunchOrder, site: str | None) -> Awaitable[Launche
     if site and not order.site:
         return compute.launch_on_host(request.caller, order, site, request.id)
     return compute.launch(request.caller, order, request.id)
+
+
+async def _send_hinted(call: Call, order: LaunchOrder, hinted: list[str]) -> Launched:
+    """0.7.0 took a keyed launch's first hinted site for its zone, and claimed no key."""
+    compute, caller, request_id = call.services.compute, call.request.caller, call.request.id
+    as_before = replace(order, site=hinted[0])
+    if order.idempotency_key and not fleet_uses(call.services.homes.local, V0_8):
+        return await compute.launch(caller, as_before, request_id)  # A repeat may enter at 0.7.0.
+    try:
+        return await compute.launch(caller, order, request_id, hinted=hinted)
+    except (Invalid, Forbidden, Conflict):
+        # That site is tried first, and no attempt leaves it while it has the key. So a launch that
+        # 0.7.0 made gets no twin, but is refused as another request.
+        if first := await compute.first_answer(caller, as_before):
+            return first
+        raise
 
 
 def _timing(took_s: float, times: Spent) -> str:

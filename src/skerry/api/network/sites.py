@@ -101,15 +101,16 @@ async def site_for(
     return site
 
 
-def hinted_site(
+def hinted_sites(
     services: Services, project_id: str, nics: Sequence[NicOrder], preferred: str | None
-) -> str | None:
+) -> list[str]:
+    """In the order of the hints, but for the preferred one, which comes first."""
     hints_of = services.networks.names(project_id).networks
     hints = [site for nic in nics for site in hints_of.get(nic.network_id, ())]
     hints = [
         name for name in hints if (site := services.homes.topology.find(name)) and not site.retired
     ]
-    return preferred if preferred in hints else next(iter(hints), None)
+    return sorted(dict.fromkeys(hints), key=lambda name: name != preferred)
 
 
 async def site_for_new_port(
@@ -117,8 +118,8 @@ async def site_for_new_port(
 ) -> str:
     """Where its network is hinted or in use, as its server is then most likely to be there."""
     homes = services.homes
-    if hinted := hinted_site(services, project_id, [nic], homes.site):
-        return hinted
+    if hinted := hinted_sites(services, project_id, [nic], homes.site):
+        return hinted[0]
     if nic.network_id in share_of(homes.local, project_id).blocks:
         return homes.site
     joins = await services.networks.joins(request.caller, project_id)

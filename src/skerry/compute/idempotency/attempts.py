@@ -9,6 +9,7 @@ that enter at other sites are kept apart by `key_claims.py`.
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 
@@ -18,10 +19,17 @@ from skerry.compute.launching.search import not_taken
 from skerry.compute.orders import Launched
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.models.servers import KeyClaim, LaunchRoute
-from skerry.runtime.errors import Overloaded, Refused, SkerryError, Unavailable
+from skerry.runtime.errors import NoCapacity, Overloaded, Refused, SkerryError, Unavailable
 
 # Another site's attempt has this long to land before it is withdrawn.
 RIVAL_PATIENCE_S = 1.0
+
+
+class Declined(NamedTuple):
+    """No copy of the attempt that this site refused can land, so the launch may go elsewhere."""
+
+    site: str
+    refusal: Refused
 
 
 class Advance(msgspec.Struct, frozen=True):
@@ -66,20 +74,51 @@ class Attempts:
         key = launch.order.idempotency_key or ""
         self._route = LaunchRoute(project_id=project_id, key=key, sent_to=homes.site, attempt=0)
         self._epoch = homes.local.restored_at
+        # Whether the present attempt is known never to land.
+        self._has_ended = False
 
     @property
     def site(self) -> str:
         """Where the present attempt goes."""
         return self._route.sent_to
 
+    @property
+    def under_way(self) -> str | None:
+        """Another site to which a copy has sent the present attempt."""
+        return None if self.site == self._homes.site else self.site
+
     async def begin(self) -> None:
         if self._homes.local.row(LaunchRoute, self._route.project_id, self._route.key):
             await self.advance(None)
 
-    async def send(self) -> Launched | str:
-        """Text if it is committed that this attempt never lands.
+    async def try_at(self, wanted: str, may_go_to: Callable[[str], bool]) -> Launched | Declined:
+        """Or wherever a copy has begun the next attempt, as all copies must follow that one."""
+        while True:
+            if self._has_ended:
+                await self.advance(wanted)
+            # Attempts begin and end here, which does not mean that any copy has chosen this site.
+            site = self.site
+            is_chosen = site == wanted or (site != self._homes.site and may_go_to(site))
+            outcome = await (self.send() if is_chosen else self._pass_over())
+            if not isinstance(outcome, str):
+                return outcome if isinstance(outcome, Launched) else Declined(site, outcome)
+            self._has_ended = True
+            if outcome != DECLINED_BEFORE:
+                return Declined(site, NoCapacity(outcome))
 
-        Any other refusal ends the request, since a copy of the attempt may yet land.
+    async def close(self) -> Launched | None:
+        """When no site is left. The first answer, if a copy is what took the last room."""
+        if self._has_ended:
+            await self.give_up()
+        route = self._route
+        claim = await self._claims.find(route.project_id, route.key, self._launch.fingerprint)
+        return await self.recall(claim.sent_to) if claim else None
+
+    async def send(self) -> Launched | str | Refused:
+        """Text if its site has committed that this attempt never lands.
+
+        Another refusal is returned once the attempt is withdrawn and given up. If that fails it is
+        raised, and ends the request, since a copy of the attempt may yet land.
         """
         if (outcome := await self._make_way()) is not None:
             return outcome
@@ -88,15 +127,19 @@ class Attempts:
         try:
             return await self._homes.write(site, LAUNCH, launch, self._time_left())
         except Refused as refusal:
-            if not isinstance(refusal, Overloaded):
+            # An entry site that is overloaded is given no more work.
+            if not (isinstance(refusal, Overloaded) and site == self._homes.site):
                 with suppress(SkerryError):
                     if await self.withdraw():
                         await self.give_up()
+                        return refusal
+                    if first := await self.recall(site):
+                        return first
             if isinstance(refusal, Unavailable) and site != self._homes.site:
                 raise not_taken(site, refusal) from None
             raise
 
-    async def pass_over(self) -> Launched | str:
+    async def _pass_over(self) -> Launched | str:
         """In place of `send`, for a site that the launch is not to go to unless it has landed."""
         while not await self.withdraw():
             if first := await self.recall(self.site):

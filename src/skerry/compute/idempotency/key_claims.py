@@ -47,7 +47,7 @@ def serve_key_claims(homes: Homes, deposits: Deposits) -> None:
     """For region nodes."""
     deposits.serve_write(CLAIM, partial(_claim, homes), _is_site)
     homes.serve_write(RELEASE, partial(_release, homes), _is_site)
-    homes.serve_read(FIND, partial(_find, homes), _is_site)
+    homes.serve_read(FIND, partial(_find_surely, homes), _is_site)
     recover_claims(homes, deposits)
 
 
@@ -58,6 +58,13 @@ def _is_site(peer: Identity) -> bool:
 def _find(homes: Homes, reader: Reader, request: Request) -> KeyClaim | None:
     tenure.require_counted(homes, reader, request[0])
     return reader.get(KeyClaim, *request)
+
+
+def _find_surely(homes: Homes, reader: Reader, request: Request) -> KeyClaim | None:
+    """A region that has yet to take its claims back cannot say that there is none."""
+    if (held := _find(homes, reader, request)) is None:
+        CLAIMS.require(reader)
+    return held
 
 
 def _held(homes: Homes, reader: Reader, like: KeyClaim) -> KeyClaim | None:
@@ -98,6 +105,14 @@ def _withdraw(site: str, tx: Transaction, claim: KeyClaim) -> bool:
     return not seen.server_ids
 
 
+def _cannot_ask(region: str, cause: object) -> Unavailable:
+    return Unavailable(
+        f"Cannot ask {region} whether this key was used through another site: {cause} "
+        "Nothing was created. Try again. If the launch is new, you can name an "
+        "availability_zone instead."
+    )
+
+
 class KeyClaims:
     """For site nodes."""
 
@@ -113,19 +128,17 @@ class KeyClaims:
         try:
             return await self._homes.write(region, CLAIM, Claiming(wanted, ended), CLAIM_TIMEOUT_S)
         except (Unavailable, OutcomeUnknown) as error:
-            cause = await explain(self._homes, region, error)
-            raise Unavailable(
-                f"Cannot ask {region} whether this key was used through another site: {cause} "
-                "Nothing was created. Try again. If the launch is new, you can name an "
-                "availability_zone instead."
-            ) from None
+            raise _cannot_ask(region, await explain(self._homes, region, error)) from None
 
     async def release(self, ended: KeyClaim) -> None:
         await self._homes.write(self._region(ended.project_id), RELEASE, ended, WITHDRAW_TIMEOUT_S)
 
     async def find(self, project_id: str, key: str, fingerprint: bytes) -> KeyClaim | None:
-        request = project_id, key, fingerprint
-        return await self._homes.read(self._region(project_id), FIND, request, FIND_TIMEOUT_S)
+        region, request = self._region(project_id), (project_id, key, fingerprint)
+        try:
+            return await self._homes.read(region, FIND, request, FIND_TIMEOUT_S)
+        except Unavailable as error:
+            raise _cannot_ask(region, error.message) from None
 
     async def withdraw(self, claim: KeyClaim) -> bool:
         """Whether that attempt never lands."""

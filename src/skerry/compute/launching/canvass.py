@@ -17,7 +17,8 @@ import msgspec
 from skerry.compute.kept_room import places
 from skerry.compute.launching import placement
 from skerry.compute.launching.drivers import RunsOn
-from skerry.compute.launching.placement import Need, Scheduler
+from skerry.compute.launching.needs import need_of
+from skerry.compute.launching.placement import Scheduler
 from skerry.compute.site.settings import unheard_host
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.mapper.long_reads import serve_long_read
@@ -47,6 +48,7 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
     runs_on: RunsOn = ""
     # For a tenant's survey: every site is awaited, and counts all that fit on any kind of host.
     is_survey: bool = False
+    has_stored_image: bool = False
 
 
 # For each site that answered, how many such servers fit; 0 if fewer than `count` do.
@@ -66,8 +68,7 @@ def serve_room(homes: Homes) -> None:
         own = places.empty_for(reader, question.project_id, question.flavor)
         if question.is_survey:
             return own
-        need = Need(question.flavor, question.group, runs_on=question.runs_on)
-        least = question.count
+        need, least = need_of(reader, question), question.count
         try:
             shared = scheduler.plan(reader, need, max(1, least - own), max(least, MOST_ROOM))
         except NoCapacity:

@@ -4,7 +4,7 @@ It ends in "no room" only when every site that has served has said so since the 
 """
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from skerry.compute.launching import canvass
 from skerry.compute.launching.canvass import PATIENCE_S, Canvass, Question, Room
@@ -28,7 +28,7 @@ NEARER_PATIENCE_S = 1.0
 def not_taken(site: str, refusal: Refused) -> Refused:
     """The client did not choose the site, and would take its "this site" for the one it called."""
     kind = Overloaded if isinstance(refusal, Overloaded) else Unavailable
-    return kind(f"{site} has room, but could not take the launch: {refusal}", **refusal.details)
+    return kind(f"{site} was chosen, but could not take the launch: {refusal}", **refusal.details)
 
 
 class Search:
@@ -125,15 +125,24 @@ class Search:
         yield [self._sites.ask(site, self._question) for site in left_out[:MOST_ASKED_DIRECTLY]]
 
 
-class NearestSearch(Search):
-    """For the hint `near`. It takes the nearest site with room, and passes over a silent one."""
+class OrderedSearch(Search):
+    """It takes the first site with room, and passes over a silent one.
+
+    Sites that the launch's networks hint come first, and then the others by their nearness.
+    """
 
     def __init__(
-        self, homes: Homes, sites: Canvass, regions: Canvass, question: Question, order: LaunchOrder
+        self,
+        homes: Homes,
+        sites: Canvass,
+        regions: Canvass,
+        question: Question,
+        order: LaunchOrder,
+        hinted: Sequence[str],
     ) -> None:
-        assert order.near is not None
         super().__init__(homes, sites, regions, question)
-        self._ranked = sites_near(homes.topology, order.near, order.within_ms)
+        near = sites_near(homes.topology, order.near or homes.site, order.within_ms)
+        self._ranked = list(dict.fromkeys([site for site in hinted if site in near] + near))
         if order.within_ms is not None:
             self._scope = f"within {order.within_ms:g} ms of {order.near}"
 

@@ -1,24 +1,47 @@
-"""Taking a launch that names no site to one with room: this one, or else one that a search finds.
+"""Taking a launch with no site to one with room: its first choice, or what a search finds.
 
 It moves on only after a definite refusal, never after an unknown outcome. With an idempotency
 key, the refusal must also hold for every copy of the request (`attempts.py`).
 """
 
-from skerry.compute.idempotency.attempts import Attempts, serve_routes
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+
+from skerry.compute.idempotency.attempts import Attempts, Declined, serve_routes
 from skerry.compute.idempotency.key_claims import KeyClaims
 from skerry.compute.launch import DECLINED_BEFORE, LAUNCH, Launch
 from skerry.compute.launching import canvass
 from skerry.compute.launching.delays import long_wait
 from skerry.compute.launching.nearness import SiteRoom, room_near, sites_near
-from skerry.compute.launching.search import NearestSearch, Search
+from skerry.compute.launching.search import OrderedSearch, Search, not_taken
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.server_groups.affinity import Overtaken
 from skerry.mapper import Homes
 from skerry.runtime.errands import time_left
-from skerry.runtime.errors import NoCapacity, Overloaded, OverQuota, Unavailable
+from skerry.runtime.errors import NoCapacity, Overloaded, OverQuota, Refused, Unavailable
 
 # An attempt with less time than this would only end as unknown.
 MIN_ATTEMPT_S = 1.0
+# Refusals that speak only of the site that gave them.
+_OF_ONE_SITE = NoCapacity, OverQuota, Unavailable, Overloaded
+
+
+class _Unkeyed:
+    """Stands in for `Attempts`. With no key there are no copies, so every refusal is definite."""
+
+    under_way = None
+
+    def __init__(self, send: Callable[[str], Awaitable[Launched]]) -> None:
+        self._send = send
+
+    async def try_at(self, site: str, _may_go_to: Callable[[str], bool]) -> Launched | Declined:
+        try:
+            return await self._send(site)
+        except Refused as refusal:
+            return Declined(site, refusal)
+
+    async def close(self) -> Launched | None:
+        return None
 
 
 class Siting:
@@ -29,26 +52,32 @@ class Siting:
         canvass.serve_room(homes)
         serve_routes(homes)
 
-    async def launch(self, launch: Launch, project_id: str) -> Launched:
-        if launch.order.idempotency_key is not None:
-            return await self._launch_keyed(launch, project_id)
-        here, lack = self._homes.site, None
-        if launch.order.near in (None, here):
-            try:
-                return await self.launch_at(here, launch)
-            except NoCapacity as refusal:
-                lack = refusal
-        search = self.search(launch, project_id)
-        if lack:
-            search.rule_out(here, lack)
-        while site := await search.site_with_room(MIN_ATTEMPT_S):
-            try:
-                return await self.launch_at(site, launch)
-            except (NoCapacity, OverQuota, Unavailable, Overloaded) as refusal:
-                if "readiness" in refusal.details:
-                    raise  # Its endpoint prepares that site, and tries again.
-                search.rule_out(site, refusal)
-        raise search.refusal()
+    async def launch(self, launch: Launch, project_id: str, hinted: Sequence[str]) -> Launched:
+        """`hinted` are the sites to try first, in that order."""
+        order, here = launch.order, self._homes.site
+        tries: Attempts | _Unkeyed
+        if order.idempotency_key is None:
+            tries, spare_s = _Unkeyed(lambda site: self.launch_at(site, launch)), MIN_ATTEMPT_S
+        else:
+            tries, spare_s = await self._attempts(launch, project_id), 2 * MIN_ATTEMPT_S
+        may_go_to = partial(self.is_in_range, order)
+        # The first choice is tried without asking whether it has room.
+        first = next(filter(may_go_to, hinted), here if order.near in (None, here) else None)
+        site, search = tries.under_way or first, None
+        while True:
+            outcome = await tries.try_at(site, may_go_to) if site else None
+            if isinstance(outcome, Launched):
+                return outcome
+            if outcome and _is_final(outcome.refusal, outcome.site == first == here):
+                raise outcome.refusal
+            search = search or self.search(launch, project_id, hinted)
+            if outcome:
+                search.rule_out(*outcome)
+            if not (site := await search.site_with_room(spare_s)):
+                if landed := await tries.close():
+                    return landed
+                if not (site := tries.under_way):
+                    raise search.refusal()
 
     async def launch_at(self, site: str, launch: Launch) -> Launched:
         outcome = await self._homes.write(site, LAUNCH, launch, self.time_for_attempt())
@@ -63,6 +92,9 @@ class Siting:
                 outcome = await attempts.send()
                 if isinstance(outcome, Launched):
                     return outcome
+                if isinstance(outcome, Refused):
+                    is_far = isinstance(outcome, Unavailable) and site != self._homes.site
+                    raise not_taken(site, outcome) if is_far else outcome
                 if outcome != DECLINED_BEFORE:
                     await attempts.give_up()
                     raise NoCapacity(outcome)
@@ -75,9 +107,11 @@ class Siting:
                 continue
             await attempts.advance(site)
 
-    def search(self, launch: Launch, project_id: str) -> Search:
+    def search(self, launch: Launch, project_id: str, hinted: Sequence[str]) -> Search:
         asking = self._homes, self._sites, self._regions, _question(launch, project_id)
-        return NearestSearch(*asking, launch.order) if launch.order.near else Search(*asking)
+        if launch.order.near or hinted:
+            return OrderedSearch(*asking, launch.order, hinted)
+        return Search(*asking)
 
     async def survey(
         self, origin: str, names: list[str], question: canvass.Question | None
@@ -99,41 +133,14 @@ class Siting:
         await attempts.begin()
         return attempts
 
-    async def _launch_keyed(self, launch: Launch, project_id: str) -> Launched:
-        here, attempts = self._homes.site, await self._attempts(launch, project_id)
-        # Attempts begin and end here, so one that wants to be near another site passes those over.
-        skips_here = is_for_elsewhere = launch.order.near not in (None, here)
-        search, chosen = None, None
-        while True:
-            site = attempts.site
-            is_unwanted = is_for_elsewhere and site == here != chosen
-            is_unwanted |= not self.is_in_range(launch.order, site)
-            try:
-                outcome = await (attempts.pass_over() if is_unwanted else attempts.send())
-            except OverQuota as refusal:
-                # It goes on to a reserve's site only if that attempt has been withdrawn.
-                if site in (here, attempts.site) or not refusal.details.get("reserves"):
-                    raise
-                search = search or self.search(launch, project_id)
-                search.rule_out(site, refusal)
-                continue
-            if isinstance(outcome, Launched):
-                return outcome
-            search = search or self.search(launch, project_id)
-            if outcome != DECLINED_BEFORE:
-                search.rule_out(attempts.site, NoCapacity(outcome))
-                skips_here |= attempts.site == here
-            elif await attempts.advance(None if skips_here else here):
-                continue
-            if chosen := await search.site_with_room(2 * MIN_ATTEMPT_S):
-                await attempts.advance(chosen)
-            else:
-                await attempts.give_up()
-                if attempts.site == here:
-                    raise search.refusal()
+
+def _is_final(refusal: Refused, is_from_home: bool) -> bool:
+    """A launch whose first choice is its entry site leaves that site only for want of room."""
+    if "readiness" in refusal.details:
+        return True  # Its endpoint prepares that site, and begins again.
+    return not isinstance(refusal, NoCapacity if is_from_home else _OF_ONE_SITE)
 
 
 def _question(launch: Launch, project_id: str) -> canvass.Question:
-    return canvass.Question(
-        project_id, launch.flavor, launch.group, launch.order.min_count, launch.runs_on
-    )
+    asked = project_id, launch.flavor, launch.group, launch.order.min_count, launch.runs_on
+    return canvass.Question(*asked, has_stored_image=launch.has_stored_image)

@@ -139,6 +139,7 @@ class Affinity:
         token: str,
         rule: GroupRule,
         wanted: str | None,
+        preferred: str,
         search: Search,
         spare_s: float,
         launch_at: Callable[[str, int], Awaitable[Launched]],
@@ -152,9 +153,9 @@ class Affinity:
         # With a member here, the region is not needed.
         is_here = _has_members(homes.local, rule.id)
         if not is_here:
-            site = await self._pin(region, Pin(token, rule.id, wanted or site))
-        # An empty group comes to where a launch that names no site has entered.
-        if wanted is None and site != homes.site:
+            site = await self._pin(region, Pin(token, rule.id, wanted or preferred))
+        # An empty group comes to the first choice of a launch that names no site.
+        if wanted is None and site != preferred:
             turn = JOINING
         while time_left(homes.runtime.clock) > spare_s:
             try:
@@ -180,7 +181,8 @@ class Affinity:
             pinned = await self._ask(region, MOVE, Pin(token, rule.id, site))
             if turn == JOINING and pinned[0] == site:
                 if await self._ask(site, LEAVE, Leave(token, rule, pinned[1])) != "stays":
-                    home = Pin(token, rule.id, homes.site, pinned[1])
+                    await self._require_answer(preferred)
+                    home = Pin(token, rule.id, preferred, pinned[1])
                     pinned = await self._ask(region, MOVE, home)
             elif pinned == (site, turn):
                 leaving = await self._ask(site, LEAVE, Leave(token, rule, turn))

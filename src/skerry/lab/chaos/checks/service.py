@@ -34,7 +34,7 @@ POLL_WITHIN_S = 60.0
 _ANY_CALL = (NOT_SENT, BROKEN, 429, 503, 504)
 # After these words, a refusal names only groups that are silent.
 _ABOUT_QUOTA = re.compile("too few of its rights|not enforced yet")
-_REFUSED_BY = re.compile(r"([\w.-]+) has room, but could not take the launch")
+_REFUSED_BY = re.compile(r"([\w.-]+) was chosen, but could not take the launch")
 _PROPER: dict[type[Call], tuple[int, ...]] = {
     Launch: (202, 403, 409),
     Change: (200, 202, 204, 404, 409),

@@ -1,4 +1,4 @@
-"""Open bugs in which ways of launching disagree. Each test's last line is the promise."""
+"""A launch finds room, and its repeat finds its first answer, whichever way it is sent."""
 
 import pytest
 
@@ -7,17 +7,12 @@ from tests.images.owner import uploaded
 from tests.networks.neutron import Neutron, on
 
 
-def open_bug(name):
-    return pytest.mark.xfail(raises=AssertionError, strict=True, reason=f"journal/bugs/{name}.md")
-
-
 @pytest.fixture
 def fleet(make_fleet):
     """Each site has room for one c16."""
     return make_fleet(hosts=1)
 
 
-@open_bug("keyed-near-repeat-409-through-other-site")
 def test_a_launch_that_took_the_last_room_nearby_is_repeated_through_another_site(fleet):
     order = {"key": "once", "near": "site-003", "within_ms": 1}
     server_id = begin_near(fleet.tenant, **order).result().expect(202).id
@@ -25,7 +20,6 @@ def test_a_launch_that_took_the_last_room_nearby_is_repeated_through_another_sit
     assert begin_near(fleet.tenant.at("site-002"), **order).result().expect(202).id == server_id
 
 
-@open_bug("keyed-repeat-refused-once-hinted-network-is-gone")
 def test_a_launch_is_repeated_after_its_hinted_network_is_deleted(fleet):
     tenant, neutron = fleet.tenant, Neutron(fleet.tenant)
     network = neutron.network(site="site-001")
@@ -37,7 +31,6 @@ def test_a_launch_is_repeated_after_its_hinted_network_is_deleted(fleet):
     assert tenant.launch(key="once", **on(network)).expect(202).id == server_id
 
 
-@open_bug("keyed-near-launch-403-beside-its-reserve")
 def test_a_keyed_launch_near_a_full_site_goes_on_to_its_reserve(fleet):
     tenant = fleet.new_tenant("shop", instances=1)
     full, entry, reserved = (row["name"] for row in tenant.get(SITES).expect(200).json["sites"])
@@ -47,14 +40,12 @@ def test_a_keyed_launch_near_a_full_site_goes_on_to_its_reserve(fleet):
     begin_near(tenant.at(entry), key="once", near=full).result().expect(202)
 
 
-@open_bug("launch-409-though-second-hinted-site-has-room")
 def test_a_launch_goes_on_to_the_second_site_that_its_network_hints(fleet):
     network = Neutron(fleet.tenant).network(availability_zone_hints=fleet.sites[:2])
     fleet.admin.boot(16, "site-001")
     fleet.tenant.launch(**on(network)).expect(202)
 
 
-@open_bug("uploaded-image-409-while-other-sites-are-empty")
 def test_a_launch_of_an_uploaded_image_goes_on_from_a_full_site(fleet):
     image_id = uploaded(fleet.tenant, b"an image")
     fleet.admin.boot(16, "site-001")
