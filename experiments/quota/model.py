@@ -115,7 +115,7 @@ class Launch:
         self.done = self.has_waited = False
         self.cause = None
 
-    def retry(self) -> None:
+    def retry(self, instead_of_turn: Refused | None = None) -> None:
         run, tally = self.run, self.run.tally if self.is_counted else Tally()
         try:
             run.party(self.site).spend(run.store(self.site), run.project, self.size, 1, 1)

@@ -141,9 +141,10 @@ class Holder:
         for waiter in list(line.waiters):
             self._running, self._is_parked_again = waiter, True
             if waiter.refusal or idle.covers(waiter.size):
+                is_hopeless = not idle.covers(waiter.unit * waiter.least)
                 idle = idle - waiter.size if idle.covers(waiter.size) else idle
                 self._is_parked_again = False
-                waiter.parked.retry()
+                waiter.parked.retry(waiter.refusal if is_hopeless else None)
             if self._is_parked_again:
                 still_waiting.append(waiter)
         self._running = None

@@ -80,10 +80,11 @@ class Parked(Protocol):
     def patience_s(self) -> float:
         """From when it was first postponed to its deadline."""
 
-    def retry(self) -> None:
+    def retry(self, instead_of_turn: Refused | None = None) -> None:
         """Run the transaction again, before returning. It may postpone itself again.
 
         In the last moment of a hand-over it is held, and runs here only if that fails.
+        If it would have to wait for another long turn, it ends with `instead_of_turn`.
         """
 
     def refuse(self, error: Refused) -> None:

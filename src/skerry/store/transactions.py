@@ -13,7 +13,6 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
-from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -80,8 +79,7 @@ class Request(msgspec.Struct, eq=False):
     done: bool = False
     was_postponed: bool = False
     has_long_turn: bool = False
-    is_overtaking: bool = False
-    """It runs ahead of its owner's other heavy ones, so it must end now or go behind them."""
+    instead_of_turn: Refused | None = None
     timer: asyncio.TimerHandle | None = None
     overdue: Refused | None = None
     waiters: list[asyncio.Future[Any]] = []
@@ -90,9 +88,10 @@ class Request(msgspec.Struct, eq=False):
     def is_late(self, now: float) -> bool:
         return now >= self.deadline
 
-    def retry(self) -> None:
+    def retry(self, instead_of_turn: Refused | None = None) -> None:
         if self.done:
             return
+        self.instead_of_turn = instead_of_turn
         if self.owner.leadership.is_sealed:
             self.owner.loop.call_later(HELD_RIDERS_S, self.retry)
         else:
@@ -136,7 +135,7 @@ class Transactions:
         self._in_flight: dict[int, tuple[Request, Effect, Any, BaseException | None]] = {}
         self._in_flight_bytes = 0
         self._parked: dict[Request, None] = {}
-        self._heavy_owners: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._heavy_owners: set[str] = set()
         self._by_id: dict[bytes, Request] = {}
         self._is_running = self._is_gathering = False
         self._riders: list[Request] = []
@@ -309,6 +308,8 @@ class Transactions:
         # A traceback would hold frames in a cycle, and only a bug needs one.
         if isinstance(error, Lagging):
             error = Postponed(partial(self._hold_until, error.until), Unavailable(error.message))
+        if isinstance(error, Heavy) and request.instead_of_turn:
+            error = request.instead_of_turn
         if isinstance(error, Postponed | Heavy):
             if request in self._parked or len(self._parked) < MAX_PARKED:
                 return self._park(request, error.with_traceback(None))
@@ -370,7 +371,7 @@ class Transactions:
             request.timer = self.loop.call_later(request.patience_s, request.give_up)
         if isinstance(cause, Heavy):
             self._runtime.spawn(self._run_in_turn(request, cause.owner), "a heavy transaction")
-        elif not request.is_overtaking:
+        else:
             if not request.was_postponed:
                 request.was_postponed, request.postponed_at = True, self._now()
             request.overdue = cause.overdue
@@ -388,25 +389,27 @@ class Transactions:
         self._runtime.spawn(wait(), "catch up for a transaction")
 
     async def _run_in_turn(self, request: Request, owner: str) -> None:
-        """Only one of an owner's is postponed at a time, or all might be retried at once.
+        """Only one of an owner's keeps its turn while postponed, as all may be retried at once.
 
-        The others are tried first all the same, as they may need nothing that it waits for.
+        The others wait for the same things, but need another turn before they work again.
         """
-        postponing = self._heavy_owners.setdefault(owner, asyncio.Lock())
-        if postponing.locked():
-            await self._take_long_turn(request, owner, is_overtaking=True)
-        if not request.done:
-            async with postponing:
-                await self._take_long_turn(request, owner, is_overtaking=False)
-                if not request.done:
-                    await asyncio.wait([request.wait()])
+        if owner in self._heavy_owners:
+            await self._take_long_turn(request, owner, keeps_it=False)
+            return
+        self._heavy_owners.add(owner)
+        try:
+            await self._take_long_turn(request, owner, keeps_it=True)
+            if not request.done:
+                await asyncio.wait([request.wait()])
+        finally:
+            self._heavy_owners.remove(owner)
 
-    async def _take_long_turn(self, request: Request, owner: str, is_overtaking: bool) -> None:
+    async def _take_long_turn(self, request: Request, owner: str, keeps_it: bool) -> None:
         if not request.done:
             async with self._runtime.long_work.turn(owner, HEAVY_REST_FACTOR):
-                request.has_long_turn, request.is_overtaking = True, is_overtaking
+                request.has_long_turn = True
                 request.retry()
-                request.is_overtaking = False
+                request.has_long_turn = keeps_it
 
     def _close(self, request: Request) -> None:
         request.done = True
