@@ -1,5 +1,7 @@
 """A replica's status, in the words that an operator is shown."""
 
+from collections.abc import Iterable, Mapping
+
 from msgspec import Struct
 
 from skerry.runtime.errors import SkerryError
@@ -14,6 +16,18 @@ class Health(Struct, frozen=True):
     term: int | None = None
     applied: int | None = None
     in_sync: bool = False
+
+
+def voters_among(statuses: Iterable[Status | SkerryError]) -> tuple[str, ...]:
+    """A group's voters, by the replica that has committed most. None if no replica knows any."""
+    heard = [status for status in statuses if isinstance(status, Status) and status.voters]
+    return max(heard, key=lambda status: status.commit).voters if heard else ()
+
+
+def of_voters(statuses: Mapping[str, Status | SkerryError]) -> dict[str, Status | SkerryError]:
+    """Those by which a group is judged: its voters', or all if the voters are not known."""
+    voters = voters_among(statuses.values()) or statuses
+    return {name: status for name, status in statuses.items() if name in voters}
 
 
 def health_of(status: Status | SkerryError) -> Health:

@@ -31,7 +31,7 @@ from skerry.net.channel import (
 )
 from skerry.net.link import Link, Network
 from skerry.net.revocation import turn_away
-from skerry.net.topology import Group, Identity, Topology
+from skerry.net.topology import Group, Identity, Topology, group_of
 from skerry.runtime import Runtime
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Overloaded, cause_of
@@ -152,7 +152,7 @@ class Dialer:
         return dial
 
     def adopt(self, link: Link, is_own: bool = False) -> None:
-        if not self._topology.admits(link.peer):
+        if not self._admits(link.peer):
             log.warning("refusing %r, which is not in the fleet map", link.peer.name)
             return turn_away(link, self._topology)
         channel = Channel(link, self._runtime.clock, self._on_request, self._note_change)
@@ -161,6 +161,12 @@ class Dialer:
         channel.start(self._is_far(link.peer))
         if link.peer.role in ("site", "region"):
             self._use(channel)
+
+    def _admits(self, peer: Identity) -> bool:
+        """A member that joined this group in this node's absence may be all that can tell it so."""
+        topology, own = self._topology, self._network.identity
+        is_fellow = peer.role == own.role and group_of(peer.name) == group_of(own.name)
+        return topology.admits(peer) or (is_fellow and topology.has_yet_to_hear_of(peer))
 
     def links_from(self, name: str) -> int:
         return sum(channel.peer.name == name for channel in self._channels)
@@ -306,7 +312,7 @@ class Dialer:
     def _expel(self, _changed: list[Group]) -> None:
         self._lacking = None
         for channel in list(self._channels):
-            if not self._topology.admits(channel.peer):
+            if not self._admits(channel.peer):
                 channel.close()
 
     async def _check_channels(self) -> None:

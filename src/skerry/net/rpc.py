@@ -107,6 +107,8 @@ class Rpc(Server):
         self._datagrams = Datagrams(runtime, network, topology, self._take_datagram)
         # Whether a post that this member takes gets to whoever acts on it.
         self.can_take_posts: Callable[[], bool] = lambda: True
+        # This group's voters, as far as this node's replica knows any.
+        self.own_voters: Callable[[], Collection[str]] = tuple
         # The member through which another of this group is reached just now, if not directly.
         self.carrier_for: Callable[[str], str | None] = lambda _: None
         if any_node(self.identity):
@@ -149,6 +151,15 @@ class Rpc(Server):
 
     def is_down(self, member: str) -> bool:
         return self._dialer.health(member) is Health.DOWN
+
+    def voters_of(self, group: str) -> Collection[str]:
+        """Every majority is of these. For another group, they include any spare."""
+        known = self.own_voters() if group == self.group else ()
+        return known or self.topology.group(group).possible_voters
+
+    def is_majority(self, group: str, counts: Callable[[str], bool]) -> bool:
+        voters = self.voters_of(group)
+        return 2 * sum(map(counts, voters)) > len(voters)
 
     def has_heard_within(self, member: str, seconds: float) -> bool:
         return any(link.has_spoken_within(seconds) for link in self._dialer.open.get(member, ()))
@@ -274,7 +285,7 @@ class Rpc(Server):
         except (OutcomeUnknown, Unavailable):
             # A group that is electing a leader has lost the post, but is not out of reach.
             refusers = {each.target for each in call.attempts if _is_leaderless(each)}
-            if 2 * len(refusers) <= len(order):
+            if not self.is_majority(group, refusers.__contains__):
                 raise
 
     def _send_ahead(self, group: str, letter: Letter, likely_leader: str) -> None:
@@ -365,8 +376,7 @@ class Rpc(Server):
             self._take_message(peer, letter.method, letter.body)
 
     async def _sign_for_post(self, peer: Identity, letter: Letter) -> None:
-        members = self.topology.names_in(self.group)
-        if 2 * sum(map(self.is_down, members)) > len(members):
+        if self.is_majority(self.group, self.is_down):
             raise Unavailable(f"{self.name} cannot reach most of {self.group}.")
         if not self.can_take_posts():
             raise Elsewhere(f"{self.name} knows of no leader.", is_leaderless=True)

@@ -87,6 +87,12 @@ class Group(msgspec.Struct, frozen=True):
         return tuple(sorted({member.site for member in self.members}))
 
     @property
+    def possible_voters(self) -> list[str]:
+        """The map cannot tell a spare from a voter, but knows who has yet to enrol or be promoted."""
+        able = [m for m in self.members if m.token_keys and not m.awaits_promotion]
+        return [member.name for member in able or self.members]
+
+    @property
     def is_enrolled(self) -> bool:
         """Whether enough of its members have ever had keys for it to have had a leader."""
         if self.has_enrolled is not None:
@@ -298,6 +304,16 @@ class Topology:
             return False
         group = self._groups[group_of(peer.name)]
         return group.kind == peer.role and not group.has_revoked(peer)
+
+    def has_yet_to_hear_of(self, peer: Identity) -> bool:
+        """Whether the authority enrolled this node in a later version of its group than is known.
+
+        A node that was removed has an earlier certificate than the version that removed it.
+        """
+        group = self._groups.get(group_of(peer.name))
+        if group is None or group.retired or group.kind != peer.role:
+            return False
+        return peer.generation > group.version and not group.has_revoked(peer)
 
     def _reindex(self) -> None:
         groups = sorted(self._groups.values(), key=lambda group: group.number)

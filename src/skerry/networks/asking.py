@@ -7,10 +7,10 @@ from typing import TypeVar
 
 from skerry.mapper import Homes
 from skerry.net.channel import PATIENCE_S
-from skerry.net.rpc import Method, any_node
+from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import Identity
 from skerry.runtime.errands import TIMEOUT_S
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
 Asked = TypeVar("Asked")
 Answer = TypeVar("Answer")
@@ -37,6 +37,21 @@ async def ask_each(
     return answers, [site for site in asked if site not in answers]
 
 
+async def pass_to_leader(
+    rpc: Rpc, leader: str, method: Method[Asked, Answer], asked: Asked, timeout_s: float
+) -> Answer:
+    """Only the leader refuses. If it was not reached, the caller goes on until there is another."""
+    call = rpc.start(leader, method, asked, timeout_s)
+    try:
+        return await call.answer
+    except Unavailable as error:
+        if call.is_sent:
+            raise
+        raise Elsewhere(error.message) from None
+    finally:
+        call.forget()
+
+
 def serve_at_leader(
     homes: Homes,
     method: Method[Asked, Answer],
@@ -46,7 +61,7 @@ def serve_at_leader(
 
     async def serve(peer: Identity, asked: Asked) -> Answer:
         if homes.leader and not (homes.is_leader or homes.rpc.own_group(peer)):
-            return await homes.rpc.call(homes.leader, method, asked, TIMEOUT_S)
+            return await pass_to_leader(homes.rpc, homes.leader, method, asked, TIMEOUT_S)
         return await handler(peer, asked)
 
     homes.rpc.serve(method, serve, any_node)

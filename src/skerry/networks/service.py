@@ -123,9 +123,8 @@ class Networks:
             )
 
     async def _reaches(self, _: Identity, region: str) -> bool:
-        rpc, members = self._homes.rpc, self._homes.topology.group(region).members
-        down = sum(rpc.is_down(member.name) for member in members)
-        return not (2 * down > len(members) or rpc.is_out_of_reach(region))
+        rpc = self._homes.rpc
+        return not (rpc.is_majority(region, rpc.is_down) or rpc.is_out_of_reach(region))
 
     async def joins(self, caller: Caller, project_id: str) -> list[Join]:
         asked = caller.token, project_id

@@ -32,6 +32,7 @@ async def open_store(
     pace = pace._replace(awaits_all=awaits_all)
     replica = Replica(runtime, rpc, pace, files, await files.load())
     rpc.shuts_out.append(lambda peer: rpc.own_group(peer) and replica.format >= FORMAT)
+    rpc.own_voters = lambda: replica.raft.log.config.voters
     Operations(rpc, replica)
     if rpc.identity.role == "site":
         Spares(rpc, replica)

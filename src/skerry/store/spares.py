@@ -1,8 +1,9 @@
 """A site's leader gives the vote of a replica that stays dead to a spare.
 
-A spare is any running node of the site that is enrolled but has no vote. The two change places by
-the same single steps that an operator would take, and nothing is erased or revoked. So if the dead
-replica returns, it catches up and is the next spare.
+A spare is any running node of the site that is enrolled but has no vote. The leader lets it follow
+as soon as it finds it. The two change places by the same single steps that an operator would take,
+and nothing is erased or revoked. So if the dead replica returns, it catches up and is the next
+spare.
 """
 
 import asyncio
@@ -51,14 +52,20 @@ class Spares:
         config, followers = self._raft.log.config, leadership.followers
         if pair := self._half_replaced():
             return self._demote_one(leadership, config, *pair)
-        if not (dead := self._dead_voter()):
-            return None
-        if spare := next((name for name in config.learners if followers[name].is_live), None):
+        spare = next((name for name in config.learners if followers[name].is_live), None)
+        if removed := next(filter(self._was_removed, config.learners), None):
+            return changed_members(self._rpc, self._raft, MemberChange("remove", removed))
+        if spare and (dead := self._dead_voter()):
             promoted = changed_members(self._rpc, self._raft, MemberChange("promote", spare))
             return replace(promoted, replaced=(dead, spare))
-        if outsiders:
+        if outsiders and self._rpc.name in config.voters:
             return changed_members(self._rpc, self._raft, MemberChange("add_learner", outsiders[0]))
         return None
+
+    def _was_removed(self, name: str) -> bool:
+        """`skerry group remove` changes the map last, so its node may have been taken in again."""
+        topology, site = self._rpc.topology, self._rpc.group
+        return topology.member(name) is None and name in dict(topology.group(site).revoked)
 
     def _demote_one(self, leadership: Leadership, config: Config, dead: str, spare: str) -> Config:
         is_back = dead == self._rpc.name or leadership.followers[dead].is_live
@@ -91,7 +98,7 @@ class Spares:
 
     async def _running_outsiders(self) -> list[str]:
         rpc, config, running = self._rpc, self._raft.log.config, []
-        for name in rpc.topology.names_in(rpc.group) if self._dead_voter() else ():
+        for name in () if self._half_replaced() else rpc.topology.names_in(rpc.group):
             if name not in config.voters + config.learners:
                 with suppress(SkerryError):
                     running.append((await rpc.call(name, STATUS, None, STATUS_TIMEOUT_S)).name)

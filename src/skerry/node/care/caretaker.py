@@ -16,6 +16,7 @@ from skerry.api.server import HttpServer
 from skerry.net.certificates import NO_END, identity_in, key_from_pem
 from skerry.net.rpc import Rpc, operators
 from skerry.net.tls import TlsNetwork
+from skerry.net.topology import Group
 from skerry.node.care import fleet_map, keyring, orders, restoring
 from skerry.node.care.briefing import Briefings
 from skerry.node.care.https import HttpsKeys
@@ -34,6 +35,7 @@ from skerry.runtime.errors import Conflict, Invalid, SkerryError
 ACT_AFTER_S = 0.3
 HAND_OVER_TIMEOUT_S = 2.0
 CHECK_TIMEOUT_S = 30.0
+SAVE_AGAIN_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +49,8 @@ class Caretaker:
         self._life = rpc.runtime.random.getrandbits(62)
         self._turn = asyncio.Lock()
         self._is_leaving = False
+        self._unsaved: dict[str, Group] = {}
+        self._saving: asyncio.Task[None] | None = None
 
     async def obey(self, order: Order) -> Report:
         async with self._turn:
@@ -76,7 +80,7 @@ class Caretaker:
                 pass
             case orders.Learn(groups):
                 self._rpc.topology.put(*groups)
-                await offload(fleet_map.remember, self._config, groups)
+                await self._remember(groups)
             case orders.Trust(authorities):
                 await self._trust(authorities)
             case orders.MakeKeys():
@@ -88,10 +92,31 @@ class Caretaker:
                 log.info("uses a new certificate")
             case orders.Restart(life):
                 if life == self._life and not self._is_leaving:
+                    if self._unsaved:
+                        await self._remember([])
                     await self._check_installation()
                     self._leave()
             case _:
                 raise Invalid(f"{self._rpc.name} is an agent, and that order is for a node.")
+
+    async def _remember(self, groups: list[Group]) -> None:
+        """The map in memory counts at once, so nobody would send it again after a failed save."""
+        self._unsaved |= {each.name: self._rpc.topology.group(each.name) for each in groups}
+        try:
+            await self._runtime.offload(fleet_map.remember, self._config, [*self._unsaved.values()])
+        except OSError as error:
+            if self._saving is None or self._saving.done():
+                log.error("cannot store the fleet map, and keeps trying: %s", error)
+                self._saving = self._runtime.keep("store the fleet map", self._save_when_possible)
+            raise
+        self._unsaved = {}
+
+    async def _save_when_possible(self) -> None:
+        while self._unsaved:
+            await asyncio.sleep(SAVE_AGAIN_S)
+            async with self._turn:
+                with contextlib.suppress(OSError):
+                    await self._remember([])
 
     async def _trust(self, authorities: bytes) -> None:
         path = self._config.tls.authorities

@@ -1,6 +1,6 @@
 """A rolling restart, which is also how a newly installed version takes over.
 
-A group loses one replica at a time, and only while all its others are well. The first group goes
+A group loses one replica at a time, and only while all its voters are well. The first group goes
 alone, and nothing more is begun after a failure, so a bad version stops at one node.
 """
 
@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from skerry.directory.migration import unfinished_restore
 from skerry.directory.taking_back import GIVE_WORD, Word
+from skerry.monitoring.health import of_voters
 from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Inspect, Restart
 from skerry.node.install.inventory import Machine
@@ -28,7 +29,7 @@ class RollingRestart:
         self._crew = crew
         # Each restarted machine's version of Skerry.
         self.versions: dict[str, str] = {}
-        # Groups that were unwell and agents that were out of reach before anything was done.
+        # Groups that were unwell, and agents and spares that were silent, before their turn.
         self.skipped: Failures = {}
         self.failures: Failures = {}
         # The groups whose certificates still have the end dates of an early release.
@@ -110,9 +111,9 @@ class RollingRestart:
             statuses = await crew.statuses(group.name)
         now = crew.rpc.runtime.clock.monotonic
         skip_at = now() + min(STALLS_PATIENCE_S, crew.patience_s)
-        while not self.failures and (unwell := first_unwell(statuses)):
-            answered = sum(isinstance(status, Status) for status in statuses.values())
-            if now() > skip_at or 2 * answered <= len(statuses):
+        while not self.failures and (unwell := first_unwell(voters := of_voters(statuses))):
+            answered = sum(isinstance(status, Status) for status in voters.values())
+            if now() > skip_at or 2 * answered <= len(voters):
                 self.skipped[group.name] = unwell
                 return
             await asyncio.sleep(LOOK_EVERY_S)
@@ -120,11 +121,14 @@ class RollingRestart:
         leaders = [n for n, s in statuses.items() if isinstance(s, Status) and s.role == "leader"]
         # The leader last, so that the group changes leader only once.
         machines = sorted(crew.machines([group]), key=lambda m: (not m.group, m.name in leaders))
+        well = [name for name, status in statuses.items() if not first_unwell({name: status})]
         for machine in machines:
             if self.failures:
                 return
-            if machine not in behind:
-                await self._try_restart(machine, awaited=list(statuses))
+            if isinstance(silence := statuses.get(machine.name), SkerryError):
+                self.skipped[machine.name] = silence.message  # It has no vote.
+            elif machine not in behind:
+                await self._try_restart(machine, awaited=well)
 
     async def _try_restart(self, machine: Machine, awaited: list[str]) -> None:
         try:

@@ -1,16 +1,9 @@
 """A call that a follower passes to its dead leader waits for the election."""
 
-import pytest
-
 from skerry.mapper import Homes
 from tests.networks.test_quotas import FAR
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="journal/bugs/leaders-death-fails-network-calls-at-other-sites.md",
-)
 def test_a_group_is_found_in_use_at_a_site_whose_leader_has_just_died(fleet, neutron, monkeypatch):
     group = neutron.make("security_group", name="used")
     neutron.port(neutron.named("network", FAR), security_groups=[group["id"]])

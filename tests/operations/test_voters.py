@@ -1,0 +1,114 @@
+"""A group is judged by its voters, and every member learns who the others are."""
+
+import errno
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from simulation.fleet.layout import member
+from skerry.net.rpc import Rpc
+from skerry.net.topology import Identity, Topology
+from skerry.node.care import caretaker
+from skerry.node.care.agents import take_orders
+from skerry.node.install.inventory import Machine
+from skerry.node.repair import backups, replicas
+from skerry.node.repair.restarts import RollingRestart
+from tests.store.test_spares import ENOUGH_S
+
+SITE = "site-004"
+SPARE = f"{SITE}/spare"
+
+
+@pytest.fixture
+def office(make_office):
+    return make_office(sites=4)
+
+
+def add(office, name):
+    office.run(replicas.add, Machine(name, "site", SITE, member(name, SITE).lan))
+
+
+def start_fourth_node(office):
+    add(office, SPARE)
+    office.desk.enrol(office.crew, SPARE).start()
+    office.world.run_for(1)
+    office.run(lambda crew: crew.publish())
+
+
+def status_of(node):
+    return node.program.homes.replica.status()
+
+
+def test_nodes_that_have_yet_to_enrol_do_not_count_against_a_majority(office):
+    fleet = office.fleet
+    office.world.internet.sites_without_udp.update(fleet.sites)
+    tenant = fleet.new_tenant("shop", instances=2)
+    for number in 4, 5:
+        add(office, f"{SITE}/node-{number}")
+    dead, follower = fleet.followers(SITE)
+    dead.kill()
+    office.world.run_for(15)
+    for node in follower, fleet.leader(SITE):
+        fleet.admin.at(node).get(f"/fleet/v1/groups/{SITE}").expect(200)
+    tenant.at(SITE).launch(site=SITE).expect(202)
+
+
+def test_a_spare_has_no_vote_after_a_restore(office):
+    start_fourth_node(office)
+    office.run(replicas.keep_as_spare, SPARE)
+    office.run(backups.restore, SITE, office.back_up(SITE), even_if_serving=True)
+    office.world.run_for(8)
+    assert SPARE not in status_of(office.fleet.leader(SITE)).voters
+
+
+def test_a_restart_takes_in_a_site_with_a_node_that_was_never_promoted(office, monkeypatch):
+    async def pass_over(*_):
+        """A simulated node obeys no order to restart."""
+
+    async def skipped(crew):
+        await (rolling := RollingRestart(crew))._restart_group(crew.group(SITE))
+        return rolling.skipped
+
+    monkeypatch.setattr(RollingRestart, "_restart", pass_over)
+    start_fourth_node(office)
+    office.world.run_for(15)
+    assert office.run(skipped) == {}
+
+
+def test_a_node_catches_up_with_a_leader_that_was_added_in_its_absence(office):
+    (away := office.fleet.followers(SITE)[0]).kill()
+    as_it_knew = office.fleet.groups[SITE]
+    start_fourth_node(office)
+    office.run(replicas.keep_as_spare, SPARE)
+    office.world.run_for(ENOUGH_S)
+    office.run(replicas.hand_over, SITE, SPARE)
+    # A simulated node would otherwise start with the newest map.
+    office.fleet.groups[SITE] = as_it_knew
+    away.start()
+    office.world.run_for(30)
+    assert status_of(away).can_serve
+
+
+def test_a_host_saves_its_sites_new_map_once_its_disk_has_room(office, monkeypatch):
+    disk = SimpleNamespace(is_full=True, members=set())
+
+    def remember(_config, groups):
+        if disk.is_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        disk.members.update(each.name for group in groups for each in group.members)
+
+    async def main(process):
+        rpc = Rpc(process.runtime, process.network, Topology(office.fleet.groups.values()))
+        care = caretaker.Caretaker(rpc, None, SimpleNamespace(tls=None), Path("unused"))
+        process.runtime.spawn(take_orders(rpc, care), "orders")
+        return rpc
+
+    monkeypatch.setattr(caretaker.fleet_map, "remember", remember)
+    monkeypatch.setattr(caretaker.Caretaker, "_report", lambda _: None)
+    office.world.add(Identity("agent", SITE, "lone-host"), main).start()
+    add(office, SPARE)
+    office.world.run_for(40)
+    disk.is_full = False
+    office.world.run_for(40)
+    assert SPARE in disk.members
