@@ -221,7 +221,9 @@ class Compute:
         if (key := order.idempotency_key) is None:
             return None
         claim = await self._key_claims.find(caller.project_id, key, keys.fingerprint(order))
-        return claim and await self.first_answer(caller, replace(order, site=claim.sent_to))
+        if claim is None:
+            return None
+        return await self.first_answer(caller, replace(order, site=claim.sent_to))
 
     async def first_answer_anywhere(self, caller: Caller, order: LaunchOrder) -> Launched | None:
         """The same, for one whose site was taken from its host, which no site has any more."""

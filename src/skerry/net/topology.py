@@ -88,7 +88,7 @@ class Group(msgspec.Struct, frozen=True):
 
     @property
     def possible_voters(self) -> list[str]:
-        """The map cannot tell a spare from a voter, but knows who has yet to enrol or be promoted."""
+        """The map cannot tell a spare from a voter, but knows who is not enrolled or promoted."""
         able = [m for m in self.members if m.token_keys and not m.awaits_promotion]
         return [member.name for member in able or self.members]
 

@@ -188,10 +188,9 @@ async def _send_with_networks(
             return first
         raise
     order = replace(there, site=None) if follows_host else there
+    attempt = partial(_send, call, order, site)
     if there.site is None and (hinted := launch_networks.hinted_sites(call, order)):
         attempt = partial(_send_hinted, call, order, hinted)
-    else:
-        attempt = partial(_send, call, order, site)
     launched = await call.services.networks.when_ready(caller, there.site or "", attempt)
     if order.nics:
         await sites.learn_of_ports(call.services, caller.project_id)

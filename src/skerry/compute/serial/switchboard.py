@@ -17,6 +17,7 @@ from skerry.models.operations import REMOVE
 from skerry.models.servers import Server
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
+from skerry.networks.asking import pass_to_leader
 from skerry.runtime.errors import Conflict, Forbidden, NotFound, Overloaded, SkerryError
 
 SECRET_LIFE_S = 300.0
@@ -61,7 +62,7 @@ class Switchboard:
         rpc, leader = self._homes.rpc, self._homes.leader
         if leader and leader != rpc.name and not rpc.own_group(peer):
             # Sending the caller there would cost another trip across the WAN.
-            return await rpc.call(leader, ISSUE, about, ANSWER_WITHIN_S + HOLD_S)
+            return await pass_to_leader(rpc, leader, ISSUE, about, ANSWER_WITHIN_S + HOLD_S)
         require_leader(self._homes)
         await self._tokens.authenticate(about.token)
         await self._homes.sync()
