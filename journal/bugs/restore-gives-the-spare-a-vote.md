@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `_hold` in `node/repair/backups.py` makes every member of the fleet map a voter.
 
-**Test.** `test_a_spare_has_no_vote_after_a_restore` in `tests/operations/test_open_members.py` is expected to fail.
+**Test.** `test_a_spare_has_no_vote_after_a_restore` in `tests/operations/test_voters.py` is expected to fail.

@@ -9,8 +9,9 @@ from skerry.compute import attachments
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.claims import host_named
 from skerry.compute.idempotency import keys
-from skerry.compute.launching.drivers import RunsOn, has_real_hosts
-from skerry.compute.launching.placement import Need, Scheduler
+from skerry.compute.launching.drivers import RunsOn
+from skerry.compute.launching.needs import need_of
+from skerry.compute.launching.placement import Scheduler
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.server_groups import affinity
@@ -197,11 +198,7 @@ class Launches:
         site = SiteFacts(self._site_number, reconciled_settings(tx, self._site))
         if launch.group is not None and launch.group.policy == "affinity":
             affinity.check_turn(tx, self._site, launch.group.id, launch.turn)
-        if launch.has_stored_image and not has_real_hosts(tx):
-            launch = msgspec.structs.replace(launch, runs_on="")
-        need = Need(
-            launch.flavor, launch.group, order.host, None, (), launch.runs_on, owner.project_id
-        )
+        need = need_of(tx, owner.project_id, launch, order.host)
         if order.max_count > MAX_LIGHT_COUNT:
             tx.take_long_turn(owner.project_id)
         if order.max_count == 1:

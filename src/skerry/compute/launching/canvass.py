@@ -65,15 +65,13 @@ def serve_room(homes: Homes) -> None:
     scheduler = Scheduler(homes.site)
 
     def room_for(reader: Reader, question: Question) -> int:
-        own = places.empty_for(reader, question.project_id, question.flavor)
         if question.is_survey:
-            return own
-        need, least = need_of(reader, question), question.count
+            return places.empty_for(reader, question.project_id, question.flavor)
+        need, least = need_of(reader, question.project_id, question), question.count
         try:
-            shared = scheduler.plan(reader, need, max(1, least - own), max(least, MOST_ROOM))
+            return len(scheduler.plan(reader, need, least, max(least, MOST_ROOM)))
         except NoCapacity:
-            return own if own >= least else 0
-        return own + len(shared)
+            return 0
 
     async def survey(questions: list[Question], rooms: list[Room]) -> list[Room]:
         for question, room in zip(questions, rooms, strict=True):

@@ -25,7 +25,7 @@ class Wanted(Protocol):
     def has_stored_image(self) -> bool: ...
 
 
-def need_of(site: Reader, wanted: Wanted, named_host: str | None = None) -> Need:
+def need_of(site: Reader, project_id: str, wanted: Wanted, named_host: str | None = None) -> Need:
     is_pretended = wanted.has_stored_image and not has_real_hosts(site)
     runs_on: RunsOn = "" if is_pretended else wanted.runs_on
-    return Need(wanted.flavor, wanted.group, named_host, runs_on=runs_on)
+    return Need(wanted.flavor, wanted.group, named_host, runs_on=runs_on, kept_for=project_id)
