@@ -54,7 +54,6 @@ def test_nodes_that_have_yet_to_enrol_do_not_count_against_a_majority(office):
     tenant.at(SITE).launch(site=SITE).expect(202)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/restore-gives-the-spare-a-vote.md")
 def test_a_spare_has_no_vote_after_a_restore(office):
     start_fourth_node(office)
     office.run(replicas.keep_as_spare, SPARE)
