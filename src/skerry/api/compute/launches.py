@@ -1,6 +1,6 @@
 """POST /servers: from Nova's request to a launch order."""
 
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Annotated, Any, Literal
 
@@ -188,7 +188,7 @@ async def _send_with_networks(
             return first
         raise
     order = replace(there, site=None) if follows_host else there
-    attempt = partial(_send, call, order, site)
+    attempt: Callable[[], Awaitable[Launched]] = partial(_send, call, order, site)
     if there.site is None and (hinted := launch_networks.hinted_sites(call, order)):
         attempt = partial(_send_hinted, call, order, hinted)
     launched = await call.services.networks.when_ready(caller, there.site or "", attempt)
