@@ -13,4 +13,4 @@ We did not let a retired region's keys lapse slowly instead, as a region may be 
 
 **What remains.** If the key does not come in time, as when the user's home is down, the token rests on the region's signature alone, and still ends with that region.
 
-**Test.** `test_a_members_first_tokens_since_an_upgrade_outlive_a_region` in `tests/operations/test_after_moves.py`.
+**Test.** `test_a_members_first_tokens_since_an_upgrade_outlive_a_region` in `tests/operations/test_after_moves.py`. The next test shows what remains, and is expected to fail.

@@ -38,6 +38,9 @@ Neither fix was built.
 Both have a second cost. A region shows its sites whatever it holds, [because that is confirmed](../design/shown-once-confirmed.md). It would instead have to wait for the home's word.
 If the home died just after a 200, no site would then show that change, unless each region asked the home's sites itself. One region's death is far more common than this case.
 
+A third option is to go on once every site has answered, as the site that acknowledged a change has it too. We did not build it, as it loses confirmed changes
+that are safe today if the region's disks did go back: a limit, which the acknowledging site need not store, or any change whose site has also gone back or been retired.
+
 ## Fixed: it is restored while one node is cut off
 
 The command refused if a node was silent, and restored replicas started only once all had met. It now goes on without one silent node, and

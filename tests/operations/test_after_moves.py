@@ -10,7 +10,11 @@ from skerry.directory.taking_back import Word
 from skerry.mapper import replace
 from skerry.monitoring.homes import home_troubles
 from skerry.node.repair import homes
-from tests.directory.test_login_keys import as_the_last_release_stored, credential_login
+from tests.directory.test_login_keys import (
+    as_the_last_release_stored,
+    credential_login,
+    home_of_user,
+)
 from tests.directory.test_moves import ONE, TWO
 from tests.operations import test_restores_across_moves
 from tests.operations.simulated import by_restore
@@ -55,6 +59,22 @@ def test_a_members_first_tokens_since_an_upgrade_outlive_a_region(make_office, r
     office.world.run_for(6)
     for client in clients:
         assert {client.at(site).get(f"{COMPUTE}/flavors").status for site in fleet.sites} == {200}
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="journal/bugs/region-retire-ends-members-tokens.md"
+)
+def test_so_does_one_from_a_first_login_while_the_users_home_is_down(make_office):
+    office = make_office(sites=2, founders=2)
+    fleet = office.fleet
+    as_the_last_release_stored(fleet, fleet.tenant.user_id)
+    office.stop(home := home_of_user(fleet, fleet.tenant.user_id))
+    client = fleet.anonymous.login("demo", PASSWORD, "demo")
+    office.start(home)
+    office.world.run_for(15)
+    office.run(homes.retire, TWO if home == ONE else ONE)
+    office.world.run_for(6)
+    client.get(f"{COMPUTE}/flavors").expect(200)
 
 
 def test_the_doctor_names_a_site_in_a_retired_region_and_retiring_again_moves_it(make_office):
