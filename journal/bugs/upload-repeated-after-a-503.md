@@ -1,6 +1,6 @@
 # An upload that got 503 becomes active without its data
 
-**Open.** A model found it with stock clients on real processes. Its test in `tests/api/test_open_client_faults.py` is expected to fail.
+A model found it with stock clients on real processes. Its test in `tests/api/test_open_client_faults.py` is expected to fail.
 
 Ansible's `image` uploaded a file and reported success. The image was active with no data. That happened after a cut of 8 s as the upload began, and after the site's other two
 nodes were restarted in turn during it. With a file of 100 MiB, the cut left an active image of 33 MiB. `openstack image create` from a pipe did the same after those restarts. All settings were the defaults. With no fault, Ansible's image was whole.
@@ -9,6 +9,6 @@ nodes were restarted in turn during it. With a file of 100 MiB, the cut left an 
 so [the check of sizes](upload-shorter-than-stated.md) does not apply. `_take_data` in `api/image/data.py` takes the repeat for a whole file, and an empty one for a mere name.
 [Another bug](piped-upload-resumes-with-its-tail.md) has the same end, but needs a pipe, and an ended token or a setting.
 
-**What could mend it.** Nothing was tried. An upload from that client that states no size could get a status that it does not repeat, in place of every 503 and 401, the gateway's too.
+**Fix.** That other bug's fix covers it: the client gets a 303 that it cannot follow, and fails. The cost is that a passing 503 fails the upload.
 
-**Until then,** set `image_status_code_retries: 0` in `clouds.yaml`, which was not tried, or compare the image's `checksum` with the file's.
+**Test.** The first in `tests/images/test_unread_refusals.py`.
