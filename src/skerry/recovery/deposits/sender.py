@@ -5,12 +5,22 @@ from collections.abc import Callable, Sequence
 from itertools import groupby
 from operator import attrgetter
 
+import msgspec
+
 from skerry.mapper import Homes, Record
 from skerry.mapper.homes import StoredChange
 from skerry.models.recovery import Deposit
 from skerry.recovery.deposits.quorums import Sites
 from skerry.recovery.deposits.seals import Digest, seal, sealed_digest
-from skerry.recovery.deposits.trustee import OPEN, STORE, TIMEOUT_S, Batch, first_page, size_of
+from skerry.recovery.deposits.trustee import (
+    OPEN,
+    PAGE_BYTES,
+    STORE,
+    TIMEOUT_S,
+    Batch,
+    first_page,
+    size_of,
+)
 from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import SkerryError, Unavailable
 
@@ -137,7 +147,9 @@ class Sender:
         return None if None in feeds else sorted(changes, key=_REVISION)
 
     async def _write(self, batch: Batch) -> None:
-        self._held, self._must_write = await self._homes.write(self._site, STORE, batch, TIMEOUT_S)
+        # A full page has three times as long, or on a thin link it could be sent again for ever.
+        timeout_s = TIMEOUT_S * (1 + 2 * min(len(msgspec.msgpack.encode(batch)) / PAGE_BYTES, 1))
+        self._held, self._must_write = await self._homes.write(self._site, STORE, batch, timeout_s)
         self._note()
 
     def _note(self, level_at: int = 0) -> None:

@@ -23,7 +23,7 @@ from skerry.recovery.deposits.quorums import Sites, fullest_copy, is_retired, se
 from skerry.recovery.deposits.seals import Digest, if_sealed, sealed_digest
 from skerry.recovery.deposits.trustee import OPEN, READ, TIMEOUT_S, Place, Row
 from skerry.recovery.resources import Resource
-from skerry.runtime.errors import OTHER_VERSION, SkerryError
+from skerry.runtime.errors import OTHER_VERSION, SkerryError, Unavailable
 
 R = TypeVar("R", bound=Record)
 
@@ -136,10 +136,17 @@ async def read_copy(homes: Homes, source: Source) -> Found | None:
         list[Row](),
         Digest(),
     )
-    while digest.size <= sealed.size and (page := await homes.read(site, READ, place, TIMEOUT_S)):
+    while digest.size <= sealed.size and (page := await _read_page(homes, site, place)):
         rows += page
         place, digest = replace(place, after=page[-1][0]), digest.after(page)
     return Found(head, in_tables(rows), is_latest) if digest.has_same_rows(sealed) else None
+
+
+async def _read_page(homes: Homes, site: str, place: Place) -> list[Row]:
+    """On a thin link a page can just miss its time, and beginning again would only repeat that."""
+    with suppress(Unavailable):
+        return await homes.read(site, READ, place, TIMEOUT_S)
+    return await homes.read(site, READ, place, 3 * TIMEOUT_S)
 
 
 async def run_steps(homes: Homes, takings: Callable[[Reader], Iterable[Taking]]) -> None:
