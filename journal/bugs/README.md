@@ -15,8 +15,10 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
 - [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
 - [A clean restart counted as a power cut](clean-restart-counted-as-a-blackout.md)
+- [A colleague's unchanged template replaces a set's servers](colleagues-put-rolls-a-set.md)
 - [A confirmation erased the only copy of an ephemeral disk](lost-ephemeral-disk-passed-for-none.md)
 - [A connected site honoured a revoked token while the home and its keepers were down](revocation-died-with-its-keepers.md)
+- [A connected site showed groups and networks that it knew to be old](connected-site-showed-an-old-plan.md)
 - [A copy of the directory counted as settled past a change that it had skipped](settled-past-a-skipped-change.md)
 - [A copy of the operator's directory from before a host's enrolment passed as current](old-copy-misses-an-agent.md)
 - [A crash lost up to 5 s of tenants' audit entries](crash-lost-audit-entries.md)
@@ -27,6 +29,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A cut during a project's first edit hid all its groups](cut-during-a-first-edit-hid-all-groups.md)
 - [A cut site awaited a dead host after a power cut](cut-site-awaited-a-dead-host.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
+- [A cut site drops a project's plan with its last server](cut-site-dropped-its-plan-with-its-last-server.md)
 - [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
 - [A cut site refused its own servers' groups and networks](cut-site-refused-its-own-servers-groups.md)
 - [A cut site that never learnt the fleet's time can hide changes from a poller](site-without-the-fleets-time-hides-changes.md)
@@ -37,6 +40,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A delete that a restored site did again undid later changes to its port](redone-delete-undid-its-ports-edits.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](deleted-marker.md)
+- [A deleted rule stays at connected sites while its region is down](plans-are-not-passed-on.md)
 - [A deleted server's spare copy shared its address with a new server](address-of-a-spare-copy.md)
 - [A deleted user goes on uploading and downloading](transfers-outlast-ended-access.md)
 - [A directory change was confirmed after a restore had lost it](restore-during-a-directory-change.md)
@@ -57,6 +61,8 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A floating address got 409 with quota free](quota-on-its-way-called-used.md)
 - [A floating address that moves within a host drops steady traffic](rebound-floating-address-drops-steady-traffic.md)
 - [A follower failed the reads that met its disk filling up](reads-at-a-filling-disk.md)
+- [A former leader kept an agent's poll, and orders did not reach the agent](former-leader-kept-an-agents-poll.md)
+- [A free name got 409](free-name-got-409.md)
 - [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
 - [A full endpoint named healthy sites as unavailable](full-endpoint-named-healthy-sites.md)
@@ -100,7 +106,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A ledger gave away a reserve whose site had not said what it holds](unheard-reserve-given-away.md)
 - [A limit that came into force late got 504, which blamed a healthy region](late-limit-blames-its-region.md)
 - [A list of ports got 503 from a site that answered](port-list-failed-on-a-long-link.md)
+- [A list of ports named every site while its region was silent](port-lists-named-healthy-sites.md)
 - [A list of ports was older than its age](port-list-older-than-its-age.md)
+- [A list with ages shows a deleted port as recent](frozen-port-is-listed-as-recent.md)
 - [A listing that waited out a cut gave a quarter of its rows](short-page-at-a-heal.md)
 - [A login that raced a change got a lasting token for a disabled project](token-for-disabled-project.md)
 - [A login with an admin's trust refused the trustee's new password](trustees-new-password-refused.md)
@@ -129,6 +137,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A node that missed an upgrade came to lead](old-release-came-to-lead.md)
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
+- [A page of a deposit that just missed its time was sent again and again](deposit-page-missed-its-time-for-ever.md)
 - [A page's ages left out the time that it took to render](ages-left-out-the-rendering.md)
 - [A paused node's refusal lost its request id](redirected-refusal-lost-its-request-id.md)
 - [A pending limit blamed healthy sites](pending-limit-blames-healthy-sites.md)
@@ -190,6 +199,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore brought back every server that was deleted since its backup](restore-undid-deletes.md)
 - [A restore did not wait for a revoked host](restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](restore-discards-a-group-that-came-back.md)
+- [A restore drops the ways to a silent site](restore-drops-the-ways-to-a-silent-site.md)
 - [A restore forgot where a rebuilt server's image is kept](restore-forgot-where-an-image-is-kept.md)
 - [A restore gave half of all projects back to a retired region](restore-gave-slots-to-a-retired-region.md)
 - [A restore gives the spare a vote](restore-gives-the-spare-a-vote.md)
@@ -198,6 +208,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore that asked a lagging site first erased what the other sites held](lagging-site-hid-later-changes.md)
 - [A restore that failed left its disks full](failed-restore-fills-disks.md)
 - [A restore undid a delete whose host was down, and forgot keys](restore-undid-a-delete-on-a-down-host.md)
+- [A restore undid the edits that a down host had missed](restore-undid-edits-on-a-down-host.md)
+- [A restore undoes drains and aggregates](restore-undoes-drains-and-aggregates.md)
+- [A restore undoes the edits of a server whose host is down](restore-undoes-edits-on-a-down-host.md)
 - [A restore undoes what no host was told](restore-undoes-what-no-host-was-told.md)
 - [A restored entry site let one key make two servers](restored-entry-site-made-a-twin.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](restored-ledger.md)
@@ -209,7 +222,8 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restored site blamed a host that had not had time to reconnect](restored-site-blamed-its-hosts.md)
 - [A restored site did not wait for a home that its backup lacked](restored-site-skipped-a-new-home.md)
 - [A restored site forgot a live server's key](restored-key-was-swept.md)
-- [A restored site goes back to a network that another site now has](restored-site-gives-out-another-sites-addresses.md)
+- [A restored site gave out another site's addresses](restored-site-gives-out-another-sites-addresses.md)
+- [A restored site gives out a router's address](restored-site-gives-out-a-routers-address.md)
 - [A restored site removed a host that it had not heard](unheard-host-removed.md)
 - [A restored site showed its backup's servers as current](restored-site-showed-old-servers.md)
 - [A restored site showed ports that had left, and denied ports that existed](restored-site-showed-old-ports.md)
@@ -249,6 +263,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
 - [A set erased an added server in place of a stand-in](added-server-was-erased-as-a-stand-in.md)
 - [A set never restarts a crashed server that has a long history](set-never-restarts-a-server-with-a-long-history.md)
+- [A set reads as whole with a server of another flavor](resized-member-reads-as-up-to-date.md)
 - [A set stays short when the host to which its server is moving dies](set-stays-short-when-a-moves-host-dies.md)
 - [A set with dedicated CPUs lands on one host](pinned-set-lands-on-one-host.md)
 - [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
@@ -340,6 +355,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An upgrade cut short the wait before a fence](upgrade-cut-short-the-wait-before-a-fence.md)
 - [An upload became active with only a part of its file](upload-shorter-than-stated.md)
 - [An upload is reset if its copy to a second site takes over five minutes](long-wan-copy-resets-the-upload.md)
+- [An upload that got 503 becomes active without its data](upload-repeated-after-a-503.md)
 - [An upload whose token ended became active with the file's tail](ended-upload-resumed-with-its-tail.md)
 - [Another project takes a reserve's room after a resize](other-project-takes-kept-room-after-resize.md)
 - [Another project's guest passed for a member of a group](stranger-passed-for-a-group-member.md)
@@ -370,11 +386,12 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Mixed versions passed quotas, and only the changelog warned](mixed-versions.md)
 - [New names stay refused after a region that was given up returns](names-stay-closed-after-given-up-heir-returns.md)
 - [Nodes that have yet to enrol stop a site's quota](added-nodes-stop-a-sites-quota.md)
-- [Notes of ports can fill a host's disk](notes-of-ports-fill-a-hosts-disk.md)
+- [Notes of ports could fill a host's disk](notes-of-ports-fill-a-hosts-disk.md)
 - [Notes that had piled up overflowed an agent's news](piled-up-notes-overflowed-an-agents-news.md)
+- [Nova's proxy refuses a rule for an IPv6 network](novas-proxy-refuses-an-ipv6-rule.md)
 - [On a full disk, a stop started the guest again](stop-on-a-full-disk.md)
 - [One broken link, or a deaf leader, refused calls](one-broken-link-refused-calls.md)
-- [One change freezes a node whose disk hangs](hung-disk-freezes-its-node.md)
+- [One change froze a node whose disk hung](hung-disk-freezes-its-node.md)
 - [One full node keeps an image from its whole site](one-full-node-speaks-for-its-site.md)
 - [One host could stop its site for good](false-witness.md)
 - [One index node with a wrong date makes sites list as if they were cut](one-index-clock-stops-listings.md)
@@ -415,6 +432,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
 - [Some work had no bound](work-without-a-bound.md)
 - [Starved followers deposed a leader that had only stalled](starved-followers-deposed-a-stalled-leader.md)
+- [Stock clients cannot remove some metadata keys](metadata-key-cannot-be-removed.md)
 - [Stolen keys reached far](stolen-keys-reach-far.md)
 - [Taking a region back erases an image that its backup has](undoing-a-region-erases-handed-over-images.md)
 - [Ten faults of the web console](console-faults-of-0.7.0.md)
@@ -425,7 +443,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
-- [The outside check fails while regions fail](untraced-violations-in-region-faults.md)
+- [The outside check failed while regions failed](untraced-violations-in-region-faults.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)
 - [The same template, spelt another way, replaced every server of a set](reordered-tags-rolled-a-set.md)
 - [The simulator outgrew its machine, and then hung](simulator-outgrew-its-machine.md)
@@ -450,10 +468,12 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [With several links broken, a node that reached a majority refused](several-broken-links-refused-calls.md)
 - [Withdrawing old token keys missed a node that had been replaced](withdrawal-misses-replaced-node.md)
 - [Workers could not read HTTPS files that their node had accepted](workers-misread-https-files.md)
+- [`complete=true` lists no images](complete-lists-no-images.md)
 - [`freshness=true` listed no ports while the region was silent](freshness-listed-no-ports-without-the-region.md)
 - [`if-cut` adds up the room of fake and real hosts](if-cut-adds-fake-and-real-room.md)
 - [`openstack role remove` exited with 0 though the access stayed](role-remove-hides-refusal.md)
 - [`openstack role remove` exits with 0 at a paused node, and the role stays](paused-node-hides-a-refused-role-removal.md)
 - [openstacksdk could not page role assignments or services](role-assignments-cannot-be-paged.md)
+- [openstacksdk takes a refused download for the image](sdk-takes-a-refused-download-for-data.md)
 - [openstacksdk takes a refused upload for done](sdk-takes-a-refused-upload-for-done.md)
 - [openstacksdk took a refused check of a role for its absence](refused-role-check-read-as-absent.md)
