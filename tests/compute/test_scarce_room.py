@@ -6,6 +6,7 @@ import pytest
 
 from simulation.fleet.pins import DEDICATED, add_flavor
 from simulation.fleet.sets import template
+from skerry.compute.launching import placement
 from skerry.models.hosts import Host
 from skerry.runtime.errors import Conflict
 from tests.compute.sets.owner import OwnedSet
@@ -68,6 +69,17 @@ def test_a_pinned_batch_is_spread_too(make_site, policy):
     else:
         site.tenant.launch(flavorRef=flavor, min_count=3).expect(202)
     assert [host.name for host in site.store.query(Host) if host.guests] == hosts
+
+
+def test_members_that_come_one_by_one_find_the_last_hosts_without_one(make_site, monkeypatch):
+    monkeypatch.setattr(placement, "WINDOW", 4)
+    site = make_site(hosts=16)
+    group = new_group(site.tenant, "soft-anti-affinity")
+    members = []
+    for _ in range(16):
+        members.append(site.tenant.boot(group=group))
+        site.tenant.boot(group=new_group(site.tenant, "affinity"))  # It moves the window on.
+    assert len(set(map(site.host_of, members))) == 16
 
 
 def test_an_evacuation_leaves_the_last_devices_to_the_server_that_needs_one(make_site):

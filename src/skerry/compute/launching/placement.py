@@ -30,6 +30,8 @@ AGGREGATE_SCOPE = "aggregate_instance_extra_specs:"
 PACK_ABOVE = 0.75
 # More hosts than the usual site has.
 WINDOW = 64
+# A soft-anti-affinity group that is on this many windows' worth of hosts is spread widely enough.
+WINDOWS_APART = 4
 # Trying a host's layout takes much longer than comparing its room.
 PINNING_WINDOW, MOST_PINNED_COUNTED = 8, 256
 
@@ -196,15 +198,12 @@ class Scheduler:
             eligible.extend(hosts)
             return hosts
 
-        def is_useful(host: Host) -> bool:
-            return not (apart and apart.is_on(host.name)) and room.count(host, 1) > 0
-
         windows: Iterator[list[Host]] = map(noted, self._candidates(reader, need, members, size))
         if _is_together(need):
             planned = self._on_one_host(windows, room, min_count, max_count)
         else:
             if apart or (room.is_pinned and members is None):
-                windows = _widened(windows, is_useful, max_count)
+                windows = _widened(windows, room, apart, max_count)
             names = self._on_any_hosts(reader, windows, room, need, members)
             planned = list(islice(names, max_count))
         if len(planned) < min_count:
@@ -399,13 +398,22 @@ def _has_empty_place(reader: Reader, need: Need) -> bool:
 
 
 def _widened(
-    windows: Iterator[list[Host]], is_useful: Callable[[Host], bool], count: int
+    windows: Iterator[list[Host]], room: Room, apart: Members | None, count: int
 ) -> Iterator[list[Host]]:
-    """The first is as many windows as it takes to have that many useful hosts."""
-    hosts: list[Host] = []
+    """The first is as many windows as it takes to have that many hosts with room and no member.
+
+    It passes over a bounded number that have room, so a large group is not read whole.
+    """
+    hosts, may_pass = list[Host](), WINDOWS_APART * WINDOW
     for window in windows:
         hosts += window
-        if not (count := count - len(list(islice(filter(is_useful, window), count)))):
+        for host in window:
+            if count and room.count(host, 1):
+                if apart and apart.is_on(host.name):
+                    may_pass -= 1
+                else:
+                    count -= 1
+        if not count or may_pass <= 0:
             break
     yield hosts
     yield from windows
