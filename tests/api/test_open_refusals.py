@@ -1,23 +1,9 @@
-"""Open bugs in what a refusal tells a tenant, and in what it leaves behind."""
+"""Open bugs in what a refusal leaves behind."""
 
 import pytest
 
 from skerry.models.plans import Join
 from tests.networks.neutron import Neutron
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/refusal-names-a-host-to-a-tenant.md"
-)
-def test_a_site_that_waits_for_its_hosts_names_none_to_a_member(fleet):
-    site = "site-003"
-    server_id = fleet.tenant.boot(site=site)
-    for process in (*fleet.nodes(site), fleet.agent(site)):
-        process.power_off()
-    for node in fleet.nodes(site):
-        node.start()
-    fleet.world.run_for(8)
-    assert f"{site}-host" not in fleet.tenant.act(server_id, "os-stop").body.decode()
 
 
 @pytest.mark.xfail(

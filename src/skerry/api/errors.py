@@ -54,13 +54,15 @@ def too_large(path: str) -> HttpRefusal:
     return HttpRefusal(413, f"A request body may have at most {MAX_BODY_BYTES} bytes.")
 
 
-def error_response(error: errors.SkerryError, path: str) -> Response:
+def error_response(error: errors.SkerryError, path: str, is_for_admin: bool = False) -> Response:
+    """A message may reach any tenant, so a refusal names hosts only in its `for_admins`."""
     if isinstance(error, HttpRefusal):
         response = fault_response(error.status, error.message, path)
         response.headers |= error.headers
         return response
     status = next(_STATUSES[kind] for kind in type(error).__mro__ if kind in _STATUSES)
-    return fault_response(status, error.message, path)
+    more = is_for_admin and error.details.get("for_admins")
+    return fault_response(status, f"{error.message} {more}" if more else error.message, path)
 
 
 def fault_response(status: int, message: str, path: str) -> Response:

@@ -276,7 +276,8 @@ class Gateway:
             # Its traceback holds the frame that holds the future that holds it. Left to the
             # collector, a flood of such cycles stops the node for a tenth of a second at a time.
             error.__traceback__ = None
-            return error_response(error, request.path)
+            caller = request.authenticated
+            return error_response(error, request.path, bool(caller and caller.is_admin))
         self._runtime.report_bug(error, f"{request.method} {request.path!r} ({request.id})")
         return fault_response(500, f"Unexpected failure in {request.id}.", request.path)
 

@@ -4,6 +4,7 @@ import base64
 
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
+from skerry.directory.credential_room import create_making_room
 from skerry.directory.editor import Editor, not_found
 from skerry.directory.passwords import RANDOM_SECRET_COST, Passwords
 from skerry.directory.placement import HEX_ID, UUID_ID, hex_id_beside, home_of, uuid_beside
@@ -128,7 +129,8 @@ class Credentials:
             expires_at_us=expires_at_us,
             unrestricted=unrestricted,
         )
-        return await self._editor.create(caller.token, credential), secret
+        made = await create_making_room(self._homes, self._copy, self._editor, caller, credential)
+        return made, secret
 
     async def delete(self, caller: Caller, user_id: str, credential_id: str) -> None:
         def check(credential: ApplicationCredential) -> None:

@@ -327,7 +327,7 @@ def _check_name_and_room(context: Context, credential: ApplicationCredential) ->
         limit, what = MAX_TRUSTS_PER_USER, "trusts from one user"
     held = held.keep(lambda each: bool(each.trustee_id) == bool(credential.trustee_id))
     if held.count() >= limit:
-        _check_room(held.keep(lives), limit, what)
+        _check_room(held.keep(lives), limit, what, now_ms=context.tx.now_ms)
 
 
 def _revocation(context: Context, revocation: Revocation, is_new: bool) -> None:
@@ -342,9 +342,11 @@ def _check_beside(context: Context, record_id: str, owner_id: str) -> None:
         raise Invalid("The id does not belong to its owner's region.")
 
 
-def _check_room(held: Query[Any], limit: int, what: str) -> None:
+def _check_room(held: Query[Any], limit: int, what: str, **details: int) -> None:
     if held.count() >= limit:
-        raise OverQuota(f"Quota exceeded: there may be at most {limit} {what}. Delete one first.")
+        raise OverQuota(
+            f"Quota exceeded: there may be at most {limit} {what}. Delete one first.", **details
+        )
 
 
 _TENANT_RULES: Mapping[type, Callable[[Context, Any, bool], None]] = {

@@ -28,6 +28,7 @@ from skerry.directory.tokens import REGIONS_TO_TRY, NotYetCopied, Tokens
 from skerry.directory.trusts import find_trust
 from skerry.directory.unconfirmed import confirmed_state
 from skerry.mapper import Homes, replace
+from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import (
     ApplicationCredential,
     Grant,
@@ -108,6 +109,7 @@ class SignIn:
     def __init__(self, homes: Homes, tokens: Tokens, editor: Editor, passwords: Passwords) -> None:
         self._homes, self._tokens, self._copy = homes, tokens, tokens.copy
         self._editor, self._passwords = editor, passwords
+        self._admin_trusts = LocalIndex(homes, ApplicationCredential, _admin_trustee)
         self._is_region = homes.rpc.identity.role == "region"
         if self._is_region:
             homes.rpc.serve(_COUNTERSIGN, self._countersign, rpc.any_node)
@@ -380,9 +382,7 @@ class SignIn:
         """Its `project_sequence` is a credential's, if any: no role may have been lost since."""
         if claims.project_id is None:
             await self._copy.standing.confirm()
-            stored = self._homes.local.query(Grant).where(user_id=claims.user_id)
-            grants = filter(None, map(self._copy.current, stored))
-            is_admin = claims.elevated and any("admin" in grant.roles for grant in grants)
+            is_admin = claims.elevated and await self._may_act_as_admin(claims.user_id)
             return replace(claims, elevated=is_admin)
         project = await self._copy.find(Project, claims.project_id)
         grant = project and await self._copy.find(Grant, project.id, claims.user_id)
@@ -395,7 +395,10 @@ class SignIn:
         if role not in implied_roles(strongest(grant.roles)):
             raise no_role()
         if role == "admin" and not claims.elevated:
-            raise Unauthenticated("Only an admin's token can be exchanged for one. Log in again.")
+            raise Unauthenticated(
+                "Only an admin's token can be exchanged for one. Log in again with the password, "
+                "for this scope or for none."
+            )
         read = project.sequence, grant.sequence
         return replace(
             claims,
@@ -405,6 +408,12 @@ class SignIn:
             versions=read,
             withdrawals=len(grant.endings),
         )
+
+    async def _may_act_as_admin(self, user_id: str) -> bool:
+        stored = self._homes.local.query(Grant).where(user_id=user_id)
+        if any(grant and "admin" in grant.roles for grant in map(self._copy.current, stored)):
+            return True
+        return any(map(self._copy.current, await self._admin_trusts.find(user_id)))
 
     async def _enabled_user(self, user_id: str) -> User:
         user = await self._copy.find(User, user_id)
@@ -468,6 +477,10 @@ class SignIn:
             return replace(current, password=request.new)
 
         await self._editor.edit(None, User, (user.id,), change)
+
+
+def _admin_trustee(credential: ApplicationCredential) -> str | None:
+    return credential.trustee_id or None if credential.role == "admin" else None
 
 
 def _capped(claims: Claims, ends_s: int) -> Claims:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from skerry.directory import ticks
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
+from skerry.directory.credential_room import create_making_room
 from skerry.directory.editor import Editor
 from skerry.directory.passwords import RANDOM_SECRET_COST
 from skerry.directory.placement import HEX_ID, hex_id_beside
@@ -61,7 +62,7 @@ class Trusts:
             trustee_id=trustee_id,
             acts_as_trustee=not impersonates,
         )
-        return await self._editor.create(caller.token, trust)
+        return await create_making_room(self._homes, self._copy, self._editor, caller, trust)
 
     async def delete(self, caller: Caller, trust_id: str) -> None:
         if not HEX_ID.fullmatch(trust_id):

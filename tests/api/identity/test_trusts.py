@@ -5,6 +5,7 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.fleet.fleet import PASSWORD
+from skerry.directory import rules
 from skerry.directory.claims import parse
 from skerry.mapper import replace
 
@@ -147,3 +148,60 @@ def test_a_bad_trust_is_refused_and_not_made(fleet, heat):
     ):
         entrust(tenant, heat, **fields).expect(status)
     assert fleet.admin.get(TRUSTS).json["trusts"] == []
+
+
+def unscoped(client):
+    user = {"id": client.user_id, "password": PASSWORD}
+    auth = {"identity": {"methods": ["password"], "password": {"user": user}}, "scope": "unscoped"}
+    token = client.post(TOKENS, {"auth": auth}).expect(201).headers["x-subject-token"]
+    return dataclasses.replace(client, token=token)
+
+
+def test_a_trustee_can_exchange_a_new_token_for_an_admins_trust(fleet, heat):
+    new_trust(fleet.tenant, heat)
+    ordinary = unscoped(heat)
+    trust_id = new_trust(fleet.admin, heat, "admin")
+    deputy = deputy_of(unscoped(heat), trust_id, "token")
+    deputy.at("site-003").get(f"{COMPUTE}/os-hypervisors").expect(200)
+    log_in(ordinary, trust_id, "token").expect(401)
+    fleet.admin.delete(f"{TRUSTS}/{trust_id}").expect(204)
+    assert not parse(unscoped(heat).token).claims.elevated
+
+
+def soon(fleet):
+    now_s = parse(unscoped(fleet.tenant).token).claims.issued_at_s
+    return datetime.fromtimestamp(now_s + 20, UTC).isoformat()
+
+
+@pytest.mark.parametrize("expires", [False, True])
+def test_only_a_dead_trust_gives_way_at_the_limit(fleet, heat, monkeypatch, expires):
+    monkeypatch.setattr(rules, "MAX_TRUSTS_PER_USER", 3)
+    tenant, gone = fleet.tenant, fleet.new_tenant("gone")
+    live = {new_trust(tenant, heat)}
+    for _ in range(2):
+        new_trust(tenant, gone, expires_at=soon(fleet) if expires else None)
+    fleet.admin.request("PATCH", f"{V3}/users/{gone.user_id}", {"user": {"enabled": False}}).expect(
+        200
+    )
+    entrust(tenant, heat).expect(403)
+    if not expires:
+        fleet.admin.delete(f"{V3}/users/{gone.user_id}").expect(204)
+    fleet.world.run_for(30)
+    live |= {new_trust(tenant, heat) for _ in range(2)}
+    entrust(tenant, heat).expect(403)
+    listed = tenant.get(f"{TRUSTS}?trustor_user_id={tenant.user_id}").json["trusts"]
+    assert {trust["id"] for trust in listed} == live
+
+
+def test_an_expired_application_credential_gives_way_too(fleet, monkeypatch):
+    monkeypatch.setattr(rules, "MAX_CREDENTIALS_PER_USER", 1)
+
+    def make(name, **fields):
+        path = f"{V3}/users/{fleet.tenant.user_id}/application_credentials"
+        return fleet.tenant.post(path, {"application_credential": {"name": name, **fields}})
+
+    make("first", expires_at=soon(fleet)).expect(201)
+    make("second").expect(403)
+    fleet.world.run_for(30)
+    make("second").expect(201)
+    make("third").expect(403)

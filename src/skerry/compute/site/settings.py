@@ -23,6 +23,7 @@ MAX_RATIO = 64.0
 MAX_CONFIRM_AFTER_S = 365 * 86_400
 # After a power cut or a restore, changes wait this long, in which an agent that runs reconnects.
 AGENTS_RETURN_MS = 5000
+_ITS_REGION = "its region"
 RETRY_S = 0.2
 SERVERS = Resource("servers")
 
@@ -100,7 +101,7 @@ def awaited_host(tx: Transaction, site: str, even_if_down: bool = True) -> str |
                 return name
         # No longer than that, as a cut site must serve.
         if region_doubt(tx, site) and _has_just_returned(tx.now_ms, settings):
-            return "its region"
+            return _ITS_REGION
         if not doubted:
             tx.put(replace(settings, awaits_hosts_since_ms=0))
     return None
@@ -213,29 +214,34 @@ def _unless_soon(reader: Reader, site: str, refusal: Unavailable) -> Unavailable
     if isinstance(reader, Transaction) and _has_just_returned(
         reader.now_ms, settings_of(reader, site)
     ):
-        return Lagging(refusal.message, partial(asyncio.sleep, RETRY_S))
+        return Lagging(refusal.message, partial(asyncio.sleep, RETRY_S), **refusal.details)
     return refusal
 
 
 def _not_heard(site: str, host: str) -> Unavailable:
     return Unavailable(
-        f"{site} was restored from a backup and has yet to hear which guests {host} "
-        "runs. Nothing was done. Start that host's agent, or fence the host."
+        f"{site} was restored from a backup and has yet to hear which guests one of its hosts "
+        "runs. Nothing was done.",
+        for_admins=f"Start the agent of {host}, or fence the host.",
     )
 
 
 def only_fenced(site: str, host: str) -> Unavailable:
     return Unavailable(
-        f"{site} was restored from a backup, and {host}, which is fenced, may have a later record "
-        "of this server. Nothing was done. Start that host's agent, or give its records up: "
-        "evacuate the host and remove it."
+        f"{site} was restored from a backup, and a host which is fenced may have a later record "
+        "of this server. Nothing was done.",
+        for_admins=f"Start the agent of {host}, or give its records up: "
+        "evacuate the host and remove it.",
     )
 
 
 def _not_back(site: str, host: str) -> Unavailable:
+    is_host = host != _ITS_REGION
+    awaited = "which guests one of its hosts runs" if is_host else f"from {_ITS_REGION}"
     return Unavailable(
-        f"{site} has just come back, and has yet to hear which guests {host} runs. Nothing was "
-        "done. Try again in a few seconds, or fence that host if it is off."
+        f"{site} has just come back, and has yet to hear {awaited}. Nothing was done. "
+        "Try again in a few seconds.",
+        for_admins=f"Fence {host} if it is off." if is_host else "",
     )
 
 
