@@ -36,7 +36,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.group }} lost a replica and its witnesses at once, and commits nothing."
-          action: Start that replica or those hosts' agents. If all are lost, run `skerry group vouch`.
+          action: Start that replica or those hosts' agents. If all are lost, see `skerry group vouch --without-witnesses`.
       - alert: SkerryReplicaLeftOut
         expr: max by (group) (skerry_store_left_out) > 0
         for: 5m

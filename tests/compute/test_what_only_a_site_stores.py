@@ -14,10 +14,7 @@ def still_open(entry):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
 
 
-@pytest.mark.parametrize(
-    "is_host_down",
-    [False, pytest.param(True, marks=still_open("restore-undoes-edits-on-a-down-host"))],
-)
+@pytest.mark.parametrize("is_host_down", [False, True])
 def test_a_restore_keeps_a_lock(site, is_host_down):
     server_id = boot(site)
     RackHost(site.fleet, site.name, 1, 16).start()
