@@ -75,6 +75,8 @@ class ServerSet(DirectoryRecord, kw_only=True, frozen=True):
     """The sequence of its last change. A restore logs it again, but does not raise this."""
     created_at: int = 0
     updated_at: int = 0
+    key_owner: Name | None = None
+    """Whose key pair the template has a copy of. None if that is not known, as 0.7.0 kept none."""
 
     def wanted_at(self, site: str) -> int:
         return self.per_site if site in self.sites else 0
@@ -86,3 +88,5 @@ class SetMember(Record, kw_only=True, frozen=True):
 
     set_id: str
     server_id: str
+    filled: int = 0
+    """How many of its present places the set has ever had filled here. 0 if that is not known."""
