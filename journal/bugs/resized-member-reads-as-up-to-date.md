@@ -1,9 +1,11 @@
 # A set reads as whole with a server of another flavor
 
-**Open.** A model found it on real processes. Its test in `tests/api/test_open_client_faults.py` is expected to fail.
+A model found it on real processes.
 
 A member resized one of a set's servers and confirmed that. The set kept the server, and `is_whole` was true.
 
 **Cause.** `made_from` in `compute/sets/members.py` goes by the stamp from the launch. By the code, a rebuild does the same.
 
-**What could mend it.** Nothing was tried. The status could compare the flavor and image too. The planner should not, as it would then erase that server's disk.
+**Fix.** The status also compares a server's flavor, image and key name, and the reason names the server. The planner keeps it, as nobody gave its disk up. A rebuild that changes only the user data is not seen, as listings do not carry that.
+
+**Test.** `test_a_resized_server_is_kept_and_is_not_up_to_date` in `tests/compute/sets/test_kept_disks.py`.

@@ -1,11 +1,11 @@
 # A roll to more and smaller servers never starts
 
-**Open.** No fix has been tried yet.
-
 **Found by** a model, testing on real processes.
 
 **How it shows.** With a quota of 8 cores, one PUT turns a set of two 4-core servers into four of 2 cores. The set stays as it was, with "Quota exceeded".
 
-**Cause,** by reading. `SetAtSite.plan` in `compute/sets/planning.py` launches missing members before it rolls any, though only the roll frees the quota.
+**Cause.** `SetAtSite.plan` in `compute/sets/planning.py` launches missing members before it rolls any, though only the roll frees the quota.
 
-**Test.** `test_a_roll_to_more_and_smaller_servers_needs_no_more_quota` in `tests/compute/sets/test_open_stalls.py` is expected to fail.
+**Fix.** After a refused launch the roll goes first. That alone would stall with `max_unavailable` 1, as servers that never existed counted as down. Counting only those that exist would let a template that does not fit delete them all in turn. So `SetMember.filled` stores how many places were ever filled. It costs a small write for each member when that number changes. The simulator's check of `max_unavailable` counts in the same way.
+
+**Test.** The tests of rolls and quota in `tests/compute/sets/test_stalls.py`.

@@ -24,5 +24,5 @@ def fence_without_a_cap(*_):
 
 
 @plant("compute.fencing.rescues.awaiting_rescue", ASKED_FOR)
-def evacuate_every_server(awaiting, reader, name):
-    return awaiting(reader, name) and claims.servers_on(reader, name)
+def evacuate_every_server(awaiting, reader, name, retries):
+    return awaiting(reader, name, retries) and claims.servers_on(reader, name)

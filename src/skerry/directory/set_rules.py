@@ -30,7 +30,9 @@ def as_stored(reader: Reader, caller: Caller | None, wanted: ServerSet, sequence
         raise Invalid("A server set cannot come back, or go to another project.")
     if wanted.deleted:
         return replace(wanted, sites=(), template=Template(), changed=sequence)
-    if not caller or (caller.project_id, caller.user_id) != (wanted.project_id, wanted.user_id):
+    # With a trust, that is the trustor, whose role the token carries.
+    changer = caller and (caller.project_id, caller.claims.user_id)
+    if changer != (wanted.project_id, wanted.user_id):
         raise Forbidden(
             "A set's servers are launched as whoever last changed it, so that needs a token for "
             "its own project. Nothing was done."

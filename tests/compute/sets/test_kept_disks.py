@@ -6,10 +6,11 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.fleet.sets import template
-from skerry.compute.sets import stand_ins
+from skerry.compute.sets import keys, stand_ins
 from skerry.mapper import replace
 from skerry.models.server_sets import Template
 from tests.compute.sets.owner import OwnedSet
+from tests.compute.sets.test_requests import IDENTITY, PASSWORD
 from tests.compute.test_restore import back_up, restore
 
 FIRST_SENT = {"tags": ["web", "edge"], "user_data": "YWJjZGVm"}
@@ -43,6 +44,56 @@ def test_going_back_keeps_servers_whatever_the_spelling(site, spelling):
 def test_a_template_keeps_the_digest_that_earlier_releases_gave_its_servers():
     stored = Template(flavor_id="c1", tags=("web", "edge"), description="", user_data="YWJj\n")
     assert stored.digest().hex() == "d6bfb5937f25b87f"
+
+
+def new_pair(client):
+    client.delete(f"{COMPUTE}/os-keypairs/deploy")
+    client.post(f"{COMPUTE}/os-keypairs", {"keypair": {"name": "deploy"}}).expect(201)
+
+
+def colleague_of(site):
+    user_id = site.fleet.new_tenant("bo").user_id
+    grants = f"{IDENTITY}/projects/{site.tenant.project_id}/users/{user_id}"
+    site.admin.put(f"{grants}/roles/member").expect(204)
+    return site.fleet.anonymous.login("bo", PASSWORD, "demo")
+
+
+@pytest.mark.parametrize("has_pair", [True, False])
+def test_only_its_owner_changes_a_sets_key_under_the_same_name(site, has_pair):
+    new_pair(site.tenant)
+    web = OwnedSet(site.tenant, server=template(key_name="deploy"), min_ready_s=0).whole()
+    before, colleague = web.ids(), colleague_of(site)
+    if has_pair:
+        new_pair(colleague)
+    for web.client in (colleague, colleague, site.tenant):
+        web.change(server=web.show()["server"])
+        assert web.whole().ids() == before
+    new_pair(site.tenant)
+    web.change(server=web.show()["server"])
+    assert not web.whole().ids() & before
+
+
+def test_another_key_is_refused_if_nobody_knows_whose_the_set_has(site, monkeypatch):
+    new_pair(site.tenant)
+    new_pair(colleague := colleague_of(site))
+    with monkeypatch.context() as as_before:
+        as_before.setattr(keys, "fleet_uses", lambda *_: False)
+        web = OwnedSet(site.tenant, server=template(key_name="deploy")).whole()
+        before, web.client = web.ids(), colleague
+        web.change()
+    web.change(409, server=web.show()["server"])
+    assert web.whole().ids() == before
+
+
+def test_a_resized_server_is_kept_and_is_not_up_to_date(site):
+    web = OwnedSet(site.tenant, server=template(2), per_site=1).whole()
+    (server_id,) = web.ids()
+    for action in (("resize", {"flavorRef": "c4"}), ("confirmResize",)):
+        site.tenant.act(server_id, *action).expect(202, 204)
+        site.world.run_for(15)
+    status = web.status()
+    assert (web.show()["is_whole"], status["up_to_date"], web.active()) == (False, 0, {server_id})
+    assert f"{server_id} was resized" in status["reason"]
 
 
 def stand_in_for(site, web, server):
@@ -85,7 +136,6 @@ def test_a_server_that_is_added_beside_a_stand_in_is_not_one(site, replaces_anot
     assert web.ids() == before - {stand_in}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unmarked-stand-in.md")
 def test_a_stand_in_of_the_last_release_goes_when_its_server_is_back(site, monkeypatch):
     web = OwnedSet(site.tenant).whole()
     other, silent = web.members()

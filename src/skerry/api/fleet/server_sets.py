@@ -1,5 +1,6 @@
 """/fleet/v1/server-sets."""
 
+from contextlib import suppress
 from typing import Annotated, Any, Literal
 
 from msgspec import UNSET, Meta, UnsetType, field
@@ -144,11 +145,9 @@ class SetRoutes:
             keys.add(key)
         public_key = None
         if sent.key_name:
-            try:
+            with suppress(NotFound):  # The set may have its own copy.
                 pair = await services.directory.key_pairs.get(caller, caller.user_id, sent.key_name)
-            except NotFound as error:
-                raise Invalid(f"{error} Nothing was done.") from None
-            public_key = pair.public_key
+                public_key = pair.public_key
         return Template(
             flavor_id=reference(sent.flavor),
             image_id=reference(sent.image),

@@ -33,6 +33,8 @@ MOST_SILENT, CALM_S = 2, 600.0
 # The pause before the next check or try. A BMC may lock out a user who often fails to log in.
 AGAIN_S: dict[str | None, float] = {"ready": 3600, "unfit": 300, "held": 15, "failed": 30}
 CHECKS_AT_ONCE = 2
+# Between rescues of a server whose boots fail.
+BOOT_AGAIN_S = 30.0
 _UNREADABLE = "Its BMC's password was sealed to token keys that the site's leader does not have."
 
 log = logging.getLogger(__name__)
@@ -51,6 +53,7 @@ class Fencer:
         self._silent_since: dict[str, float] = {}
         self._counted_since: dict[str, float] = {}
         self._worked_at: dict[str, float] = {}
+        self._retried_at: dict[str, float] = {}
         self._work: dict[str, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -194,8 +197,13 @@ class Fencer:
         if host.up or host.trouble:
             await self._note(bmc, "on_again", f"{host.bmc_note} It has been heard since.")
         skip: tuple[str, ...] = ()
-        while any(s.id not in skip for s in rescues.awaiting_rescue(homes.local, bmc.host)):
-            some = partial(rescues.rescue_some, books=self._books, name=bmc.host, skip=skip)
+        name = bmc.host
+        if retries := self._now - self._retried_at.setdefault(name, self._now) >= BOOT_AGAIN_S:
+            self._retried_at[name] = self._now
+        while any(s.id not in skip for s in rescues.awaiting_rescue(homes.local, name, retries)):
+            some = partial(
+                rescues.rescue_some, books=self._books, name=name, skip=skip, retries=retries
+            )
             sent = await homes.write_now(some)
             homes.runtime.counts["servers_rescued"] += len(sent.moving)
             skip += (*sent.moving, *sent.staying)

@@ -12,6 +12,7 @@ from typing import Literal
 import psutil
 
 from skerry.models.fencing import Bmc
+from skerry.runtime.errors import Unavailable
 
 # The agents' own time-outs are shorter, except against a BMC that connects and says nothing.
 AGENT_TIMEOUT_S = 45.0
@@ -60,13 +61,19 @@ async def is_on_after(bmc: Bmc, password: str, action: Action) -> bool:
 
 
 async def is_alive(address: str, port: int) -> bool:
-    """A refusal counts, as only a running kernel sends one. So does being this very machine."""
+    """A refusal counts, as only a running kernel sends one. So does being this very machine.
+
+    It raises Unavailable if this node could not try, which shows neither life nor death.
+    """
     if any(own.address == address for nic in psutil.net_if_addrs().values() for own in nic):
         return True
     try:
         _, writer = await asyncio.wait_for(asyncio.open_connection(address, port), KNOCK_TIMEOUT_S)
+    except ConnectionError:
+        return True
     except OSError as error:
-        # Any other error is this node's own, and shows nothing.
-        return not (isinstance(error, TimeoutError) or error.errno == errno.EHOSTUNREACH)
+        if isinstance(error, TimeoutError) or error.errno == errno.EHOSTUNREACH:
+            return False
+        raise Unavailable(f"This node cannot try {address}: {error.strerror}.") from None
     writer.close()
     return True

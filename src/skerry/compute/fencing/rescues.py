@@ -6,7 +6,7 @@ from skerry.compute.server_groups import groups
 from skerry.compute.site import emptying
 from skerry.compute.steps.books import Books
 from skerry.mapper import Reader, Transaction
-from skerry.models.hosts import Host
+from skerry.models.hosts import Host, Stranded
 from skerry.models.servers import Server
 
 # As with Masakari, this metadata has a server evacuated with no operator. It is off because an
@@ -15,7 +15,8 @@ from skerry.models.servers import Server
 OPT_IN = "HA_Enabled"
 
 
-def awaiting_rescue(reader: Reader, name: str) -> list[Server]:
+def awaiting_rescue(reader: Reader, name: str, retries: bool) -> list[Server]:
+    """With `retries`, also those that have left that host, and then failed to boot."""
     host = reader.get(Host, name)
     if host is None or host.bmc_state != "off" or host.up or host.trouble:
         return []
@@ -30,6 +31,9 @@ def awaiting_rescue(reader: Reader, name: str) -> list[Server]:
         if (rule := server.group) and not _has_asked(server)
         if rule.policy == "affinity" and not groups.is_deleted(reader, rule)
     }
+    if retries and claims.is_declared_off(reader, host):
+        stranded = reader.query(Stranded).join("server_id", Server)
+        here += [server for _, server in stranded if server.left_on[:1] == (name,)]
     return [server for server in here if _has_asked(server) and server.group_id not in staying]
 
 
@@ -37,6 +41,8 @@ def _has_asked(server: Server) -> bool:
     return server.metadata.get(OPT_IN, "").lower() == "true"
 
 
-def rescue_some(tx: Transaction, books: Books, name: str, skip: tuple[str, ...]) -> Emptied:
+def rescue_some(
+    tx: Transaction, books: Books, name: str, skip: tuple[str, ...], retries: bool
+) -> Emptied:
     order = emptying.EmptyingOrder(name, "", "", skip)
-    return emptying.rescue_each(tx, books, order, awaiting_rescue(tx, name))
+    return emptying.rescue_each(tx, books, order, awaiting_rescue(tx, name, retries))

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from skerry.compute.launch import MAX_LIGHT_COUNT, Launches
 from skerry.compute.servers.actions import Actions
-from skerry.compute.sets import templates
+from skerry.compute.sets import members, templates
 from skerry.compute.sets.planning import SetAtSite, Timing
 from skerry.compute.site.settings import reconciled_settings
 from skerry.compute.steps import delete, engine
@@ -42,6 +42,8 @@ class SetChanges:
         reconciled_settings(tx, self._site)  # A host may yet bring back a forgotten member.
         found = SetAtSite(self._homes, tx, advance.set_id)
         plan = found.plan(advance.timing)
+        for server in tx.while_room(plan.marks):
+            tx.put(server)
         for server in tx.while_room(plan.deletes):
             engine.save(tx, self._books, delete.start(tx, server))
         for server in tx.while_room(plan.starts):
@@ -49,6 +51,8 @@ class SetChanges:
                 self._actions.start_unasked(tx, server)
         if plan.launches and found.wish:
             self._launch(tx, found.wish, min(plan.launches, MAX_LIGHT_COUNT), plan.place)
+        if plan.has_work:
+            members.note_filled(tx, advance.set_id, found.filled, found.wanted)
 
     def _launch(self, tx: Transaction, wish: ServerSet, most: int, place: str) -> None:
         """As many as its quota and the site's room allow."""

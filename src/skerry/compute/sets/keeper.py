@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from skerry.compute.sets.changes import ADVANCE, Advance
 from skerry.compute.sets.planning import Plan, SetAtSite, Timing, is_active
+from skerry.compute.sets.stand_ins import LOST_AFTER_S
 from skerry.compute.sets.templates import as_reason
 from skerry.mapper import Homes, RecordChange
 from skerry.mapper.large_tables import resumable
@@ -21,8 +22,6 @@ from skerry.runtime.errors import SkerryError
 # A change to a set or a member wakes its task. This is for hosts, images and access.
 LOOK_EVERY_S = 10.0
 FIRST_CONFIRMATION_S = 0.05
-# From when a host is down, which is 20 s after it fell silent. An agent's restart takes less.
-LOST_AFTER_S = 30.0
 FIRST_PAUSE_S, LONGEST_REFUSAL_PAUSE_S, LONGEST_REPAIR_PAUSE_S = 1.0, 30.0, 300.0
 # A set that has been whole for this long has its next failure repaired at once.
 FORGIVEN_AFTER_S = 60.0
@@ -71,11 +70,12 @@ class _Memory:
 
     def timing(self, found: SetAtSite, now: float) -> Timing:
         ready_s = found.wish.min_ready_s if found.wish else 0
-        silent = (s for s in found.members if s.silent_host or found.is_in_doubt(s))
+        silent = (s for s in found.members if s.silent_host or found.is_silent(s))
         return Timing(
             self.active.lasting(filter(is_active, found.members), ready_s, now),
             self.silent.lasting(silent, LOST_AFTER_S, now),
             now >= self.after_repair.until,
+            self.refusal is not None,
         )
 
     def wait_s(self, found: SetAtSite, now: float) -> float:

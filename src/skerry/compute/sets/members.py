@@ -23,6 +23,30 @@ def of(reader: Reader, set_id: str) -> list[Server]:
     return [server for row in rows if (server := reader.get(Server, row.server_id))]
 
 
+def filled(reader: Reader, set_id: str) -> dict[str, int]:
+    """Each member's `SetMember.filled`."""
+    return {row.server_id: row.filled for row in reader.query(SetMember).where(set_id=set_id)}
+
+
+def note_filled(tx: Transaction, set_id: str, before: int, wanted: int) -> None:
+    rows = tx.query(SetMember).where(set_id=set_id).all()
+    if count := min(wanted, max(before, len(rows))):
+        for row in rows:
+            if row.filled != count:
+                tx.put(row, filled=count)
+
+
+def is_altered(server: Server, template: Template) -> bool:
+    """By a resize or a rebuild. Nobody gave its disk up, so that is no reason to replace it."""
+    has = server.flavor.id, server.image_id, server.key_name or None
+    return has != (template.flavor_id, template.image_id, template.key_name or None)
+
+
+def up_to_date_with(template: Template) -> Callable[[Server], bool]:
+    was_made = made_from(template)
+    return lambda server: was_made(server) and not is_altered(server, template)
+
+
 def made_from(template: Template) -> Callable[[Server], bool]:
     digest, meaning = template.digest(), template.meaning()
 

@@ -7,9 +7,10 @@ The rules, of which the first that applies wins:
 3. If the template cannot be launched, nothing else is touched.
 4. A dead member is deleted, and one whose guest stopped by itself is started.
 5. Missing members are launched. One that is being deleted counts until it is gone.
-6. Members of an older template are deleted, as far as `max_unavailable` allows.
+6. Members of an older template are deleted, as far as `max_unavailable` allows. If the launch of
+   rule 5 was refused this comes first, as it may free the quota or the room.
 
-A locked member is never touched. Nor is one whose host is silent, as its guest may be running.
+A locked member is never touched. Nor is one that waits for a silent host, as its guest may run.
 After a restore, that includes one of which a fenced host may have a later record, with a lock.
 """
 
@@ -17,16 +18,18 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from skerry.compute.claims import claim_on, is_declared_off
+from skerry.compute.claims import claim_on, claims_of, host_named, is_declared_off
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members, stand_ins, templates
 from skerry.compute.site.settings import holder_of_later_record
+from skerry.compute.steps.stage import is_awaited
 from skerry.directory import unconfirmed
 from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader
+from skerry.models.directory import Flavor
 from skerry.models.hosts import Host
-from skerry.models.operations import CREATE, HARD_REBOOT, REBOOT, START, STOP
+from skerry.models.operations import CREATE, HARD_REBOOT, REBOOT, SNAPSHOT, START, STOP
 from skerry.models.server_sets import ServerSet, Template
 from skerry.models.servers import Server
 
@@ -37,6 +40,10 @@ _RESTORED = "The site was restored, and waits to hear from the regions whether t
 _WENT_BACK = (
     "A restore of its region took the set back to before some of these servers were made. Check "
     "the set, and confirm it with a PUT."
+)
+_ALTERED = (
+    "Server {} was resized or rebuilt, and differs from the template. Change it back, or delete it "
+    "to have it replaced."
 )
 _UNCONFIRMED = "The site waits for the set's region to confirm its latest change."
 
@@ -49,6 +56,7 @@ class Timing(Struct, frozen=True, array_like=True):
     # Members whose host has been silent for so long that others may stand in for them.
     lost: tuple[str, ...] = ()
     may_repair: bool = False
+    was_refused: bool = False
 
 
 class Plan(NamedTuple):
@@ -62,10 +70,14 @@ class Plan(NamedTuple):
     is_trouble: bool = False
     # As in `SetStamp.place`, for a launch.
     place: str = ""
+    # Stand-ins to store again, with their places.
+    marks: tuple[Server, ...] = ()
+    # `SetMember.filled` is out of date. Any other work sees to that too.
+    recounts: bool = False
 
     @property
     def has_work(self) -> bool:
-        return bool(self.launches or self.deletes or self.starts)
+        return bool(self.launches or self.deletes or self.starts or self.marks or self.recounts)
 
 
 def is_active(server: Server) -> bool:
@@ -84,6 +96,9 @@ class SetAtSite:
         self.is_confirmed = newest == wish
         self.is_here = bool(self.members or self.wanted or (newest and newest.wanted_at(site)))
         self._is_current = members.made_from(wish.template if wish else Template())
+        self._noted = members.filled(reader, set_id)
+        noted = (self._noted[s.id] or self.wanted for s in self.members)
+        self.filled = min(self.wanted, max([len(self._noted), *noted]))
 
     def plan(self, timing: Timing) -> Plan:
         homed = (self._id, self.wish.user_id) if self.wish else (self._id,)
@@ -94,7 +109,11 @@ class SetAtSite:
         if any(s.in_set and s.in_set.changed > wish.changed for s in self.members):
             return Plan(_WENT_BACK, is_trouble=True)
         staying = [s for s in self.members if s.task != DELETING]
-        heard = [s for s in staying if not (self.wanted and self._is_silent(s))]
+        unnoted = {server_id for server_id, count in self._noted.items() if not count}
+        is_over = self.is_confirmed and 0 < self.wanted < len(staying)
+        if is_over and (marks := stand_ins.newly_marked(staying, self.wanted, unnoted)):
+            return Plan("It is noting which servers stand in for others.", marks=tuple(marks))
+        heard = [s for s in staying if not (self.wanted and self.is_silent(s))]
         free = sorted(reversed([s for s in heard if self._is_unlocked(s)]), key=self._worth)
         if self.is_confirmed and (surplus := self._surplus(wish, heard, free)):
             return Plan("It is deleting servers that it no longer needs.", deletes=surplus)
@@ -104,12 +123,15 @@ class SetAtSite:
         dead, fallen = tuple(filter(self._is_dead, free)), tuple(filter(self._has_fallen, free))
         if (dead or fallen) and timing.may_repair:
             return Plan(self._why((*dead, *fallen)[0]), 0, dead, fallen, True, True)
-        counted = [s for s in self.members if not (s.id in timing.lost and self._is_silent(s))]
-        if (missing := min(self.wanted - len(counted), 2 * self.wanted - len(self.members))) > 0:
-            return self._launching(missing, {s.id for s in self.members} - {s.id for s in counted})
-        if self.is_confirmed and (outdated := self._next_to_roll(wish, timing, counted, free)):
+        counted = [s for s in self.members if not (s.id in timing.lost and self._is_away(s))]
+        missing = min(self.wanted - len(counted), 2 * self.wanted - len(self.members))
+        may_roll = self.is_confirmed and (missing <= 0 or timing.was_refused)
+        if may_roll and (outdated := self._next_to_roll(wish, timing, counted, free)):
             return Plan("It is replacing servers of an older template.", deletes=outdated)
-        return self._waiting(counted)
+        if missing > 0:
+            return self._launching(missing, {s.id for s in self.members} - {s.id for s in counted})
+        recounts = self.filled > 0 and any(self._noted[s.id] != self.filled for s in self.members)
+        return self._waiting(wish, counted)._replace(recounts=recounts)
 
     def _launching(self, missing: int, lost: set[str]) -> Plan:
         reason = f"It has yet to launch {missing}."
@@ -147,17 +169,30 @@ class SetAtSite:
         if not all(is_active(s) and s.id in timing.ready for s in new):
             return ()
         old = [s for s in free if not self._is_current(s)]
-        down = self.wanted - sum(map(self._is_serving, counted))
+        if len(self.members) < self.filled:
+            # A successor does not fit, so another goes only if it leaves more than its own needs.
+            old = [s for s in old if self._is_larger(s, wish.template)]
+        # A place that was never filled is no server that is down.
+        down = self.filled - sum(map(self._is_serving, counted))
         # Those that are down already go first, and cost nothing more.
         room = wish.max_unavailable - down + sum(not self._is_serving(s) for s in old)
         return tuple(old[: max(0, room)])
 
-    def _waiting(self, counted: list[Server]) -> Plan:
+    def _is_larger(self, server: Server, template: Template) -> bool:
+        old, new = server.flavor, self._reader.get(Flavor, template.flavor_id)
+        if new is None:
+            return False
+        spare = old.vcpus - new.vcpus, old.ram_mb - new.ram_mb, old.disk_gb - new.disk_gb
+        return min(spare) >= 0 and max(spare[:2]) > 0
+
+    def _waiting(self, wish: ServerSet, counted: list[Server]) -> Plan:
         odd = [s for s in self.members if not self._is_serving(s)]
         if broken := list(filter(self._is_broken, odd)):
             return Plan(self._why(broken[0]), is_trouble=True)
         if odd:
-            return Plan(self._why(odd[0]), is_trouble=len(counted) < self.wanted)
+            silent = list(filter(self.is_silent, odd))
+            is_short = len(self.members) - len(silent) < self.wanted
+            return Plan(self._why((*silent, *odd)[0]), is_trouble=is_short)
         is_surplus = len(counted) > self.wanted
         unwanted = [s for s in counted if is_surplus or not self._is_current(s)]
         if not self.is_confirmed:
@@ -166,7 +201,10 @@ class SetAtSite:
             unwanted = [s for s in counted if s.id in spare]
         if unwanted and all(s.locked for s in unwanted):
             return Plan(f"Server {unwanted[0].id} is locked, so it cannot be deleted.")
-        return Plan("It waits for its new servers to stay ACTIVE." if unwanted else None)
+        if unwanted:
+            return Plan("It waits for its new servers to stay ACTIVE.")
+        altered = [s for s in counted if members.is_altered(s, wish.template)]
+        return Plan(_ALTERED.format(altered[0].id) if altered else None)
 
     def _why(self, server: Server) -> str:
         if server.task == DELETING:
@@ -175,6 +213,8 @@ class SetAtSite:
             state = "is on a host that is out of service."
         elif server.silent_host:
             state = "is on a host that does not answer."
+        elif self._awaits_silent_host(server):
+            state = "is being moved, and waits for a host that does not answer."
         elif server.status == "ERROR":
             state = f"has failed: {server.fault.message}" if server.fault else "has failed."
         elif self._has_fallen(server):
@@ -190,16 +230,23 @@ class SetAtSite:
         host = self._reader.get(Host, server.host) if server.host else None
         return host is not None and is_declared_off(self._reader, host)
 
-    def _is_silent(self, server: Server) -> bool:
-        return self.is_in_doubt(server) or (
-            bool(server.silent_host) and not self._is_fenced(server)
-        )
+    def is_silent(self, server: Server) -> bool:
+        is_on_one = bool(server.silent_host) and not self._is_fenced(server)
+        return is_on_one or self._is_in_doubt(server) or self._awaits_silent_host(server)
 
-    def is_in_doubt(self, server: Server) -> bool:
+    def _awaits_silent_host(self, server: Server) -> bool:
+        held = claims_of(self._reader, server) if server.move else []
+        return any(is_awaited(server, c) and not host_named(self._reader, c.host).up for c in held)
+
+    def _is_away(self, server: Server) -> bool:
+        """One on a fenced host is deleted and replaced instead, unless it is locked."""
+        return self.is_silent(server) or (server.locked and bool(server.silent_host))
+
+    def _is_in_doubt(self, server: Server) -> bool:
         return holder_of_later_record(self._reader, server) is not None
 
     def _is_unlocked(self, server: Server) -> bool:
-        return not (server.locked or self.is_in_doubt(server))
+        return not (server.locked or self._is_in_doubt(server))
 
     def _is_serving(self, server: Server) -> bool:
         return is_active(server) and not self._is_fenced(server)
@@ -214,9 +261,17 @@ class SetAtSite:
         """Its guest is off, and nobody asked for that."""
         if server.status != "SHUTOFF" or server.task or self._is_fenced(server):
             return False
-        # Its guest's last order outlasts a restore. The history is for a move, which says nothing.
-        guest = claim_on(self._reader, server.host, server.id).guest if server.host else None
-        if guest and guest.operation in (CREATE, START, STOP, REBOOT, HARD_REBOOT):
-            return guest.operation is not STOP
-        past = [each.action for each in history.actions_of(self._reader, server)]
+        claim = claim_on(self._reader, server.host, server.id) if server.host else None
+        if claim is None or (told := claim.guest) is None:
+            return False
+        # A guest that a restore finds has the operation of its last order, but not its power.
+        if told.operation in (CREATE, START, STOP, REBOOT, HARD_REBOOT):
+            return told.operation is not STOP
+        restored_at = self._reader.restored_at
+        # A snapshot withdraws its order if the guest halts meanwhile.
+        is_withdrawn = not claim.instructed_at and told.generation > restored_at
+        if told.power != "stopped" or (told.operation is SNAPSHOT and is_withdrawn):
+            return True
+        # It was off before that order. Only a history that no restore has taken back says why.
+        past = [] if restored_at else [e.action for e in history.actions_of(self._reader, server)]
         return next((a for a in reversed(past) if a in _SET_THE_POWER), "stop") != "stop"

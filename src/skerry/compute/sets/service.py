@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from skerry.compute.sets import templates
+from skerry.compute.sets import keys, templates
 from skerry.compute.site.admin_calls import known_site
 from skerry.directory import Caller, Directory, set_rules
 from skerry.directory.copy import Copy
@@ -35,11 +35,12 @@ class ServerSets:
         wish = ServerSet(
             id=uuid_beside(self._homes, caller.project_id),
             project_id=caller.project_id,
-            user_id=caller.user_id,
+            user_id=caller.claims.user_id,
             created_at=now_ms,
             updated_at=now_ms,
             **fields,
         )
+        wish = keys.settled(self._homes.local, caller.user_id, wish, None)
         templates.launch_for(self._homes.local, wish)
         return await self._editor.create(caller.token, wish)
 
@@ -48,7 +49,9 @@ class ServerSets:
 
         def change(old: ServerSet) -> ServerSet:
             _seen_by(caller, old, set_id)
-            new = replace(old, user_id=caller.user_id, updated_at=self._now_ms(), **fields)
+            new = replace(old, user_id=caller.claims.user_id, updated_at=self._now_ms(), **fields)
+            if "template" in fields:
+                new = keys.settled(self._homes.local, caller.user_id, new, old)
             if new.template.meaning() == old.template.meaning():
                 return replace(new, template=old.template)  # Its servers know it by its digest.
             if new.project_id == caller.project_id:
@@ -80,8 +83,8 @@ class ServerSets:
         if template is None:
             return
         await copy.find(Project, caller.project_id)
-        await copy.find(User, caller.user_id)
-        await copy.find(Grant, caller.project_id, caller.user_id)
+        await copy.find(User, caller.claims.user_id)
+        await copy.find(Grant, caller.project_id, caller.claims.user_id)
         await copy.find(Flavor, template.flavor_id)
         try:
             await current_image(homes, copy, self._directory, caller, template.image_id)

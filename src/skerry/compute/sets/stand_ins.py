@@ -7,7 +7,11 @@ Every list of members here is oldest first.
 
 from collections.abc import Collection
 
+from skerry.mapper import replace
 from skerry.models.servers import Server
+
+# From when a host is down, which is 20 s after it fell silent. An agent's restart takes less.
+LOST_AFTER_S = 30.0
 
 
 def place_to_fill(members: list[Server], lost: Collection[str]) -> str:
@@ -24,6 +28,25 @@ def spare(living: list[Server]) -> set[str]:
     """The ids of those whose place an earlier one of them holds."""
     holders = {_place_of(server): server.id for server in reversed(_in_turn(living))}
     return {server.id for server in living} - {*holders.values()}
+
+
+def newly_marked(staying: list[Server], wanted: int, unnoted: Collection[str]) -> list[Server]:
+    """The stand-ins that 0.7.0 launched, each with the place that it did not store.
+
+    One is the first launch after its server was lost. If an edit of that server has hidden when
+    that was, it is the newest that is late enough, of those that no later release has looked at.
+    """
+    places = [_place_of(server) for server in staying]
+    lone = [s for s in staying if places.count(_place_of(s)) == 1]
+    heard, found = [s for s in lone if not s.silent_host], list[Server]()
+    for silent in (s for s in lone if s.silent_host):
+        late = [s for s in heard if s.created_at - silent.created_at >= LOST_AFTER_S * 1000]
+        likely = [s for s in late if s.created_at - silent.updated_at >= LOST_AFTER_S * 1000]
+        likely += [s for s in reversed(late) if s.id in unnoted]
+        if likely and len({*places}) - len(found) > wanted and (stamp := likely[0].in_set):
+            heard.remove(likely[0])
+            found.append(replace(likely[0], in_set=replace(stamp, place=_place_of(silent))))
+    return found
 
 
 def _in_turn(members: list[Server]) -> list[Server]:

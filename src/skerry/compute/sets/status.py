@@ -12,7 +12,7 @@ from functools import partial
 from msgspec import Struct
 
 from skerry.compute.sets.keeper import SetKeeper
-from skerry.compute.sets.members import made_from
+from skerry.compute.sets.members import up_to_date_with
 from skerry.compute.sets.planning import SetAtSite, is_active
 from skerry.compute.sets.templates import as_reason
 from skerry.compute.site.settings import require_all_known
@@ -77,7 +77,7 @@ def serve_status(homes: Homes, tokens: Tokens, keeper: SetKeeper) -> None:
             caller.require("reader", owned.project_id)
         status = SiteStatus(homes.site, found.wanted)
         known = found.wish.template if found.wish else Template()
-        has_it, is_known = made_from(known), known.digest() == question.template
+        has_it, is_known = up_to_date_with(known), known.digest() == question.template
         for server in found.members:
             is_stamped = server.in_set is not None and server.in_set.template == question.template
             status = _counting(status, server, has_it(server) if is_known else is_stamped)
@@ -139,7 +139,7 @@ async def _listed(
     wish: ServerSet, only: str | None, fleet: FleetReader
 ) -> tuple[dict[str, SiteStatus], float]:
     """The sites that have members, and the moment that their ages count back from."""
-    has_it, after, found = made_from(wish.template), None, dict[str, SiteStatus]()
+    has_it, after, found = up_to_date_with(wish.template), None, dict[str, SiteStatus]()
     query = fleet.query(Server).where(project_id=wish.project_id, group_id=wish.id, site=only)
     first_read_at = math.inf
     while True:

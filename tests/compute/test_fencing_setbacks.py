@@ -1,11 +1,9 @@
-"""Open bugs in fencing a host and rescuing its servers."""
+"""A probe that cannot be tried, and a rescue that does not boot."""
 
 import asyncio
 import errno
 from contextlib import suppress
 from unittest.mock import AsyncMock, patch
-
-import pytest
 
 from simulation.fleet.racks import add_rack, modelled_bmcs
 from skerry.compute.fencing import outside
@@ -14,11 +12,6 @@ from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_fencing import HA, boot_on
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="journal/bugs/ha-server-stays-down-after-one-failed-boot.md",
-)
 def test_a_rescue_whose_boot_failed_is_tried_again_when_a_sound_host_has_room(site):
     (dying,) = rack = add_rack(site.fleet, site.name, 1)
     filler = site.admin.boot(16, f"{site.name}:{HOST_1}")
@@ -34,9 +27,6 @@ def test_a_rescue_whose_boot_failed_is_tried_again_when_a_sound_host_has_room(si
     assert site.powers_of(server_id) == {HOST_1: "running"}
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="journal/bugs/bmc-accepted-with-unroutable-probe.md"
-)
 def test_a_bmc_is_refused_if_the_nodes_have_no_route_to_its_probe(site, monkeypatch):
     (host,) = rack = add_rack(site.fleet, site.name, 1)
     no_route, real_knock = OSError(errno.ENETUNREACH, "Network is unreachable"), outside.is_alive
