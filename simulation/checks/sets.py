@@ -10,7 +10,7 @@ from simulation.checks.records import Records
 from simulation.checks.replication import TrueLog
 from skerry.agent.fake import FakeHypervisor
 from skerry.mapper.keys import pack
-from skerry.models.directory import Former
+from skerry.models.directory import Flavor, Former
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import Server
 
@@ -26,8 +26,6 @@ class SetSteps:
         self._set_of: dict[str, str] = {}
         # The servers that a client has asked to delete, or whose deletion has been judged.
         self.doomed: set[str] = set()
-        # By site and set, the most members that it has had since it last had too many.
-        self._filled: Counter[tuple[str, str]] = Counter()
         self.tally: Counter[str] = Counter()
         records.on_server = self._judge
 
@@ -46,7 +44,6 @@ class SetSteps:
         records, hypervisor = self._records, self._hypervisors[server.site]
         wanted = max((w.wanted_at(server.site) for w in self._copies(server, set_id)), default=0)
         members = self._members(server.site, set_id)
-        self._filled[server.site, set_id] = max(self._filled[server.site, set_id], len(members))
         heard = {member.id for member in members if not self._is_silent(member)}
         heard |= {
             guest.server_id
@@ -68,18 +65,24 @@ class SetSteps:
             self.tally["dead members deleted"] += 1
         elif any(len(others) >= wish.wanted_at(server.site) for wish in copies):
             self.tally["surplus members deleted"] += 1
-            self._filled[server.site, set_id] = len(others)
         elif server.in_set and all(
             server.in_set.template in (w.template.digest(), w.template.meaning()) for w in copies
         ):
             raise Violation(NEEDLESS_DELETE, f"{server} was sound, current and wanted")
         else:
             self.tally["members rolled"] += 1
-            filled = self._filled[server.site, set_id]
-            least = min(min(filled, w.wanted_at(server.site)) - w.max_unavailable for w in copies)
+            least = min(self._places(server, wish) - wish.max_unavailable for wish in copies)
             left = [m.id for m in others if m.status == "ACTIVE" and not m.silent_host]
             if server.status == "ACTIVE" and len(left) < least:
                 raise Violation(ROLLS_TOO_FAST, f"{server.id} leaves {left}, and not {least}")
+
+    def _places(self, server: Server, wish: ServerSet) -> int:
+        """Missing servers count as down, unless this larger one may have to go before they fit."""
+        key = Flavor.schema.primary.prefix + pack((wish.template.flavor_id,))
+        row, wanted = self._logs[server.site].values.get(key), wish.wanted_at(server.site)
+        if row and Flavor.schema.decode(row).vcpus < server.flavor.vcpus:
+            return min(wanted, len(self._members(server.site, wish.id)))
+        return wanted
 
     def _is_silent(self, server: Server) -> bool:
         ends = (server.move.source, server.move.target) if server.move and server.task else ()

@@ -17,7 +17,7 @@ from skerry.mapper import Homes, RecordChange
 from skerry.mapper.large_tables import resumable
 from skerry.models.server_sets import ServerSet, SetMember
 from skerry.models.servers import Server
-from skerry.runtime.errors import SkerryError
+from skerry.runtime.errors import NoCapacity, OverQuota, SkerryError
 
 # A change to a set or a member wakes its task. This is for hosts, images and access.
 LOOK_EVERY_S = 10.0
@@ -63,6 +63,7 @@ class _Memory:
     after_repair: _Pause = field(default_factory=lambda: _Pause(LONGEST_REPAIR_PAUSE_S))
     after_refusal: _Pause = field(default_factory=lambda: _Pause(LONGEST_REFUSAL_PAUSE_S))
     refusal: str | None = None
+    lacks_room: bool = False
     changed: int = 0
     amiss_at: float = -math.inf
     confirmation_s: float = FIRST_CONFIRMATION_S
@@ -75,7 +76,7 @@ class _Memory:
             self.active.lasting(filter(is_active, found.members), ready_s, now),
             self.silent.lasting(silent, LOST_AFTER_S, now),
             now >= self.after_repair.until,
-            self.refusal is not None,
+            self.refusal is not None and self.lacks_room,
         )
 
     def wait_s(self, found: SetAtSite, now: float) -> float:
@@ -203,6 +204,7 @@ class SetKeeper:
             await homes.write(homes.site, ADVANCE, advance)
         except SkerryError as error:
             memory.refusal = as_reason(error.message)
+            memory.lacks_room = isinstance(error, (OverQuota, NoCapacity))
             memory.after_refusal.begin(self._now(), jitter)
         else:
             memory.refusal = None

@@ -8,7 +8,7 @@ The rules, of which the first that applies wins:
 4. A dead member is deleted, and one whose guest stopped by itself is started.
 5. Missing members are launched. One that is being deleted counts until it is gone.
 6. Members of an older template are deleted, as far as `max_unavailable` allows. If the launch of
-   rule 5 was refused this comes first, as it may free the quota or the room.
+   rule 5 did not fit, this comes first, as it may free the quota or the room.
 
 A locked member is never touched. Nor is one that waits for a silent host, as its guest may run.
 After a restore, that includes one of which a fenced host may have a later record, with a lock.
@@ -56,7 +56,8 @@ class Timing(Struct, frozen=True, array_like=True):
     # Members whose host has been silent for so long that others may stand in for them.
     lost: tuple[str, ...] = ()
     may_repair: bool = False
-    was_refused: bool = False
+    # Its last launch was refused for want of quota or room.
+    lacks_room: bool = False
 
 
 class Plan(NamedTuple):
@@ -125,7 +126,7 @@ class SetAtSite:
             return Plan(self._why((*dead, *fallen)[0]), 0, dead, fallen, True, True)
         counted = [s for s in self.members if not (s.id in timing.lost and self._is_away(s))]
         missing = min(self.wanted - len(counted), 2 * self.wanted - len(self.members))
-        may_roll = self.is_confirmed and (missing <= 0 or timing.was_refused)
+        may_roll = self.is_confirmed and (missing <= 0 or timing.lacks_room)
         if may_roll and (outdated := self._next_to_roll(wish, timing, counted, free)):
             return Plan("It is replacing servers of an older template.", deletes=outdated)
         if missing > 0:
@@ -169,14 +170,20 @@ class SetAtSite:
         if not all(is_active(s) and s.id in timing.ready for s in new):
             return ()
         old = [s for s in free if not self._is_current(s)]
-        if len(self.members) < self.filled:
-            # A successor does not fit, so another goes only if it leaves more than its own needs.
-            old = [s for s in old if self._is_larger(s, wish.template)]
-        # A place that was never filled is no server that is down.
-        down = self.filled - sum(map(self._is_serving, counted))
-        # Those that are down already go first, and cost nothing more.
-        room = wish.max_unavailable - down + sum(not self._is_serving(s) for s in old)
-        return tuple(old[: max(0, room)])
+        larger = [s for s in old if self._is_larger(s, wish.template)]
+
+        def within(places: int, old: list[Server]) -> tuple[Server, ...]:
+            down = places - sum(map(self._is_serving, counted))
+            # Those that are down already go first, and cost nothing more.
+            room = wish.max_unavailable - down + sum(not self._is_serving(s) for s in old)
+            return tuple(old[: max(0, room)])
+
+        if len(self.members) >= self.wanted:
+            return within(self.wanted, old)
+        # A launch does not fit. Places that were never filled must not keep a larger server from
+        # making room. No other goes while a successor is missing, as its own would not fit either.
+        others = old if len(self.members) >= self.filled else []
+        return within(self.filled, larger) or within(self.wanted, others)
 
     def _is_larger(self, server: Server, template: Template) -> bool:
         old, new = server.flavor, self._reader.get(Flavor, template.flavor_id)
