@@ -74,13 +74,16 @@ def test_a_trustees_change_is_carried_out_as_the_trustor(site):
     assert len(OwnedSet(deputy, name="own").whole().active()) == 2
 
 
-def test_a_roll_to_more_servers_that_do_not_fit_stops_at_one_whoever_leads(site):
+@pytest.mark.parametrize(("cores", "left"), [(1, 2), (8, 3)])
+def test_a_roll_to_more_servers_that_do_not_fit_stops_whoever_leads(site, cores, left):
     tenant = site.fleet.new_tenant("exact", cores=6)
     web = OwnedSet(tenant, server=template(2), per_site=3, min_ready_s=0).whole()
-    web.change(server=template(8), per_site=4)
+    site.admin.set_limits(tenant.project_id, cores=2, force=True).expect(200)
+    site.world.run_for(5)
+    web.change(server=template(cores), per_site=4)
     for _ in range(3):
         site.world.run_for(20)
-        assert len(web.active()) == 2
+        assert len(web.active()) == left
         (leader := site.fleet.leader(site.name)).kill()
         leader.start()
 
