@@ -10,7 +10,7 @@ from collections.abc import Iterator, Set
 from pyroute2 import IPRoute
 
 from skerry.agent.guard import links
-from skerry.agent.guard.names import FAR_VXLAN_PORT, far_tunnel_of
+from skerry.agent.guard.names import FAR_VXLAN_PORT, far_tunnel_of, tunnel_of
 from skerry.agent.guard.tunnels import make_tunnel
 from skerry.models.filters import FarNic, Filters
 
@@ -35,9 +35,17 @@ class FarTunnels:
                 with IPRoute() as kernel:
                     make_tunnel(kernel, name, vni, own_end, **_SETTINGS)
                 _set_ways(name, vni, far)
+                _unlearn(tunnel_of(vni), {each.nic.mac for each in far})
                 links.set_neighbours(name, (each.nic for each in far))
                 self._made[vni] = far, own_end
                 yield
+
+
+def _unlearn(tunnel: str, macs: set[str]) -> None:
+    """Or the bridge would seek a port that has left the site there, until its entry aged."""
+    listed = json.loads(links.run("bridge", "-json", "fdb", "show", "dev", tunnel))
+    stale = macs & {each["mac"] for each in listed if "master" in each}
+    links.batch("bridge", [f"fdb del {mac} dev {tunnel} master" for mac in sorted(stale)])
 
 
 def _set_ways(name: str, vni: int, far: tuple[FarNic, ...]) -> None:

@@ -4,12 +4,12 @@ import json
 from collections.abc import Iterator, Set
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
-from ipaddress import IPv4Interface
+from ipaddress import IPv4Address, IPv4Interface
 from pathlib import Path
 from socket import AF_INET
 from typing import Any
 
-from pyroute2 import IPRoute
+from pyroute2 import IPRoute, NFCTSocket
 
 from skerry.agent.guard import links
 from skerry.agent.guard.announcements import announce
@@ -33,6 +33,9 @@ _SETTINGS = {
 _OUTER_TABLE = 253
 # Of every IP packet that arrives, and so of no ARP.
 _IP_MARK = 1
+# A connection's mark names the outside addresses that it comes in by and leaves from, in a half
+# each. A site's network is at most a /16, so half of an address tells it from the others.
+_IN, _OUT = 0xFFFF0000, 0x0000FFFF
 
 
 @dataclass
@@ -44,6 +47,8 @@ class _Copy:
     settings: dict[str, Leg | Outside] = field(default_factory=dict)
     # None while that is not known.
     rules: str | None = ""
+    # Those that its connections may have been translated by. See `_bindings`.
+    bindings: set[tuple[str, str | None]] = field(default_factory=set)
 
 
 class Routers:
@@ -74,10 +79,12 @@ class Routers:
         for domain, router in routers.items():
             copy = self._copies[domain] = self._copies.get(domain) or _Copy(_new_namespace(domain))
             if copy.rules != (rules := _rules(router)):
-                copy.rules = None
+                copy.rules, bindings = None, _bindings(router.outside)
+                copy.bindings |= bindings
                 with copy.namespace.entered():
                     links.run("nft", "-f", "-", lines=["flush ruleset", rules])
-                copy.rules = rules
+                    _forget_connections({address for address, _ in copy.bindings - bindings})
+                copy.rules, copy.bindings = rules, bindings
                 yield
 
     def make_links(self, routers: dict[int, Router]) -> Iterator[None]:
@@ -114,6 +121,23 @@ class Routers:
 def _links_of(domain: int, router: Router) -> dict[str, str]:
     legs = {leg_of(leg.network): GATEWAY_MAC for leg in router.legs}
     return legs | ({outside_of(domain): router.mac} if router.outside else {})
+
+
+def _bindings(outside: Outside | None) -> set[tuple[str, str | None]]:
+    """Each outside address with the fixed one behind it. The outlet has none."""
+    return {(each, outside.floating.get(each)) for each in outside.addresses} if outside else set()
+
+
+def _mark(address: str, half: int) -> int:
+    return int.from_bytes(IPv4Address(address).packed[2:] * 2) & half
+
+
+def _forget_connections(addresses: set[str]) -> None:
+    """The rules drop their packets, but each packet renews its connection and that translation."""
+    for address in addresses:
+        with NFCTSocket() as tracker:
+            for half in (_IN, _OUT):
+                tracker.flush(_mark(address, half), half)
 
 
 def _configure(settings: dict[str, int]) -> None:
@@ -189,11 +213,18 @@ def _rules(router: Router) -> str:
         listed = ", ".join(form.format(*pair) for pair in outside.floating.items())
         return f"elements = {{ {listed} }};" if listed else ""
 
+    def marking(address: str, half: int) -> str:
+        return f"ct mark set ct mark | {_mark(address, half)}"
+
+    pairs = outside.floating.items()
+    marks_in = "\n".join(f"ip daddr {outer} {marking(outer, _IN)}" for outer, _ in pairs)
+    ways_out = "\n".join(
+        f"ip saddr {inner} {marking(outer, _OUT)} snat to {outer}" for outer, inner in pairs
+    )
     out, outlet = f'"{OUTSIDE_PREFIX}*"', outside.outlet or "0.0.0.0"
     inside = f"elements = {{ {', '.join(router.subnets)} }};" * bool(router.legs)
     return f"""table ip router {{
         map inward {{ type ipv4_addr : ipv4_addr; {elements("{0} : {1}")} }}
-        map outward {{ type ipv4_addr : ipv4_addr; {elements("{1} : {0}")} }}
         set bound {{ type ipv4_addr . ipv4_addr; {elements("{0} . {1}")} }}
         set inside {{ type ipv4_addr; flags interval; {inside} }}
         chain entering {{
@@ -211,6 +242,7 @@ def _rules(router: Router) -> str:
         chain arriving {{
             type nat hook prerouting priority dstnat
             iifname != {out} ip daddr @inside accept
+            {marks_in}
             dnat to ip daddr map @inward
         }}
         chain leaving {{
@@ -219,8 +251,8 @@ def _rules(router: Router) -> str:
             iifname "{LEG_PREFIX}*" ct status dnat goto as_from_outside
         }}
         chain as_from_outside {{
-            snat to ip saddr map @outward
-            {f"snat to {outlet}" if outside.outlet else "drop"}
+            {ways_out}
+            {f"{marking(outlet, _OUT)} snat to {outlet}" if outside.outlet else "drop"}
         }}
         chain passing {{
             type filter hook forward priority 0

@@ -42,6 +42,7 @@ _BEYOND = {"saddr": 1 << 2 * SLOT_BITS, "daddr": 2 << 2 * SLOT_BITS}
 ZONE = 0x534B
 _WAYS: tuple[Direction, ...] = ("ingress", "egress")
 _ARP = "ether type arp arp htype 1 arp ptype ip arp hlen 6 arp plen 4"
+_ANSWER, _EVERYONE = "arp operation reply", "ff:ff:ff:ff:ff:ff"
 _END_AND_VNI = "ip saddr . @th,96,24"
 _ADDRESS_AND_BLOCK = "ip daddr . @ll,0,32"
 
@@ -123,8 +124,10 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
         ways = names.tunnel_of, names.far_tunnel_of
         tunnels = ", ".join(f'"{way(leg.network)}"' for leg in router.legs for way in ways)
         # Or another host's bridge would learn that its own copy of the router is here.
-        routed += [f"oifname {{ {tunnels} }} ether type ip ether saddr set {router.mac}"] * bool(
-            tunnels
+        routed += (
+            f"oifname {{ {tunnels} }} {kind} ether saddr set {router.mac}"
+            for kind in ("ether type ip", "arp operation request")
+            if tunnels
         )
         if router.outside:
             outsides[f'"{names.outside_of(domain)}"'] = f"from_router_{domain}"
@@ -150,6 +153,8 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
         "prerouting priority -300",
         # The tracker sees no MAC address, so it would take this for a packet of another project's.
         f"{to_a_guest} ether type ip ip daddr @here {_ADDRESS_AND_BLOCK} != @blocks drop",
+        # Any host's copy of the router may have asked, as for an address pair, so all are told.
+        f'iifname "{TAP_PREFIX}*" ether daddr {GATEWAY_MAC} {_ANSWER} ether daddr set {_EVERYONE}',
         *(f"iifname {name} meta mark set {UPLINK_SLOT} accept" for name in uplinks),
         _switch(
             "iifname", {f'"{tap}"': f"from_{slot}" for slot, (tap, _) in slots.items()} | outsides
@@ -162,7 +167,9 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
         "receiver",
         "forward priority -200",
         # A guest is served only by its own host's copy of its router.
-        f"iifname {_TUNNELS} oifname {_LEGS} drop",
+        f"iifname {_TUNNELS} oifname {_LEGS} ether type != arp drop",
+        # The kernel takes no broadcast for proof that a neighbour is still there.
+        f"oifname {_LEGS} {_ANSWER} arp daddr ether {GATEWAY_MAC} ether daddr set {GATEWAY_MAC}",
         # No host carries frames between its site and another for a third.
         f"iifname {_TUNNELS} oifname {_TUNNELS} drop",
         f"iifname {_LEGS} oifname {_TUNNELS} jump routed",

@@ -3,6 +3,7 @@
 from functools import partial
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import asdict
 
 from skerry.api.compute.ages import aged_response
 from skerry.api.compute.fields import Fields, Key, Text
@@ -17,7 +18,7 @@ from skerry.api.network.walks import Walks
 from skerry.api.services import Services
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.floating import no_way_to
-from skerry.compute.attachments.ports.orders import Bound, FloatingFields, Scan
+from skerry.compute.attachments.ports.orders import Bound, FloatingFields, PortDetails, Scan
 from skerry.mapper import replace
 from skerry.mapper.ages import Freshness
 from skerry.models.ports import Floating, FloatingRow
@@ -51,7 +52,8 @@ async def list_all(walks: Walks, services: Services, request: Request) -> Respon
             row = FloatingRow(
                 id=floating.id, project_id=listed.server.project_id, floating=floating
             )
-            rows.append(_row(Bound(replace(row, port_id=port_id), port.address, listed.server.id)))
+            row, details = replace(row, port_id=port_id), PortDetails.of(port, listed.server)
+            rows.append(_row(Bound(row, port.address, listed.server.id, details)))
         freshness = Freshness(listed.age.ms, dated_at=listed.age.dated_at)
         return aged_response(services, request, {f"{KIND}s": rows}, freshness)
     select(request, [_row(_SAMPLE)])  # A filter is refused even if there is no row.
@@ -214,6 +216,7 @@ def _row(bound: Bound) -> Row:
         "floating_network_id": EXTERNAL_NETWORK,
         "floating_ip_address": floating.address,
         "port_id": row.port_id or None,
+        "port_details": asdict(bound.details) if bound.details else None,
         "fixed_ip_address": bound.fixed_address or None,
         "router_id": floating.needs[0] if row.port_id else None,
         "status": "ACTIVE" if row.port_id else "DOWN",

@@ -2,6 +2,7 @@
 
 from msgspec import UNSET
 
+from skerry.compute.claims import is_declared_off
 from skerry.compute.limits import check_labels
 from skerry.compute.orders import Edit
 from skerry.mapper import Reader, replace
@@ -33,9 +34,15 @@ def check_is_enforced(reader: Reader, server: Server, edit: Edit) -> None:
 
 
 def require_enforcing_host(reader: Reader, server: Server) -> None:
-    """A change to a server's ports must not show what its host would not do."""
+    """A change to a server's ports must not show what its host would not do.
+
+    One that is only silent may still pass packets. One that is off passes none, and when it boots
+    it has no routers, and starts no guest until it has the site's filters.
+    """
     host = reader.get(Host, server.host) if server.host and server.has_nic else None
-    if host and host.real_guests and (host.filter_trouble or not host.up):
+    if host is None or not host.real_guests:
+        return
+    if host.filter_trouble if host.up else not is_declared_off(reader, host):
         raise Conflict(
             f"The host of instance {server.id} cannot change its filters now. Nothing was done."
         )

@@ -3,12 +3,16 @@
 from collections.abc import Iterator
 
 from skerry.compute.attachments.addresses import is_held_for
+from skerry.compute.attachments.addresses.network import free_by_block, network_of
 from skerry.compute.attachments.ports.rows import uses_of
 from skerry.compute.orders import Finding
+from skerry.compute.site.settings import settings_of
 from skerry.mapper import Reader
+from skerry.models.hosts import Host
 from skerry.models.plans import Use
-from skerry.models.ports import FloatingRow, PortRow
-from skerry.models.servers import Server
+from skerry.models.ports import FloatingRow, Outlet, PortRow
+from skerry.models.servers import Server, site_number_of
+from skerry.networks import shares
 
 
 def check(reader: Reader) -> Iterator[Finding | None]:
@@ -40,6 +44,33 @@ def check(reader: Reader) -> Iterator[Finding | None]:
         if use.item_id not in (dict(user.own_groups) if user else uses_of(at.port) if at else ()):
             yield Finding("leaked_use", use.item_id, f"It is held for {use.holder_id}, in vain.")
         yield None
+    yield from _without_way_out(reader)
+
+
+def _without_way_out(reader: Reader) -> Iterator[Finding | None]:
+    """While an address is free, a router that lacks an outlet is about to get one."""
+    if (first := reader.query(Server).first()) is None:
+        return
+    network = network_of(settings_of(reader, first.site), site_number_of(first.id) or 0).cidr
+    for free in free_by_block(reader, network):
+        if free:
+            return
+        yield None
+    for row in reader.query(PortRow):
+        message = f"Its router has no address to send from, as {network} is full. Free or add one."
+        yield Finding("no_way_out", row.server_id, message) if _lacks_outlet(reader, row) else None
+
+
+def _lacks_outlet(reader: Reader, row: PortRow) -> bool:
+    server = reader.get(Server, row.server_id)
+    host = reader.get(Host, server.host) if server and server.host else None
+    if host is None or not host.real_guests or row.port.floating:
+        return False
+    plan = shares.copy_of(reader, row.project_id)
+    router = plan.router_of(row.network_id) if plan else None
+    if not (router and router.is_up and router.has_gateway and router.has_snat):
+        return False
+    return not reader.row(Outlet, host.name, router.id)
 
 
 def _unclaimed(address: str, holder_id: str) -> Finding:

@@ -8,7 +8,7 @@ from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, msgpack
 from skerry.mapper import Procedure
 from skerry.models.directory import Name, Text
 from skerry.models.plans import Counts, Tags
-from skerry.models.ports import FloatingRow, NicOrder, PortRow, Trail
+from skerry.models.ports import FloatingRow, NicOrder, Port, PortRow, Trail
 from skerry.models.servers import Server
 
 MAX_PAIRS = 10
@@ -112,12 +112,32 @@ PortOrder = (
 )
 
 
+class PortDetails(Struct, frozen=True, array_like=True):
+    """What a floating address shows of its port, in Neutron's words."""
+
+    name: str
+    network_id: str
+    mac_address: str
+    admin_state_up: bool
+    status: str
+    device_id: str
+    device_owner: str
+
+    @classmethod
+    def of(cls, port: Port, server: Server | None) -> "PortDetails":
+        status = "ACTIVE" if server and server.power == "running" and port.is_up else "DOWN"
+        device = (server.id, f"compute:{server.site}") if server else ("", "")
+        return cls(port.name, port.network_id, port.mac, port.is_up, status, *device)
+
+
 class Bound(Struct, frozen=True, array_like=True):
     """A floating address, with its port's address and server if it has a port."""
 
     row: FloatingRow
     fixed_address: str
     server_id: str
+    # A site of 0.7.0 gives none.
+    details: PortDetails | None = None
 
 
 class Done(Struct, frozen=True, omit_defaults=True):

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.guards import project_seen_by
-from skerry.compute.attachments.ports.orders import Bound, Found, Scan
+from skerry.compute.attachments.ports.orders import Bound, Found, PortDetails, Scan
 from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Lagging, Reader, encode_record, replace
@@ -123,8 +123,10 @@ def is_active(reader: Reader, row: PortRow) -> bool:
 
 
 def bound(reader: Reader, row: FloatingRow) -> Bound:
-    at = reader.get(PortRow, row.port_id)
-    return Bound(row, at.port.address, at.server_id) if at else Bound(row, "", "")
+    if (at := reader.get(PortRow, row.port_id)) is None:
+        return Bound(row, "", "")
+    details = PortDetails.of(at.port, reader.get(Server, at.server_id))
+    return Bound(row, at.port.address, at.server_id, details)
 
 
 def _bare(row: PortRow) -> PortRow:

@@ -1,4 +1,4 @@
-"""Open bugs of floating addresses and routers' outlets."""
+"""Floating addresses and routers' outlets on real hosts."""
 
 import pytest
 from msgspec.structs import replace
@@ -33,11 +33,6 @@ def boot(site, port):
     return site.tenant.boot(1, site.name, imageRef=real_image(site), **on(port))
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="journal/bugs/floating-address-cannot-leave-a-dead-host.md",
-)
 def test_a_floating_address_can_leave_a_fenced_host(site, neutron, network):
     port, standby = neutron.port(network), neutron.port(network)
     host = site.host_of(boot(site, port))
@@ -46,16 +41,12 @@ def test_a_floating_address_can_leave_a_fenced_host(site, neutron, network):
     floating = neutron.floating(port_id=port["id"]).expect(201).json["floatingip"]
     site.switch_off(host)
     site.world.run_for(30)
+    neutron.put("floatingip", floating, port_id=standby["id"]).expect(409)
     site.change(host, fenced=True, gives_up_disks=False)
     site.world.run_for(20)
     neutron.put("floatingip", floating, port_id=standby["id"]).expect(200)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="journal/bugs/full-site-network-silently-cuts-a-guest-off.md",
-)
 def test_a_guest_gets_a_way_out_or_somebody_is_told(site, neutron):
     site.configure(network="192.0.2.0/29")
     router = neutron.router(network := neutron.network())
@@ -72,13 +63,9 @@ def test_a_guest_gets_a_way_out_or_somebody_is_told(site, neutron):
         assert copy.outside or is_shown or troubles(site.fleet) - before
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="journal/bugs/ansible-takes-a-floating-address-from-a-live-server.md",
-)
 def test_a_floating_address_shows_the_server_that_has_it(site, neutron, network):
     server_id = boot(site, port := neutron.port(network))
     floating = neutron.floating(port_id=port["id"]).expect(201).json["floatingip"]
-    details = neutron.show("floatingip", floating).get("port_details") or {}
-    assert details.get("device_id") == server_id
+    details = neutron.show("floatingip", floating)["port_details"]
+    assert (details["device_id"], details["status"]) == (server_id, "ACTIVE")
+    assert details.items() <= neutron.show("port", port).items()
