@@ -165,7 +165,7 @@ def _set_addresses(kernel: Any, name: str, wanted: set[str]) -> None:
 
 def _set_up_leg(kernel: Any, name: str, leg: Leg) -> None:
     _set_addresses(kernel, name, set(leg.addresses))
-    # It cannot ask for another host's guest, whose reply would go to that host's own copy.
+    # No guest's ARP can then take a port's own address. It asks only for others, such as pairs.
     links.set_neighbours(name, leg.neighbours)
 
 
