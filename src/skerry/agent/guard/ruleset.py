@@ -119,7 +119,7 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
         f"ether type arp meta mark set {PASSED} accept",
         "drop",
     )
-    outsides, routed = {}, []
+    outsides, routed = {}, list[str]()
     for domain, router in filters.routers.items():
         ways = names.tunnel_of, names.far_tunnel_of
         tunnels = ", ".join(f'"{way(leg.network)}"' for leg in router.legs for way in ways)
