@@ -10,6 +10,6 @@
 
 Two other ways were weighed and not built. The agent has no right to open the pty itself. A socket to which QEMU reconnects would still need the relay, and opens a second late.
 
-**Cost.** Output comes up to 20 ms later. A guest that 0.7.0 started keeps its pty, and this fault, until it is rebooted through the API, as libvirt cannot change a running guest's port.
+**Cost.** Output comes up to 20 ms later, and [not at all once the log has failed](console-goes-mute-with-its-log.md). A guest that 0.7.0 started keeps its pty, and this fault, until it is rebooted through the API, as libvirt cannot change a running guest's port.
 
-**Tests.** `test_a_chatty_real_guest_waits_for_nobody` in `tests/lab/test_serial_consoles.py` now freezes the daemon too. It no longer awaits the end of a relay, as there is none. `tests/agent/test_serial_ports.py` covers the port.
+**Tests.** `test_a_chatty_real_guest_waits_for_nobody` in `tests/lab/test_serial_consoles.py` now freezes the daemon too. The two after it give a guest a pty. One awaits its relay's end, and the other, which freezes the daemon, is expected to fail. `tests/agent/test_serial_ports.py` covers the port.

@@ -20,7 +20,15 @@ A digest of the beginning alone was rejected: a raw disk often begins with zeros
 
 **Cost.** A stock client's pipe takes one more write at the region. A program that sends another file in chunks, or again one that begins with zeros, must state its size. Tries are remembered only once the whole fleet runs 0.8.0.
 
-**What is left.** The first try may die unread, in a proxy or at a frozen endpoint. Take a pipe that holds H and T, whose first connection lost H, and a pipe that holds only T.
-Every node sees the same bytes in both. Only refusing all pipes would help, and `--size` does.
+**What is left.** A tail still becomes active if the region never heard of the first try. A second model showed two such cases on real processes, each with exit 0:
 
-**Tests.** `tests/images/test_repeated_pipes.py`.
+- A proxy answers the first try with its own 503. The client repeats with no setting.
+- The first try reaches an endpoint whose site is cut, and its connection breaks before the client reads the refusal. With `OS_CONNECT_RETRIES`, the repeat comes after the cut.
+
+No node can recognise the first. Take a pipe that holds H and T, whose first connection lost H, and a pipe that holds only T. Behind a proxy that opens a connection for each request,
+every node sees the same in both. That argument does not cover the second, where an endpoint saw both tries.
+
+Two partial remedies were not built. An endpoint could remember a try that it could not record, but the repeat may reach another process. Or it could take a pipe only on the connection
+that made its image, as a repeat after a break needs a new one. That would refuse every pipe behind such a proxy.
+
+**Tests.** `tests/images/test_repeated_pipes.py`, where both open cases are expected to fail.

@@ -12,6 +12,11 @@ from tests.images.test_second_site import give_room
 
 SDK = {"user-agent": "openstacksdk/4.27.0 keystoneauth1/5.13.0"}
 BROKEN = HttpRefusal(400, "The connection ended.")
+OPEN = "journal/bugs/piped-upload-resumes-with-its-tail.md"
+
+
+class TookATail(AssertionError):
+    pass
 
 
 class Pipe:
@@ -95,6 +100,29 @@ def test_a_client_may_send_the_whole_file_again_in_chunks(fleet):
 def test_a_name_that_an_empty_pipe_made_can_be_given_data_from_another(fleet):
     assert Pipe(fleet, image_id := as_create_image_makes(fleet), SDK).send(b"") == 204
     assert Pipe(fleet, image_id, SDK).send(DATA) == 204
+
+
+@pytest.mark.parametrize(("data", "status"), [(b"", 204), (b"data", 409)])
+def test_an_image_with_a_location_takes_only_an_empty_pipe(fleet, data, status):
+    body = {"name": "a", "owner_specified.openstack.object": "images/a", "disk_format": "raw"}
+    body |= {"skerry_location": "https://images.example.org/a", "skerry_sha256": "a" * 64}
+    image_id = fleet.admin.post(IMAGES, body).expect(201).json["id"]
+    assert Pipe(fleet, image_id, SDK | {"x-auth-token": fleet.admin.token}).send(data) == status
+
+
+@pytest.mark.xfail(raises=TookATail, strict=True, reason=OPEN)
+@pytest.mark.parametrize("is_seen", [False, True], ids=["lost in a proxy", "seen during a cut"])
+def test_a_first_try_that_the_region_never_heard_of_leaves_no_tail(fleet, is_seen):
+    image_id = as_create_image_makes(fleet)
+    if is_seen:
+        fleet.world.run_for(5)
+        fleet.cut("site-001")
+        assert Pipe(fleet, image_id, SDK).send(DATA[:MB], BROKEN) == 303
+        fleet.world.run_for(60)
+        fleet.heal()
+        fleet.world.run_for(30)
+    if Pipe(fleet, image_id, SDK).send(DATA[MB:]) == 204:
+        raise TookATail
 
 
 def test_create_image_gets_a_plain_refusal_unless_it_might_answer_with_a_tail(fleet):

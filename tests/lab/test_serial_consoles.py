@@ -2,15 +2,17 @@
 
 import re
 import time
+from contextlib import suppress
 
 import psutil
 import pytest
 import websocket
 
 from skerry.lab.client import SERVERS
-from tests.agent.machines import need_real_guests
+from skerry.lab.real_guests import socket_in
+from tests.agent.machines import domains_at, need_real_guests
 from tests.lab.crowding import needs_two_cores, start_workers
-from tests.lab.guests import AGENT, SITE, Guests
+from tests.lab.guests import AGENT, MACHINE, SITE, Guests
 from tests.lab.waiting import PATIENCE_S, eventually
 
 pytestmark = pytest.mark.slow
@@ -121,34 +123,95 @@ def test_a_real_guest_that_reads_nothing_leaves_no_threads_at_its_agent(guests):
     console.run("\recho $((6 * 8000))", "48000")
 
 
+class Chatter:
+    """A guest that prints for ever, with a console open."""
+
+    def __init__(self, guests, has_pty=False):
+        self._guests, command = guests, "seq 1000000000 2000000000 &"
+        self._id = guests.launch("" if has_pty else f"#!/bin/sh\n{command}")
+        if has_pty:
+            guests.wait_for(self._id, "ACTIVE", "boot 1")
+            self._restart_with_pty()
+            shell(guests, self._id).run(command, "1000000001")
+        guests.wait_for(self._id, "ACTIVE", "\n10000")
+        self.outwrite_every_buffer()
+        self._console, self._before = Console(guests.tenant.at(SITE), self._id), self._last_number()
+        self._console.socket.recv()
+
+    def _restart_with_pty(self):
+        """As 0.7.0 starts a guest."""
+        lab = self._guests.lab
+        libvirt = domains_at(socket_in(lab.folder.machines / MACHINE)).connection
+        domain = libvirt.lookupByUUIDString(self._id)
+        lab.kill(AGENT)
+        domain.destroy()
+        libvirt.defineXML(domain.XMLDesc().replace("type='pipe'", "type='pty'")).create()
+        lab.start(AGENT)
+        self._guests.wait_for(self._id, "ACTIVE", "boot 2")
+
+    def _last_number(self):
+        return int(re.findall(r"(\d{10})\n", self._guests.console(self._id))[-1])
+
+    def _log_size(self):
+        return sum(path.stat().st_size for path in self._guests.directory.glob("*/console.log*"))
+
+    def outwrite_every_buffer(self):
+        enough = self._log_size() + (400 << 10)
+        eventually(lambda: self._log_size() > enough)
+
+    def outlast_a_frozen_daemon(self):
+        below = psutil.Process(self._guests.lab.processes(MACHINE)[0].pid).children(recursive=True)
+        (daemon,) = (each for each in below if each.name() == "libvirtd")
+        daemon.suspend()
+        try:
+            self.outwrite_every_buffer()
+        finally:
+            daemon.resume()
+
+    def outlast_the_agent(self, least_relays):
+        lab = self._guests.lab
+        lab.pause(AGENT)
+        self.outwrite_every_buffer()
+        relays = psutil.Process(lab.processes(AGENT)[0].pid).children()
+        assert len(relays) >= least_relays
+        lab.kill(AGENT)
+        for relay in relays:
+            with suppress(psutil.NoSuchProcess):
+                eventually(lambda relay=relay: relay.status() == psutil.STATUS_ZOMBIE)
+        self.outwrite_every_buffer()
+        lab.start(AGENT)
+        self._guests.wait_for(self._id, "ACTIVE", "\n10")
+        assert self._last_number() > self._before
+
+
 def test_a_chatty_real_guest_waits_for_nobody(guests):
-    server_id = guests.launch("#!/bin/sh\nseq 1000000000 2000000000 &")
-    guests.wait_for(server_id, "ACTIVE", "\n10000")
+    chatter = Chatter(guests)
+    chatter.outlast_a_frozen_daemon()
+    chatter.outlast_the_agent(least_relays=0)
 
-    def last_number():
-        return int(re.findall(r"(\d{10})\n", guests.console(server_id))[-1])
 
-    def log_size():
-        return sum(path.stat().st_size for path in guests.directory.glob("*/console.log*"))
+def test_a_chatty_guest_with_a_pty_waits_for_no_agent_and_its_relay_ends_with_it(guests):
+    Chatter(guests, has_pty=True).outlast_the_agent(least_relays=1)
 
-    def outwrite_every_buffer():
-        enough = log_size() + (400 << 10)
-        eventually(lambda: log_size() > enough)
 
-    outwrite_every_buffer()
-    console, before = Console(guests.tenant.at(SITE), server_id), last_number()
-    console.socket.recv()
-    machine = psutil.Process(guests.lab.processes(AGENT.replace("agent", "libvirt"))[0].pid)
-    (daemon,) = (each for each in machine.children(recursive=True) if each.name() == "libvirtd")
-    daemon.suspend()
-    try:
-        outwrite_every_buffer()
-    finally:
-        daemon.resume()
-    guests.lab.pause(AGENT)
-    outwrite_every_buffer()
-    guests.lab.kill(AGENT)
-    outwrite_every_buffer()
-    guests.lab.start(AGENT)
-    guests.wait_for(server_id, "ACTIVE", "\n10")
-    assert last_number() > before
+def test_a_chatty_guest_with_a_pty_waits_for_no_daemon(request, guests):
+    chatter = Chatter(guests, has_pty=True)
+    reason = "journal/bugs/hung-daemon-stalls-guest-with-console.md"
+    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
+    chatter.outlast_a_frozen_daemon()
+
+
+def test_a_console_outlasts_libvirts_log_daemon(request, guests):
+    console = shell(guests, guests.boot())
+    below = psutil.Process(guests.lab.processes(MACHINE)[0].pid).children(recursive=True)
+    (daemon,) = (each for each in below if each.name() == "virtlogd")
+    daemon.kill()
+    with suppress(psutil.NoSuchProcess):
+        eventually(lambda: daemon.status() == psutil.STATUS_ZOMBIE)
+    reason, silence = (
+        "journal/bugs/console-goes-mute-with-its-log.md",
+        websocket.WebSocketTimeoutException,
+    )
+    request.applymarker(pytest.mark.xfail(raises=silence, strict=True, reason=reason))
+    console.socket.settimeout(10)  # Less than the time between the endpoint's pings.
+    console.run("echo $((6 * 8000))", "48000")

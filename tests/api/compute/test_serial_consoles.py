@@ -11,6 +11,7 @@ from skerry.agent.fake_serial import FakePort
 from skerry.agent.serial_port import GAP, MAX_BACKLOG_BYTES
 from skerry.api.compute import serial_consoles
 from skerry.compute.serial import switchboard
+from skerry.compute.serial.end import STALL_S
 from skerry.compute.serial.protocol import OPEN
 from skerry.runtime.errors import Conflict
 from tests.api.compute.terminal import HANDSHAKE, SERIAL, Terminal, ask, connect, url_of
@@ -151,6 +152,28 @@ def test_a_close_says_so_if_the_guest_did_not_take_what_was_typed(tenant, server
     terminal.type(bytes(12_000))
     terminal.feed(terminal.wire.send(events.CloseConnection(1000)))
     assert "guest has not read" in terminal.reason(35)
+
+
+@pytest.mark.parametrize("paused_s", [20, 40])
+def test_a_close_that_gave_no_reason_loses_no_input(
+    request, fleet, tenant, server, monkeypatch, paused_s
+):
+    got = bytearray()
+
+    async def write_late(_, data):
+        await asyncio.sleep(paused_s)
+        got.extend(data)
+
+    monkeypatch.setattr(FakePort, "write", write_late)
+    terminal = connect(tenant, server)
+    terminal.type(b"last words")
+    terminal.feed(terminal.wire.send(events.CloseConnection(1000)))
+    fleet.world.run_until(lambda: terminal.closing)
+    fleet.world.run_for(paused_s + 5)
+    if paused_s > STALL_S:
+        reason = "journal/bugs/closed-console-drops-typed-input.md"
+        request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
+    assert terminal.closing.reason or got == b"last words"
 
 
 def test_of_two_that_open_at_once_the_winner_opens_the_port_last(

@@ -82,13 +82,15 @@ class DataRoutes:
         image = await self._fetch(request)
         request.is_status_read = _MADE_BY_CREATE_IMAGE in image.properties
         request.caller.require("member", image.owner)
-        return Unhurried(204, finish=partial(self._take_data, request))
+        return Unhurried(204, finish=partial(self._take_data, request, image))
 
-    async def _take_data(self, request: Request) -> Response:
+    async def _take_data(self, request: Request, image: Image) -> Response:
         caller, image_id, head = request.caller, request.params["id"], request.body
         inflow, stated = request.inflow, _stated_size(request)
         may_be_a_tail = request.may_be_a_tail
-        if may_be_a_tail and request.never_rewinds and "content-length" not in request.headers:
+        is_pipe = request.never_rewinds and "content-length" not in request.headers
+        # An image with a location refuses any data, but takes a script's empty standard input.
+        if may_be_a_tail and is_pipe and not image.location:
             # At once, as its connection may break while its pipe has yet to give any data.
             await self._data.claim_only_try(caller, image_id)
             may_be_a_tail = False
