@@ -1,6 +1,6 @@
 # Ten faults of the web console
 
-**Found by** a model, trying the console in Chromium as a new user would, on a lab of four sites. Each was seen once. **All are open,** with no test and no fix tried yet.
+**Found by** a model, trying the console in Chromium as a new user would, on a lab of four sites. Each was seen once.
 
 | | steps | expected | got |
 |---|---|---|---|
@@ -14,3 +14,22 @@
 | 8 | Use the console in a cut. | The form's own words; a mark on a cut site | Errors about a "zone", a "key" and `availability_zone`; the cut site offered as "156 ms away" |
 | 9 | Search for names as they appear: two spaces, a combining accent, `İstanbul`. | A match | None |
 | 10 | Enter a name of 256 characters; open a paused server; have the token revoked on the launch form; open a set on a phone. | A plain message; a hint; the typed text kept; a whole title | A decoder's message; two disabled buttons; an empty form; "we / b" |
+
+## Causes and fixes
+
+| | cause | fix |
+|---|---|---|
+| 1 | Any server may have any name. | The page takes the members' ids from the set. |
+| 2 | The console read no header. | It warns when `Skerry-Unavailable-Regions` is there. |
+| 3 | Only the server's page read `host_status`. | The list uses the same test. |
+| 4 | A link was only its text. | Any link with nothing visible says "(blank name)". |
+| 5 | Logging out cleared only the history's present entry. | Each entry is marked with its user, and loses its address when another comes to it. The browser's own list of visited pages is beyond a page's reach. |
+| 6 | The project was not shown. | The page and the question name it. |
+| 7 | A form that had been left ignored its answer, and a 404 counted only after the server had been seen. | The answer settles the launch, and a refusal is kept for the next form. Deleting a server of that user, name, image and site, made since the launch, settles it too. A repeat whose server is gone says so. |
+| 8 | The API's messages were shown as they came, and round trips are from the fleet map. | The console rewords those phrases, and reads the zones' availability every 5 s. |
+| 9 | The pattern was the typed text. | It admits any run of spaces, both Unicode forms of a letter, and every Turkish i (`matching.js`). |
+| 10 | Each was left out. | The form checks the length, the page names the command that ends the status, the form outlasts its login, and titles wrap. |
+
+**Cost.** An open launch form makes one more read every 5 s. A tile's page reads all of the project's servers at that site.
+
+**Tests.** `tests/monitoring/test_console_slips.py`, in Chromium on real processes.

@@ -4,10 +4,14 @@
 import {
   banner, button, div, el, field, form, link, note, panel, route, shapeOf,
 } from "./parts.js";
-import { call, everyPage, recall, remember, session } from "./session.js";
+import { call, everyPage, get, recall, remember, session } from "./session.js";
 import { nearestSites } from "./sites.js";
 
 const UNSETTLED = "skerry-launch";
+// What the next form starts with, as its user had no chance to send it or to see it refused.
+const DRAFT = "skerry-draft";
+const MAX_NAME_CHARS = 255;
+const SITES_EVERY_MS = 5000;
 
 const option = (value, text = value) => el("option", { value }, text);
 const byName = (a, b) => (a.name ?? "").localeCompare(b.name ?? "");
@@ -19,8 +23,6 @@ export async function launchPage(_, refresh) {
   const { isMember, project } = session();
   if (!isMember) throw new Error(`Only a member of ${project.name} may launch a server.`);
   const { sites, flavors, images, keys, networks, groups, gaps } = await choices();
-  const near = ({ name, round_trip_ms: ms }) =>
-    option(name, ms ? `${name}, ${Math.round(ms)} ms away` : name);
   const group = ({ id, name }) => {
     const value = name === "default" ? name : id;
     const box = el("input", { type: "checkbox", name: "group", value, checked: name === "default" });
@@ -30,7 +32,7 @@ export async function launchPage(_, refresh) {
     "fieldset",
     { className: "fields" },
     field("Name", { name: "name", required: true, autocomplete: "off" }),
-    select("Site", "site", [...sites.map(near), option("", "any site with room")], false),
+    select("Site", "site", [...siteOptions(sites), option("", "any site with room")], false),
     select("Flavor", "flavor", flavors.map((f) => option(f.id, `${f.name}: ${shapeOf(f)}`))),
     select("Image", "image", named(images)),
     select("Key pair", "key", [option("", "none"), ...keys.map((k) => option(k.keypair.name))], false),
@@ -39,7 +41,40 @@ export async function launchPage(_, refresh) {
     ]),
     el("fieldset", { className: "boxes" }, el("legend", {}, "Security groups"), groups.map(group)),
   );
-  return { fixed: [...gaps.map((gap) => banner("warning", gap)), launchForm(fields, refresh)] };
+  const { element, keep } = launchForm(fields, refresh);
+  return { fixed: [...gaps.map((gap) => banner("warning", gap)), element], keep };
+}
+
+// While they are on the page, they say which sites are out of reach. The form does not wait for it.
+function siteOptions(sites) {
+  const near = ({ name, round_trip_ms: ms }) => (ms ? `${name}, ${Math.round(ms)} ms away` : name);
+  const options = sites.map((site) => option(site.name, near(site)));
+  const mark = ({ availabilityZoneInfo: zones }) => {
+    const cut = new Set(zones.filter((z) => !z.zoneState.available).map((z) => z.zoneName));
+    sites.forEach((site, i) => {
+      const text = cut.has(site.name) ? `${site.name}, out of reach` : near(site);
+      if (options[i].text !== text) options[i].text = text;
+    });
+  };
+  const watch = async () => {
+    if (!document.hidden) await get("/compute/v2.1/os-availability-zone").then(mark, () => {});
+    setTimeout(() => options[0].isConnected && watch(), SITES_EVERY_MS);
+  };
+  watch();
+  return options;
+}
+
+// Its user has found the server of the unsettled launch, and deleted it. A server does not show
+// its key, so it is known by all else that the launch said.
+export function forgetLaunchOf(server) {
+  const { chosen, sentAt } = recall(UNSETTLED) ?? {};
+  const isIts = chosen &&
+    server.user_id === session()?.userId &&
+    server.name === chosen.name &&
+    server.image?.id === chosen.image &&
+    ["", server["OS-EXT-AZ:availability_zone"]].includes(chosen.site) &&
+    Date.parse(server.created) >= sentAt - (sentAt % 1000);
+  if (isIts) remember(UNSETTLED, null);
 }
 
 // A cut site may be unable to list some things, and can still launch without them.
@@ -72,7 +107,7 @@ function launchForm(fields, refresh) {
 
   function settle(launch, ...message) {
     unsettled = launch;
-    // After the user has left this form, the next one must still ask what became of its launch.
+    // After the user has left this form, the tab may hold another launch.
     if (element.isConnected) remember(UNSETTLED, launch);
     fields.disabled = Boolean(launch);
     giveUp.hidden = !launch;
@@ -81,24 +116,37 @@ function launchForm(fields, refresh) {
     outcome.replaceChildren(...message);
   }
 
-  async function send(chosen) {
+  function typed() {
+    const data = new FormData(element);
+    return { ...Object.fromEntries(data), groups: data.getAll("group") };
+  }
+
+  async function send() {
     if (submit.disabled) return;
     const isRepeat = Boolean(unsettled);
-    const groups = new FormData(element).getAll("group");
-    const launch = unsettled ?? { key: newKey(), chosen: { ...chosen, groups } };
+    const first = unsettled ?? { key: newKey(), chosen: typed(), sentAt: Date.now() };
+    const launch = { ...first, isRepeat };
+    if (!isRepeat && [...launch.chosen.name].length > MAX_NAME_CHARS) {
+      return settle(null, refused(`A name has at most ${MAX_NAME_CHARS} characters.`));
+    }
+    const isRemembered = () => recall(UNSETTLED)?.key === launch.key;
     remember(UNSETTLED, launch);
     fields.disabled = submit.disabled = giveUp.hidden = true;
     outcome.replaceChildren(note("Launching…"));
     try {
       const headers = { "Idempotency-Key": launch.key };
       const { server } = await call("POST", "/compute/v2.1/servers", bodyOf(launch), headers);
-      if (!element.isConnected) return;
-      remember(UNSETTLED, null);
-      location.hash = route("server", { id: server.id });
+      if (isRemembered()) remember(UNSETTLED, null);
+      if (element.isConnected) location.hash = route("server", { id: server.id, launched: isRepeat });
     } catch (error) {
+      const cause = error.message;
       // The refusal of a repeat says nothing about the attempt before it.
-      if (isRepeat || error.isUnknown) settle(launch, unknown(launch, error.message));
-      else settle(null, banner("critical", `The launch was refused. ${error.message}`));
+      if (isRepeat || error.isUnknown) settle(launch, unknown(launch, cause));
+      else if (element.isConnected) settle(null, refused(cause));
+      else if (isRemembered() && !recall(UNSETTLED).isRepeat) {
+        remember(UNSETTLED, null);
+        remember(DRAFT, { chosen: launch.chosen, cause });
+      }
       if (error.status === 401) refresh();
     }
   }
@@ -108,14 +156,19 @@ function launchForm(fields, refresh) {
     send,
     panel("Launch a server", fields, outcome, div("buttons", submit, giveUp)),
   );
+  const draft = recall(DRAFT);
+  remember(DRAFT, null);
   if (unsettled) {
     fill(fields, unsettled.chosen);
     settle(unsettled, unknown(unsettled));
   } else {
-    settle(null);
+    if (draft) fill(fields, draft.chosen);
+    settle(null, draft?.cause ? refused(draft.cause) : "");
   }
-  return element;
+  return { element, keep: () => fields.disabled || remember(DRAFT, { chosen: typed() }) };
 }
+
+const refused = (cause) => banner("critical", `The launch was refused. ${cause}`);
 
 function unknown({ chosen: { name } }, cause) {
   return banner(

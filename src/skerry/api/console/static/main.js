@@ -2,7 +2,7 @@
 //
 // A page is an async function of the address's fields, and of a function that refreshes it early.
 // It may return `fixed` and `below`, which are drawn once so that typing is not disturbed, and
-// `load`, which fetches and draws what lies between them.
+// `load`, which fetches and draws what lies between them. Its `keep` saves what has been typed, when the login ends.
 
 import { fleetPage } from "./fleet.js";
 import { groupPage } from "./group.js";
@@ -12,7 +12,7 @@ import { quotaPage } from "./quota.js";
 import { redraw } from "./redraw.js";
 import { serverPage } from "./server.js";
 import { serversPage } from "./servers.js";
-import { forgetSession, logIn, loginState, logOut, session } from "./session.js";
+import { claimAddress, forgetSession, logIn, loginState, logOut, session } from "./session.js";
 import { setPage, setsPage } from "./sets.js";
 
 const PAGES = new Map([
@@ -40,6 +40,7 @@ let visit = 0;
 let drawn = null;
 // Ends the pause between two loads. On a page with nothing to load, it checks the login.
 let wake = () => {};
+let keepInput = null;
 
 function complain(message) {
   failure.textContent = message ?? "";
@@ -49,6 +50,8 @@ function complain(message) {
 async function show() {
   const thisVisit = ++visit;
   const user = session();
+  keepInput = null;
+  claimAddress();
   complain(null);
   showAge(null);
   if (!user) return showLogin();
@@ -68,6 +71,7 @@ async function show() {
       if (!view) {
         view = await page.open(Object.fromEntries(new URLSearchParams(query)), () => wake());
         if (!isCurrent()) return;
+        keepInput = view.keep;
         main.replaceChildren(...(view.fixed ?? []), live, ...(view.below ?? []));
       }
       if (!view.load) {
@@ -121,12 +125,17 @@ async function checkLogin(isCurrent) {
     return !site;
   } catch (error) {
     if (error.status === 401 && isCurrent()) {
-      forgetSession();
-      show();
+      askForLogin();
       complain(error.message);
     }
     return false;
   }
+}
+
+function askForLogin() {
+  keepInput?.();
+  forgetSession();
+  show();
 }
 
 function leave() {
@@ -177,10 +186,7 @@ function showLogin() {
   main.querySelector("input").focus();
 }
 
-localLogin.lastElementChild.onclick = () => {
-  forgetSession();
-  show();
-};
+localLogin.lastElementChild.onclick = askForLogin;
 document.addEventListener("visibilitychange", () => {
   showAge();
   if (!document.hidden) wake();

@@ -2,6 +2,7 @@
 
 const NUMBERS = new Intl.NumberFormat("en");
 const NEARLY_FULL = 0.9;
+const BLANK = /^[\s\p{M}\p{Default_Ignorable_Code_Point}\u2800]*$/u;
 const TONES = {
   good: ["ok", "up", "ACTIVE"],
   critical: ["critical", "down", "unreachable", "disk trouble", "no leader", "ERROR"],
@@ -55,7 +56,8 @@ export function segment(name, noun) {
   return encodeURIComponent(name);
 }
 
-export const link = (text, page, fields) => el("a", { href: route(page, fields) }, text);
+export const visible = (name) => (BLANK.test(name) ? "(blank name)" : name);
+export const link = (text, page, fields) => el("a", { href: route(page, fields) }, visible(text));
 
 export function toneOf(state) {
   return Object.keys(TONES).find((tone) => TONES[tone].includes(state)) ?? "plain";

@@ -1,19 +1,26 @@
 // One server: what it is, the buttons that change it, and its log.
 
+import { forgetLaunchOf } from "./launch.js";
 import {
   age, badge, banner, button, div, el, facts, keyed, link, note, panel, segment, shapeOf, span,
-  table,
+  table, visible,
 } from "./parts.js";
 import { call, get, nameAt, session } from "./session.js";
 
 const LOG_LINES = 1000;
+// The commands that end the statuses in which neither Start nor Stop works.
+const WAYS_OUT = { PAUSED: "unpause", SUSPENDED: "resume", VERIFY_RESIZE: "resize confirm" };
 
-export async function serverPage({ id = "" }, refresh) {
+export const hasSilentHost = ({ status, host_status: host }) =>
+  status !== "UNKNOWN" && host === "UNKNOWN";
+
+export async function serverPage({ id = "", launched }, refresh) {
   const path = `/compute/v2.1/servers/${segment(id, "server")}`;
   const heading = el("h1", {}, "Server");
   const outcome = el("div", { id: "outcome", role: "status" });
   const log = logPanel(path);
   let server = null;
+  let project = null;
   let isSending = false;
 
   async function order(noun, ...request) {
@@ -23,6 +30,7 @@ export async function serverPage({ id = "" }, refresh) {
     outcome.replaceChildren(note(`Asking for the ${noun}…`));
     try {
       await call(...request);
+      if (noun === "deletion") forgetLaunchOf(server);
       outcome.replaceChildren(banner("good", `The ${noun} was accepted.`));
     } catch (error) {
       const verdict = error.isUnknown
@@ -38,7 +46,8 @@ export async function serverPage({ id = "" }, refresh) {
   function confirmDeletion() {
     const keep = button("Keep it", () => outcome.replaceChildren(), "second");
     const erase = button("Delete it", () => order("deletion", "DELETE", path), "danger");
-    const question = `Delete ${server.name} and its disk? This cannot be undone.`;
+    const whose = server.tenant_id === session().project.id ? "" : ` of the project ${project}`;
+    const question = `Delete ${visible(server.name)}${whose} and its disk? This cannot be undone.`;
     outcome.replaceChildren(banner("critical", question, div("buttons", erase, keep)));
     keep.focus();
   }
@@ -61,22 +70,29 @@ export async function serverPage({ id = "" }, refresh) {
     try {
       ({ server } = await get(path, { freshness: "true" }));
     } catch (error) {
-      if (error.status === 404 && server) {
+      if (error.status === 404 && (server || launched)) {
         buttons.hidden = log.hidden = outcome.hidden = true;
         return [panel("This server has been deleted", link("Back to the servers", "servers"))];
       }
       if (server) showButtons();
       throw error;
     }
-    heading.textContent = server.name;
+    project ??= await projectName(server.tenant_id);
+    heading.textContent = visible(server.name);
     showButtons();
-    return draw(server, server.image?.id && (await nameAt("/image/v2/images", server.image.id)));
+    const image = server.image?.id && (await nameAt("/image/v2/images", server.image.id));
+    return draw(server, project, image);
   }
 
   return { fixed: [div("title", heading, buttons), outcome], load, below: [log] };
 }
 
-function draw(server, image) {
+function projectName(id) {
+  const own = session().project;
+  return id === own.id ? own.name : nameAt("/identity/v3/projects", id);
+}
+
+function draw(server, project, image) {
   const [site, task] = [server["OS-EXT-AZ:availability_zone"], server["OS-EXT-STS:task_state"]];
   const addresses = Object.entries(server.addresses).flatMap(([network, onIt]) =>
     onIt.map(({ addr }) => `${addr} on ${network}`),
@@ -89,12 +105,18 @@ function draw(server, image) {
         `Nothing recent is known of ${site}, and the server may still run. `,
         `This is how it was ${age(server["skerry:age_ms"])} ago.`,
       ),
-    server.status !== "UNKNOWN" && server.host_status === "UNKNOWN" &&
+    hasSilentHost(server) &&
       banner("warning", "Its host is not heard from, so this status is the last that was known."),
+    WAYS_OUT[server.status] && session().isMember &&
+      note(
+        "It can be neither started nor stopped before ",
+        el("code", {}, `openstack server ${WAYS_OUT[server.status]} ${server.id}`),
+      ),
     server.fault && banner("critical", server.fault.message),
     keyed("facts", panel(
       [badge(server.status), task && span("note", task), server.locked && badge("locked")],
       facts({
+        Project: project,
         Site: site,
         Flavor: `${server.flavor.original_name}: ${shapeOf(server.flavor)}`,
         Image: image,

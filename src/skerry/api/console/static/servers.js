@@ -1,25 +1,26 @@
 // Search for servers anywhere in the fleet. Each row says how old it may be.
 
+import { holds, literally, MAX_CHARS_SENT, patternFor } from "./matching.js";
 import {
-  age, badge, banner, counted, el, field, form, keyed, link, panel, projectField, projectId, route,
-  span, table,
+  age, badge, banner, counted, div, el, field, form, keyed, link, panel, projectField, projectId,
+  route, span, table,
 } from "./parts.js";
+import { hasSilentHost } from "./server.js";
 import { get, projectNames, session } from "./session.js";
+import { membersAt } from "./sets.js";
 import { nearestSites } from "./sites.js";
 
 const PAGE_ROWS = 100;
 const MAX_PAGE_ROWS = 1000;
 const MAX_SITES_NAMED = 6;
-// A pattern's length and cost are limited, so the rest of a long name is compared here.
-const MAX_CHARS_SENT = 40;
 const MAX_PAGES_SKIPPED = 10;
 const STATUSES = ["ACTIVE", "BUILD", "ERROR", "SHUTOFF", "PAUSED", "SUSPENDED", "VERIFY_RESIZE"];
 const UUID = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i;
 const PROJECT_ID = /^[0-9a-f]{32}$/;
 const ADDRESS = /^\d+(\.\d+){3}$/;
 const PART_OF_ADDRESS = /^\d+\.[\d.]*$/;
-
-const literally = (text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+// Or the browser would offer one user's searches to the next.
+const UNSAVED = { autocomplete: "off" };
 
 export async function serversPage(wanted) {
   const { text = "", site = "", status = "", project = "" } = wanted;
@@ -29,8 +30,8 @@ export async function serversPage(wanted) {
   const search = form(
     "filters",
     (fields) => (location.hash = route("servers", fields)),
-    field("Name, id or address", { name: "text", value: text, type: "search" }),
-    field("Site", { name: "site", value: site, placeholder: "all" }),
+    field("Name, id or address", { name: "text", value: text, type: "search", ...UNSAVED }),
+    field("Site", { name: "site", value: site, placeholder: "all", ...UNSAVED }),
     isAdmin && projectField(names, project, "all"),
     field("Status", { name: "status" }, "select", ["", ...STATUSES].map(option)),
     el("button", {}, "Search"),
@@ -46,7 +47,8 @@ export async function serversPage(wanted) {
     all_tenants: isAdmin && "1",
     project_id: isAdmin && projectId(names, project),
   };
-  const load = async () => draw(await find(text.trim(), query), wanted, names);
+  const found = () => (wanted.set ? ofSet(wanted.set, query) : find(text.trim(), query));
+  const load = async () => draw(await found(), wanted, names);
   return absent ? { fixed: [search, banner("warning", absent)] } : { fixed: [search], load };
 }
 
@@ -60,6 +62,13 @@ async function absence(site, project, names) {
   }
 }
 
+// By their ids, as any server may have any name.
+async function ofSet(setId, query) {
+  const { set, ids } = await membersAt(setId, query.availability_zone);
+  const there = { ...query, limit: MAX_PAGE_ROWS, project_id: query.all_tenants && set.project_id };
+  return { ...merged([{ value: await firstMatches(there, ({ id }) => ids.has(id)) }]), set };
+}
+
 // Any text may be a name, whatever else it looks like.
 async function find(text, query) {
   const searches = [byName(text, query)];
@@ -71,11 +80,9 @@ async function find(text, query) {
 }
 
 async function byName(text, query) {
-  const start = [...text].slice(0, MAX_CHARS_SENT).join("");
-  const holdsText = ({ name }) => name.toLowerCase().includes(text.toLowerCase());
+  const holdsText = ({ name }) => holds(name, text);
   try {
-    const named = { ...query, name: text && `(?i)${literally(start)}` };
-    return await firstMatches(named, (server) => start === text || holdsText(server));
+    return await firstMatches({ ...query, name: text && patternFor(text) }, holdsText);
   } catch (refusal) {
     // A cut site refuses a search that lacks the whole name, but lists all that it knows.
     if (refusal.status !== 503 || !text) throw refusal;
@@ -139,7 +146,7 @@ function merged(outcomes) {
   };
 }
 
-function draw({ servers, marker, failure, ageMs, unheard }, wanted, names) {
+function draw({ servers, marker, failure, ageMs, unheard, set }, wanted, names) {
   const headings = ["Name", "Status", "#Age", "Site", "Project", "Flavor", "Address", "Id"];
   const rows = servers.map((server) => row(server, names));
   const count = counted(servers.length, "server") + (marker || wanted.marker ? " on this page" : "");
@@ -147,7 +154,7 @@ function draw({ servers, marker, failure, ageMs, unheard }, wanted, names) {
   const ages = ageMs == null ? "" : `, at most ${age(ageMs)} old${others} when fetched`;
   const none = unheard.length ? "No server is known to match." : "No server matches.";
   const found = panel(
-    [count, span("note", `newest first${ages}`)],
+    [count, set && ` of the set ${set.name}`, span("note", `newest first${ages}`)],
     table(headings, rows, marker ? "None on this page." : none, [headings.indexOf("Id")]),
     marker && el("p", {}, link("Next page", "servers", { ...wanted, marker })),
   );
@@ -173,7 +180,7 @@ function row(server, names) {
   const project = names.get(server.tenant_id) ?? server.tenant_id;
   return [
     link(server.name, "server", { id: server.id }),
-    badge(server.status),
+    [badge(server.status), hasSilentHost(server) && div("late", "last known: its host is silent")],
     span(server.status === "UNKNOWN" ? "late" : "", ageMs === 0 ? "current" : age(ageMs)),
     session().isAdmin ? link(site, "group", { name: site }) : site,
     link(project, "quota", { project }),

@@ -7,10 +7,17 @@ const PAGE_ROWS = 1000;
 // The API answers within 10 s, so a longer silence is the network's.
 const TIMEOUT_MS = 12_000;
 const TOKENS = "/identity/v3/auth/tokens";
+// The API's words for what the console calls otherwise, or does not show.
+const OWN_WORDS = [
+  [/whether this key was used/, "whether this launch was already sent"],
+  [/(about|for) this key\b(?! pair)/, "$1 this launch"],
+  [/name (an availability_|a )zone/, "choose a site"],
+  [/availability zone|(?<=launch's )zone/, "site"],
+];
 
 export class ApiError extends Error {
   constructor(status, message) {
-    super(message);
+    super(OWN_WORDS.reduce((text, words) => text.replace(...words), message));
     this.status = status;
     // Whether the request may have had an effect. The API promises none only with these statuses.
     this.isUnknown = !((status >= 400 && status < 500) || status === 501 || status === 503);
@@ -23,6 +30,14 @@ export const session = () => recall(KEY);
 
 export function forgetSession() {
   sessionStorage.removeItem(KEY);
+}
+
+// A page cannot erase the tab's history. So each entry is marked with its user, and loses its
+// address when anybody else comes back to it.
+export function claimAddress() {
+  const owner = recall(OWNER);
+  const isOthers = (history.state ?? owner) !== owner;
+  history.replaceState(owner, "", isOthers ? location.pathname : location.href);
 }
 
 function forgetUser() {
@@ -43,6 +58,7 @@ export async function logIn(name, password, project) {
   const kept = {
     token: headers.get("X-Subject-Token"),
     user: token.user.name,
+    userId: token.user.id,
     project: { id: token.project.id, name: token.project.name },
     isAdmin: has("admin"),
     isMember: has("admin", "member"),
@@ -58,14 +74,18 @@ export function logOut() {
   return send("DELETE", TOKENS, { "X-Auth-Token": token, "X-Subject-Token": token });
 }
 
-export async function call(method, url, body, headers = {}) {
+function sendAsUser(method, url, body, headers = {}) {
   const usual = { "X-Auth-Token": session()?.token, "OpenStack-API-Version": "compute 2.79" };
-  return (await send(method, url, { ...usual, ...headers }, body)).body;
+  return send(method, url, { ...usual, ...headers }, body);
 }
 
-export function get(path, query = {}) {
+export const call = async (...request) => (await sendAsUser(...request)).body;
+
+// `silentRegions` names those whose records are as this site last heard of them.
+export async function get(path, query = {}) {
   const fields = new URLSearchParams(Object.entries(query).filter(([, value]) => value));
-  return call("GET", `${path}?${fields}`);
+  const { headers, body } = await sendAsUser("GET", `${path}?${fields}`);
+  return { ...body, silentRegions: headers.get("Skerry-Unavailable-Regions") };
 }
 
 export async function everyPage(path, plural, query = {}) {
@@ -80,10 +100,10 @@ export async function everyPage(path, plural, query = {}) {
   return items;
 }
 
-// A flavor's or an image's name, or its id if it has been deleted or cannot be read.
+// A flavor's, an image's or a project's name, or its id if it has been deleted or cannot be read.
 export async function nameAt(path, id) {
   const found = await get(`${path}/${encodeURIComponent(id)}`).catch(() => ({}));
-  return found.name || found.flavor?.name || id;
+  return found.name || (found.flavor ?? found.project)?.name || id;
 }
 
 // What this node makes of the token. Another node's 401 does not mean that the login has ended.

@@ -21,26 +21,46 @@ export async function setsPage() {
     new Date(updated).toLocaleString(),
   ];
   const load = async () => {
-    const { server_sets: sets } = await get(SETS);
+    const { server_sets: sets, silentRegions } = await get(SETS);
     const headings = ["Name", "#Sites", "#Servers at each", "Last changed"];
     const none = `A set keeps a number of servers at each of many sites. Make one at ${SETS}.`;
-    return [panel(counted(sets.length, "server set"), table(headings, sets.map(row), none))];
+    return [
+      asLastHeard(silentRegions),
+      panel(counted(sets.length, "server set"), table(headings, sets.map(row), none)),
+    ];
   };
   return { load };
 }
 
 export async function setPage({ id = "" }) {
-  const path = `${SETS}/${segment(id, "server set")}`;
+  const path = pathOf(id);
   const regionOf = new Map((await nearestSites()).map(({ name, region }) => [name, region]));
   const load = async () => {
-    const { server_set: set } = await get(path);
+    const { server_set: set, silentRegions } = await get(path);
     const template = await Promise.all([
       nameAt("/compute/v2.1/flavors", set.server.flavorRef),
       nameAt("/image/v2/images", set.server.imageRef),
     ]);
-    return draw(set, template, regionOf);
+    return [asLastHeard(silentRegions), ...draw(set, template, regionOf)];
   };
   return { load };
+}
+
+export async function membersAt(id, site) {
+  const { server_set: set } = await get(pathOf(id), { site });
+  const unknown = set.status.find(({ servers }) => !servers);
+  if (unknown) throw new Error(`It is not known which servers the set has at ${unknown.site}.`);
+  return { set, ids: new Set(set.status.flatMap(({ servers }) => servers)) };
+}
+
+const pathOf = (id) => `${SETS}/${segment(id, "server set")}`;
+
+function asLastHeard(regions) {
+  return regions && keyed("last heard", banner(
+    "warning",
+    `Nothing recent is known of ${regions}. Sets are shown as this site last heard of them, `,
+    "and may since have been made, changed or deleted.",
+  ));
 }
 
 function stateOf({ age_ms: ageMs, wanted, servers, up_to_date: upToDate, reason }) {
@@ -94,7 +114,7 @@ function tile(set, row, isDense) {
   const state = stateOf(row);
   const counts = active != null && `${active} ACTIVE, ${upToDate} up to date, ${wanted} wanted`;
   const title = [`${site}: ${state}`, counts, row.reason].filter(Boolean).join("\n");
-  const href = route("servers", { site, text: set.name });
+  const href = route("servers", { site, set: set.id });
   const most = Math.max(wanted, active);
   const caption = state === "unknown" ? span("state", state) : `${upToDate} of ${wanted}`;
   const element = el(
