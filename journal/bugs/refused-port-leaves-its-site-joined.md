@@ -1,11 +1,17 @@
 # A refused first port leaves its site joined to the project
 
-**Open.** No fix has been tried yet.
+This is partly open.
 
 **Found by** a model, reviewing the manual's limits and the journal's open cases.
 
-**How it shows.** A project's first port at a site gets 400, and the region still has the site's `Join` 30 s later. No harm to later calls was seen. This is the rest of [an earlier bug](refused-port-left-a-note.md).
+**How it shows.** A project's first port at a site gets 400, and the region still has the site's `Join` 30 s later. While that site is silent, none of the project's security groups can then be deleted. This is the rest of [an earlier bug](refused-port-left-a-note.md).
 
-**Cause,** by reading. The site joins before it checks the request.
+**Cause.** The site joins before it checks the request.
 
-**Test.** `test_a_refused_first_port_joins_no_site_to_its_project` in `tests/api/test_open_refusals.py` is expected to fail.
+**Fix.** A site that joined for that port alone leaves again at the request's deadline, 8 s later, unless something there uses the plan. It keeps the plan for its plain servers. It cannot check first, as the plan comes with the join, and a refusal for quota or addresses needs the region's answer.
+
+**Cost.** A corrected request that comes later than that joins again.
+
+**Still open.** After a change of leader in those 8 s, or a refused launch that joined only for a security group, the join lasts until a sweep finds no server of the project there.
+
+**Test.** `tests/networks/test_refused_first_port.py`. An earlier test asked that the region have no `Join` row. But a site that leaves always keeps one, whose `turn` stops a late message from joining it again. So the test asks that the row joins nothing, and deletes a group while the site is cut.

@@ -26,6 +26,8 @@ _PASSED_ON = re.compile(
     r"|(PUT|POST|DELETE) /(compute/v2\.1/os-(services|aggregates|quota-sets)|fleet/v1/quotas).*"
     r"|GET /fleet/v1(/login|/groups/.*)?"
 )
+# Stock clients do not escape the slashes of a key such as "k8s.io/role".
+_TAKES_THE_REST = "/metadata/{key}"
 
 
 class Access(Enum):
@@ -56,6 +58,7 @@ class _Branch:
     literals: dict[str, "_Branch"] = field(default_factory=dict)
     variable: "_Branch | None" = None
     routes: dict[str, Route] = field(default_factory=dict)
+    takes_the_rest: bool = False
 
 
 class Routes:
@@ -108,6 +111,7 @@ class Routes:
             method, pattern, handler, access, tuple(names), checks_query, glance, needs_copy, payer
         )
         branch.routes[method] = route
+        branch.takes_the_rest = pattern.endswith(_TAKES_THE_REST)
         self.all.append(route)
         if not names:
             self._by_path[method, pattern] = route
@@ -121,13 +125,15 @@ class Routes:
             return found[0], {found[0].names[0]: last}
         if fixed := self._by_path.get((method, path)):
             return fixed, {}
-        branch, values = self._root, []
-        for segment in _segments(path):
+        branch, values, segments = self._root, [], iter(_segments(path))
+        for segment in segments:
             if literal := branch.literals.get(segment):
                 branch = literal
             elif branch.variable and segment:
                 branch = branch.variable
                 values.append(segment)
+            elif branch.takes_the_rest:
+                values[-1] = "/".join((values[-1], segment, *segments))
             else:
                 raise NotFound(f"There is nothing at {path[:200]}.")
         route = branch.routes.get(method) or (method == "HEAD" and branch.routes.get("GET"))

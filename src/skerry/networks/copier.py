@@ -117,8 +117,9 @@ class Copier:
         project_id, kind = readiness.project_id, readiness.needs_room_for
         deadline = self._homes.runtime.clock.monotonic() + left_s
         await self._admit(token, project_id)
-        if readiness.for_ports and not shares.share_of(self._homes.local, project_id).ports_at:
-            self._homes.runtime.spawn(self._undo_if_unused(project_id), "await a first port")
+        before = shares.share_of(self._homes.local, project_id)
+        if readiness.for_ports and not before.ports_at:
+            self._homes.runtime.spawn(self._undo_if_unused(before), "await a first port")
         await self._homes.write_now(lambda tx: shares.join(tx, project_id, readiness.for_ports))
         if (project_id, kind) not in self._next_rounds:
             self._homes.runtime.keep("prepare for a project", self._run_rounds, project_id, kind)
@@ -130,8 +131,9 @@ class Copier:
             return refusal.message if refusal else None
         raise refusal
 
-    async def _undo_if_unused(self, project_id: str) -> None:
+    async def _undo_if_unused(self, before: Share) -> None:
         """Lists must ask a site before it stores a first port, and that port may yet be refused."""
+        project_id = before.project_id
 
         def undo(tx: Transaction) -> None:
             self._holders.require_all_known(tx)
@@ -139,6 +141,8 @@ class Copier:
             is_used = share.used or _has_any(tx, project_id, PortRow, FloatingRow)
             if share.ports_at and not (is_used or _must_stay(names, self._homes.site)):
                 tx.put(share, ports_at=0, turn=tx.revision, returned=share.granted, blocks={})
+                if not (before.joined_at or share.freed):
+                    self._leave(project_id, tx)
 
         await asyncio.sleep(errands.TIMEOUT_S)
         with suppress(SkerryError):

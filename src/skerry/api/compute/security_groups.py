@@ -92,13 +92,15 @@ async def create_rule(call: Call) -> Response:
     sent = call.request.json(_RuleBody).security_group_rule
     _require_uuid(sent.parent_group_id)
     _require_whole(sent)
+    prefix = None if sent.group_id else sent.cidr or ANYWHERE
     wanted = security_groups.NewRule(
         security_group_id=sent.parent_group_id,
         direction="ingress",
         protocol=rules.protocol_named(sent.ip_protocol),
         port_range_min=_port(sent.from_port),
         port_range_max=_port(sent.to_port),
-        remote_ip_prefix=None if sent.group_id else sent.cidr or ANYWHERE,
+        ethertype="IPv6" if prefix and ":" in prefix else "IPv4",
+        remote_ip_prefix=prefix,
         remote_group_id=sent.group_id,
     )
     try:

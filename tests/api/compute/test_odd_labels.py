@@ -1,0 +1,32 @@
+"""Stock clients put a metadata key or a tag into the path unescaped."""
+
+from urllib.parse import quote
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+
+SDK = {"user-agent": "openstacksdk/4.0.0 keystoneauth1/5.8.0"}
+
+
+@pytest.mark.parametrize("key", ["k8s.io/role", "https://example.com/a/b"])
+def test_a_key_with_slashes_is_set_read_and_removed(fleet, key):
+    tenant = fleet.tenant
+    path = f"{COMPUTE}/servers/{tenant.boot(2)}/metadata"
+    tenant.put(f"{path}/{key}", {"meta": {key: "web"}}).expect(200)
+    assert tenant.get(f"{path}/{key}").json == {"meta": {key: "web"}}
+    tenant.delete(f"{path}/{key}").expect(204)
+    assert tenant.get(path).json == {"metadata": {}}
+
+
+@pytest.mark.parametrize("kind", ["metadata", "tags"])
+def test_a_name_that_its_client_cuts_short_removes_no_other(fleet, kind):
+    tenant = fleet.tenant
+    path = f"{COMPUTE}/servers/{tenant.boot(2)}/{kind}"
+    for odd in "c#", "c?", "%63":
+        both = {"c": "1", odd: "2"}
+        tenant.put(path, {kind: both if kind == "metadata" else list(both)}).expect(200)
+        tenant.request("DELETE", f"{path}/c", None, SDK).expect(400)
+        tenant.request("DELETE", f"{path}/{quote(odd)}", None, SDK).expect(204)
+        assert list(tenant.get(path).json[kind]) == ["c"]
+        tenant.request("DELETE", f"{path}/c", None, SDK).expect(204)
