@@ -14,6 +14,8 @@ from skerry.node.care.agents import take_orders
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import backups, replicas
 from skerry.node.repair.restarts import RollingRestart
+from skerry.runtime.errors import Conflict
+from tests.operations.simulated import by_restore
 from tests.store.test_spares import ENOUGH_S
 
 SITE = "site-004"
@@ -60,6 +62,34 @@ def test_a_spare_has_no_vote_after_a_restore(office):
     office.run(backups.restore, SITE, office.back_up(SITE), even_if_serving=True)
     office.world.run_for(8)
     assert SPARE not in status_of(office.fleet.leader(SITE)).voters
+
+
+def test_a_region_that_lost_every_disk_keeps_the_voters_that_it_has_gained_since_its_backup(office):
+    region = "region-01"
+    lose = by_restore(office, region)
+    *promoted, unpromoted = added = [f"{region}/node-{number}" for number in (4, 5, 6)]
+    for name in added:
+        office.run(replicas.add, Machine(name, "region", SITE, member(name, SITE).lan))
+        office.desk.enrol(office.crew, name).start()
+    for name in promoted:
+        office.run(replicas.promote, name)
+    office.run(lose())
+    voters = status_of(office.fleet.leader(region)).voters
+    assert len(voters) == 5 and unpromoted not in voters
+
+
+def test_only_a_dead_voter_holds_up_the_replacement_of_a_running_node(office):
+    start_fourth_node(office)
+    office.run(replicas.keep_as_spare, SPARE)
+    machine, voter = office.crew.register.machine(f"{SITE}/node-1"), office.fleet[f"{SITE}/node-2"]
+    office.fleet[SPARE].kill()
+    voter.kill()
+    with pytest.raises(Conflict, match="may need its data"):
+        office.run(replicas.replace_machine, machine)
+    voter.start()
+    office.world.run_for(15)
+    office.run(replicas.replace_machine, machine)
+    assert machine in office.crew.register.machines(unenrolled=True)
 
 
 def test_a_restart_takes_in_a_site_with_a_node_that_was_never_promoted(office, monkeypatch):

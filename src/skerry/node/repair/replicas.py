@@ -5,6 +5,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.directory.taking_back import Word
+from skerry.monitoring.health import of_voters
 from skerry.net.topology import Group, Member, group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.new_groups import check_addresses
@@ -247,7 +248,7 @@ async def replace_machine(crew: Crew, machine: Machine) -> None:
 
 
 async def _others(crew: Crew, machine: Machine) -> dict[str, Status | SkerryError]:
-    statuses = await crew.statuses(machine.group)
+    statuses = of_voters(await crew.statuses(machine.group))
     return {name: status for name, status in statuses.items() if name != machine.name}
 
 
