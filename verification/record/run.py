@@ -23,7 +23,7 @@ from verification.record.faults.profiles import PROFILES, inflict, nemesis
 from verification.record.faults.repairs import remove_strays
 from verification.record.faults.wan import WanLab
 from verification.record.lab import Lab, need, request
-from verification.record.split_index import split_index
+from verification.record.split_index import is_about_unbuilt, keepers_of_parts, split_index
 from verification.record.workload import HOST_SIZE, HOSTS, now
 
 
@@ -100,7 +100,10 @@ async def drive(load: Load, client: ThingClient, settings: Settings) -> None:
     code, out, _ = await faults.run(
         lab.skerry, "doctor", *built, "--json", "--fleet", lab.dir / "fleet"
     )
-    load.note(op="doctor", t=now(), code=code, out=out[:20000], final=True)
+    unbuilt = settings.split_index and is_about_unbuilt(out)
+    load.note(
+        op="doctor", t=now(), code=code, out=out[:20000], final=True, is_about_unbuilt=unbuilt
+    )
     cpu.cancel()
 
 
@@ -137,6 +140,8 @@ def write_record(lab: Lab, path: Path, settings: Settings) -> None:
         client = ThingClient(load, settings.parts.split(","))
         prepare_things(client)
         load.note(op="args", args={name: str(value) for name, value in asdict(settings).items()})
+        if settings.split_index:
+            load.note(op="parts", keepers=keepers_of_parts(lab))
         asyncio.run(drive(load, client, settings))
         for agent in lab.cluster()["agents"]:
             for line in (Path(agent["data_dir"]) / "guests.jsonl").read_text().splitlines():

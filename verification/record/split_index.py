@@ -1,6 +1,9 @@
 """Splits a small lab's index, by importing a large fleet that is never built."""
 
+import json
+import sqlite3
 import time
+from contextlib import closing
 
 from verification.record.lab import Lab, need, run_command
 
@@ -31,3 +34,17 @@ def split_index(lab: Lab) -> None:
     run_command(lab.skerry, "fleet", "import", inventory, "--fleet", fleet)
     run_command(lab.skerry, "fleet", "publish", "--fleet", fleet)
     time.sleep(SETTLE_S)
+
+
+def keepers_of_parts(lab: Lab) -> list[str]:
+    """The lab's regions, in the order of their parts. No command shows that."""
+    with closing(sqlite3.connect(lab.dir / "fleet" / "register.db")) as register:
+        groups = [json.loads(body) for (body,) in register.execute("SELECT body FROM groups")]
+    parts = dict(pair for group in groups for pair in group.get("index_parts", ()))
+    return sorted((region["name"] for region in lab.cluster()["regions"]), key=parts.__getitem__)
+
+
+def is_about_unbuilt(diagnosis: str) -> bool:
+    """Whether the doctor's only complaint is that it cannot check the unbuilt regions."""
+    troubles = json.loads(diagnosis or "{}").get("troubles", ())
+    return {(each["kind"], each["subject"][:4]) for each in troubles} == {("unchecked", "far-")}
