@@ -6,8 +6,7 @@ A row with an ADMIN or a USER in it also needs such a token in the request, exce
 OPERATOR = {"operator"}
 PEER = {"peer"}
 OWN_AGENT = {"own agent"}
-# From a site: its region's nodes. A region's own are its peers.
-OWN_REGION = {"own region"}
+# A region's own nodes are its peers.
 REGIONS = {"own region", "other region"}
 SITES = {"other site"}
 NODES = PEER | REGIONS | SITES
