@@ -12,7 +12,7 @@ A plain rotation leaves such a group's keys alone, and asks to be run again.
 
 **Cost.** Until `fleet publish`, a node that was away does not know of those groups' new keys. It may refuse their new tokens, and accept their old ones.
 
-**Not done.** A silent node's own present key is not withdrawn, so admins' tokens that the dead region signed stay good. On its return that node would sign tokens that nobody accepts.
-The command names each such node, and says to run it again or to revoke the node.
+A silent node's own key was [a second bug](silent-nodes-key-outlived-a-withdrawal.md).
 
 **Test.** `test_a_fleets_withdrawal_holds_while_a_region_is_down_and_publishing_ends_it`, in `tests/operations/test_withdrawn_keys.py`. It takes the place of a simulated test, whose nodes could make no new keys.
+Every site in it is told directly, so `test_publishing_takes_a_withdrawal_to_a_site_that_was_down_with_its_home` checks what `fleet publish` adds.

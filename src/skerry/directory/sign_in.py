@@ -131,6 +131,8 @@ class SignIn:
                 # A region's signature ends when that region is retired.
                 claims = await self._judge(login)
                 token = token if claims.needs_region else None
+        if not (token or claims.needs_region or self._tokens.can_sign()):
+            token = await self._ask_a_region(_Countersign(login, claims))
         self._homes.runtime.counts["tokens_issued"] += 1
         token = token or self._tokens.sign(claims)
         if not self._copy.standing.is_level():
@@ -433,6 +435,8 @@ class SignIn:
                     region.name, _COUNTERSIGN, request, total_s / len(regions), rpc.HEDGE_AFTER_S
                 )
             except (Unavailable, OutcomeUnknown):
+                continue
+            if self._tokens.is_withdrawn(token):
                 continue
             claims, now_s = parse(token).claims, homes.runtime.clock.wall()
             if claims.expires_at_s > now_s or request.seen.expires_at_s <= now_s:

@@ -179,7 +179,7 @@ class Tokens:
         keys, entry = self._keys_for(caller.claims), self._verified.get(caller.token)
         key = entry.public_key if entry else token_format.parse(caller.token).signing_key(keys)
         try:
-            if key not in keys:
+            if key not in keys or key in self._withdrawn_keys(caller.claims.signer):
                 raise _withdrawn()
             self._require_not_ended(caller, "")
         except Unauthenticated as refusal:
@@ -200,8 +200,23 @@ class Tokens:
                 "again. Log in again."
             )
 
+    def is_withdrawn(self, token: str) -> bool:
+        """Whether its signer had yet to hear that its present key was withdrawn."""
+        unverified = token_format.parse(token)
+        return bool(unverified.signing_key(self._withdrawn_keys(unverified.claims.signer)))
+
+    def can_sign(self) -> bool:
+        assert self._signing_key is not None
+        withdrawn = self._withdrawn_keys(self._homes.rpc.name)
+        return not withdrawn or self._signing_key.public_key().public_bytes_raw() not in withdrawn
+
     def sign(self, claims: Claims) -> str:
         assert self._signing_key is not None
+        if not self.can_sign():
+            raise Unavailable(
+                f"{self._homes.rpc.name} cannot sign tokens, as its key was withdrawn. Log in "
+                "elsewhere, or ask the operator for `skerry rotate token-keys`."
+            )
         return token_format.sign(claims, self._signing_key)
 
     def rotate(self, signing_key: Ed25519PrivateKey) -> None:
@@ -248,7 +263,8 @@ class Tokens:
         """Once for each change to the directory. No signature is verified a second time."""
         local, claims = self._homes.local, entry.caller.claims
         proof = claims.proof
-        if entry.public_key not in self._keys_for(claims):
+        key = entry.public_key
+        if key not in self._keys_for(claims) or key in self._withdrawn_keys(claims.signer):
             raise _withdrawn()
         if proof and ticks.count_of(local, proof.tick_id) > proof.last_tick:
             raise _expired()
@@ -374,6 +390,10 @@ class Tokens:
             key for key, ends_s in member.lapsing_token_keys if claims.expires_at_s <= ends_s
         )
         return (*member.token_keys, *lapsing)
+
+    def _withdrawn_keys(self, signer: str) -> tuple[bytes, ...]:
+        member = self._homes.topology.member(signer)
+        return member.withdrawn_token_keys if member else ()
 
     def _require_not_ended(self, caller: Caller, shown_at: str) -> None:
         homes, claims = self._homes, caller.claims

@@ -90,6 +90,12 @@ class _Examination:
         stranded = [s for s in self._stranded.values() if s.held.at_least(NOTHING)]
         stranded.sort(key=lambda s: (s.site, -s.held.cores))
         troubles = [*self._troubles, *self._stale.values(), *_sum_up(stranded)]
+        troubles += [
+            Trouble("warning", "token_key", member.name, "Its key for tokens was withdrawn.")
+            for group in self._groups
+            for member in group.members
+            if member.withdrawn_token_keys
+        ]
         troubles.sort(key=lambda t: (t.severity, t.subject, t.kind, t.message))
         counts = (len(self._groups), self._replicas, self._hosts, self._cross_checked)
         return Diagnosis(*counts, troubles, stranded)

@@ -34,6 +34,7 @@ ADVICE = {
     "failed_job": "Report it as a bug, with that node's log. If it has stopped, restart the node.",
     "full_link": "Check whether either site is on a backup link. Clients can ask for fewer rows.",
     "certificate": "Renew `api.certificate`: `skerry rotate status` says how.",
+    "token_key": "Once it answers, run `skerry rotate token-keys` for its group.",
     "directory_feed": "It may not know of new users and revocations. Check its link to the region.",
     "listing_feed": "Other sites list its servers as UNKNOWN. Check its link to the region.",
     "index": "Listings use another index node meanwhile. If it lasts, check its link.",

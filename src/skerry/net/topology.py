@@ -40,11 +40,17 @@ class Member(msgspec.Struct, frozen=True):
     keeps_index: bool = False
     token_keys: tuple[bytes, ...] = ()
     # Keys that sign no more, each with the latest Unix second at which a token of its may expire.
+    # A present key that is also here, with 0, was withdrawn before the node could make another.
     lapsing_token_keys: tuple[tuple[bytes, int], ...] = ()
     # It was added to a region, and may never have run.
     awaits_promotion: bool = False
     # Its certificate's public key and generation. Only datagrams need them, so they may be late.
     certified_key: tuple[bytes, int] | None = None
+
+    @property
+    def withdrawn_token_keys(self) -> tuple[bytes, ...]:
+        """Their tokens are void. They are kept, as the group's secrets are sealed to them."""
+        return tuple(key for key, ends_s in self.lapsing_token_keys if not ends_s)
 
 
 class Group(msgspec.Struct, frozen=True):

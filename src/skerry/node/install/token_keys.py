@@ -18,10 +18,18 @@ def still_lapsing(member: Member) -> list[tuple[bytes, int]]:
 
 
 def signing_with(member: Member, *keys: bytes) -> Member:
-    """Every token that is good stays good."""
+    """Every token that is good stays good, and every void one stays void."""
     ends_s = int(time.time()) + TOKEN_LIFE_S + CLOCK_MARGIN_S
-    lapsing = [(key, ends_s) for key in member.token_keys if key not in keys]
-    return replace(member, token_keys=keys, lapsing_token_keys=(*lapsing, *still_lapsing(member)))
+    withdrawn = member.withdrawn_token_keys
+    lapsing = [(key, ends_s) for key in member.token_keys if key not in keys + withdrawn]
+    lapsing += still_lapsing(member) + [(key, 0) for key in withdrawn if key in keys]
+    return replace(member, token_keys=keys, lapsing_token_keys=tuple(lapsing))
+
+
+def withdrawing(member: Member, old_keys: tuple[bytes, ...]) -> Member:
+    """The tokens of those keys and of all lapsing ones are void, even if it has no other key."""
+    marks = tuple((key, 0) for key in member.token_keys if key in old_keys)
+    return replace(member, lapsing_token_keys=marks)
 
 
 def only_signing_with(member: Member, *keys: bytes) -> Member:

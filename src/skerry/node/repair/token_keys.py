@@ -3,16 +3,17 @@
 A new key is in every reachable node's map before it signs anything, and an old one stays there for
 as long as a token that it signed can live. A withdrawal waits for no region: what the directory
 cannot take, the nodes are told directly, and `skerry fleet publish` later tells the rest.
+Nor does it wait for a node, which then signs nothing until a later rotation reaches it.
 """
 
 import math
 import time
-from collections.abc import Callable
+from functools import partial
 
 from skerry.net.topology import Group, Identity, Member, group_of
 from skerry.node.care.orders import Inspect, Learn, MakeTokenKey, Report, UseTokenKey
 from skerry.node.install.inventory import Machine
-from skerry.node.install.token_keys import only_signing_with, signing_with, still_lapsing
+from skerry.node.install.token_keys import signing_with, still_lapsing, withdrawing
 from skerry.node.repair.crew import Crew, Failures, listed
 from skerry.runtime.errors import OutcomeUnknown
 
@@ -22,15 +23,26 @@ SEND_MAP_AFTER_S = 6.0
 """By then the directory has reached every node that is not cut from the regions."""
 _LEFT_OUT = "It was revoked or replaced meanwhile, so its keys were left out."
 _NOT_PUBLISHED = "It keeps its key, as the new one could not be published. Run the command again."
-_STILL_GOOD = "Its present key stays good: run the command again once it answers, or revoke it."
+_SIGNS_NOTHING = "It can sign no tokens until `skerry rotate token-keys {}` reaches it."
 
 
 async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Failures:
+    failures = await _rotate_once(crew, groups, withdraw_old)
+    # A node offers again the key that it made for an unfinished rotation, which is as old as that.
+    again = [
+        group
+        for group in (crew.group(each.name) for each in groups)
+        if any(m.withdrawn_token_keys and m.name not in failures for m in group.members)
+    ]
+    return failures | await _rotate_once(crew, again, withdraw_old) if again else failures
+
+
+async def _rotate_once(crew: Crew, groups: list[Group], withdraw_old: bool) -> Failures:
     nodes = [machine for machine in crew.machines(groups) if machine.group]
     full = {} if withdraw_old else without_room(groups)
     due = [node for node in nodes if node.name not in full]
     offers, failures = await crew.order_all(due, MakeTokenKey())
-    failures |= _save_keys(crew, offers, signing_with)
+    failures |= _save_keys(crew, offers)
     waiting = await _publish(crew, groups)
     if not withdraw_old:
         # A node that is away would refuse such a key's tokens. Only a leak is worth that.
@@ -43,10 +55,9 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
 
     switched, late = await crew.each([node for node in nodes if node.name in offers], switch)
     crew.tell(f"{len(switched)} of {len(nodes)} nodes sign with a new key")
+    late |= _save_keys(crew, switched)
     if withdraw_old:
-        _withdraw_lapsing(crew, groups)
-    with_keys = only_signing_with if withdraw_old else signing_with
-    late |= _save_keys(crew, switched, with_keys)
+        _withdraw(crew, groups)
     waiting = await _publish(crew, groups)
     failures |= full | late
     if withdraw_old:
@@ -54,7 +65,7 @@ async def rotate(crew: Crew, groups: list[Group], *, withdraw_old: bool) -> Fail
             await crew.brief(whole_map=True)
         for name in failures:
             if failures[name] != _LEFT_OUT:
-                failures[name] += f" {_STILL_GOOD}"
+                failures[name] += " " + _SIGNS_NOTHING.format(group_of(name))
     return failures | waiting
 
 
@@ -69,15 +80,14 @@ async def _publish(crew: Crew, groups: list[Group]) -> Failures:
     return {}
 
 
-def _withdraw_lapsing(crew: Crew, groups: list[Group]) -> None:
+def _withdraw(crew: Crew, before: list[Group]) -> None:
     """This needs no word from a node, which may be out of reach, or lost and not yet replaced."""
     with crew.register.transaction():
-        for member in (member for group in groups for member in crew.group(group.name).members):
-            if member.lapsing_token_keys:
-                group = crew.group(group_of(member.name))
-                crew.save(
-                    group.changing(member.name, lambda m: only_signing_with(m, *m.token_keys))
-                )
+        for old in (member for group in before for member in group.members):
+            group = crew.group(group_of(old.name))
+            changed = group.changing(old.name, partial(withdrawing, old_keys=old.token_keys))
+            if changed != group:
+                crew.save(changed)
 
 
 def without_room(groups: list[Group]) -> Failures:
@@ -94,14 +104,12 @@ def without_room(groups: list[Group]) -> Failures:
     return full
 
 
-def _save_keys(
-    crew: Crew, reports: dict[str, Report], with_keys: Callable[..., Member]
-) -> Failures:
+def _save_keys(crew: Crew, reports: dict[str, Report]) -> Failures:
     """A node that was revoked or replaced since its report is left out, keys and all."""
 
     def as_reported(member: Member) -> Member:
         report = reports[member.name]
-        return with_keys(member, *filter(None, (report.token_key, report.next_token_key)))
+        return signing_with(member, *filter(None, (report.token_key, report.next_token_key)))
 
     left_out: Failures = {}
     with crew.register.transaction():
