@@ -1,6 +1,6 @@
 # A failed job holds up other work
 
-**Partly open.** Two cases in `tests/monitoring/test_failed_jobs.py` are expected to fail.
+**Partly open.** Its cases in `tests/monitoring/test_failed_jobs.py` pass. What is left has no test.
 
 **Found by** a model, testing [the change](../design/failed-jobs.md) by which a failed job no longer ends its node. Each case took a planted error in the simulator. No real trigger is known.
 
@@ -11,6 +11,9 @@ The keeper of kept rows did begin again, but each attempt left one more watcher 
 
 **Fix.** The loops use `Runtime.keep`, the keeper cancels both its halves, and the doctor's list drops first the jobs that are tried again.
 
+A listing index's rebuild, archive and shedding now begin again too, as do six smaller jobs that others wait for. The sweeps of launch keys, affinity pins,
+dead hosts' boots, endings, uploads and plans have `Runtime.isolated` around each item. Only the rebuild, the archive and the sweep of keys have a test.
+
 **Still open.**
-- A job that runs once, such as the rebuild of a listing index, stays stopped until its node restarts. Each must first be made safe to repeat, which was not tried.
-- In most duties, such as the sweep of launch keys, a row that always fails holds up those behind it. Each needs `Runtime.isolated` around one item.
+- A duty that writes many rows in one transaction, as the directory's cascades do, is held up by a row that always fails. Not every other duty was read.
+- A few jobs still run only once, such as the undoing of a refused first port in `networks/copier.py`.

@@ -19,7 +19,7 @@ Every duty already begins afresh in each term. It then finds all earlier writes 
 An agent or an API worker also ends for a job that cannot begin again. It costs no vote, the doctor does not hear it, and an agent that had
 stopped watching its guests would leave their states wrong.
 
-**Cost.** A job that runs once, and fails, may leave its part of the node stuck until an operator restarts it. Only upkeep and the keeper of
-reserved room isolate their items so far. In any other duty, an item that always fails holds up those behind it.
+**Cost.** A job that runs once, and fails, may leave its part of the node stuck until an operator restarts it. Upkeep, the keeper of
+reserved room and [several sweeps](../bugs/failed-job-holds-up-other-work.md) isolate their items. In any other duty, an item that always fails holds up those behind it.
 
 **Tests.** `tests/monitoring/test_failed_jobs.py`.

@@ -10,6 +10,7 @@ from skerry.compute.sets.keeper import SetKeeper
 from skerry.compute.upkeep import ROUND_S, Upkeep
 from skerry.directory.feed import FeedReader
 from skerry.listing.endpoint.keeper import Keeper as RowKeeper
+from skerry.listing.indexing.archive import Archive
 from skerry.listing.indexing.collection import Collection
 from skerry.listing.indexing.tenant_file import TenantFile
 from skerry.models.servers import LaunchKey
@@ -22,9 +23,6 @@ from tests.monitoring.test_doctor import examine
 
 SITE = "site-001"
 ERRORS = pytest.mark.parametrize("kind", [OSError, KeyError, TooLarge])
-STILL_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/failed-job-holds-up-other-work.md"
-)
 
 
 @pytest.fixture
@@ -89,7 +87,6 @@ def test_one_chore_holds_up_no_later_one(fleet, monkeypatch, kind):
     assert [subject for subject, message in named(fleet) if "upkeep" in message] == [node.name]
 
 
-@STILL_OPEN
 def test_one_row_holds_up_no_later_one_in_a_sweep(make_fleet, monkeypatch):
     monkeypatch.setattr(key_life, "KEY_LIFE_S", 6.0)
     fleet = make_fleet(sites=1)
@@ -127,7 +124,9 @@ def failing_once(make_fleet, monkeypatch, owner, loop):
         (SetKeeper, "_keep"),
         (Sender, "run"),
         (TenantFile, "_keep"),
-        pytest.param(Collection, "_rebuild", marks=STILL_OPEN),
+        (Collection, "_rebuild"),
+        (Archive, "recall"),
+        (Archive, "keep"),
     ],
 )
 def test_a_loop_begins_again_with_no_restart_or_election(make_fleet, monkeypatch, owner, loop):

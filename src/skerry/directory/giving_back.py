@@ -55,7 +55,7 @@ class CopyAsLog:
     def _places(self, held: LogPosition, after: int) -> list[_Place]:
         order = self._orders.get(held.origin)
         if order is None or order.held != held or order.after > after:
-            task = self._homes.runtime.spawn(self._sort(held, after), "order a region's records")
+            task = self._homes.runtime.keep("order a region's records", self._sort, held, after)
             order = self._orders[held.origin] = _Order(held, after, task)
         if not order.places.done():
             wait = partial(asyncio.wait, [order.places])

@@ -7,7 +7,6 @@ only after that home has read its whole log.
 """
 
 import asyncio
-from contextlib import suppress
 from functools import partial
 
 from skerry.directory import log
@@ -17,7 +16,7 @@ from skerry.mapper.large_tables import resumable
 from skerry.models.endings import Ending
 from skerry.models.formats import V0_8, fleet_uses
 from skerry.recovery import tenure
-from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.runtime.errors import Unavailable
 
 RETRY_S = 1.0
 
@@ -50,7 +49,7 @@ def adopt_left_endings(homes: Homes) -> None:
             found = (ending.id if is_due(homes.local, ending) else None for ending in every)
             due = await homes.runtime.long_work.collect("directory", found)
             for its_id in due:
-                with suppress(SkerryError):
+                with homes.runtime.isolated("adopt an ending"):
                     await homes.write_now(partial(adopt, its_id))
             await (asyncio.sleep(RETRY_S) if due else has_news.wait())
 

@@ -105,7 +105,8 @@ async def _end_retired_sites_uploads(homes: Homes, uploads: LocalIndex[Image]) -
             with suppress(SkerryError):
                 for image in list(await uploads.find(site)):
                     if tenure.holds(homes, homes.local, image.id):
-                        await homes.write_now(partial(_abandon, homes, image.id))
+                        with homes.runtime.isolated("end a retired site's upload"):
+                            await homes.write_now(partial(_abandon, homes, image.id))
 
 
 def _abandon(homes: Homes, image_id: str, tx: Transaction) -> None:

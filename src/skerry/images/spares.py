@@ -68,7 +68,8 @@ class Spares:
 
     def _search_for(self, file: ImageFile) -> asyncio.Future[Spare]:
         async def run(search: asyncio.Future[Spare]) -> None:
-            search.set_result(await self._search(file))
+            if not search.done():
+                search.set_result(await self._search(file))
             if search.result().site is not None:
                 self._shelf.on_change()
             await asyncio.sleep(RESULT_LASTS_S)
@@ -77,7 +78,7 @@ class Spares:
 
         if file not in self._searches:
             self._searches[file] = asyncio.Future()
-            self._homes.runtime.spawn(run(self._searches[file]), "find an image a second site")
+            self._homes.runtime.keep("find an image a second site", run, self._searches[file])
         return self._searches[file]
 
     async def _search(self, file: ImageFile) -> Spare:

@@ -300,7 +300,7 @@ class PlanHome:
         while True:
             due = {p: due[p] for p in due if project_region(homes.topology, p) == homes.group}
             for project_id, through in list(due.items()):
-                with suppress(SkerryError):
+                with homes.runtime.isolated("mend a project's plan"):
                     await homes.write_now(partial(self._mend, project_id, through))
                     del due[project_id]
             if not due and (loss := homes.local.get(PlanLoss, homes.group)):

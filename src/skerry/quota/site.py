@@ -217,7 +217,7 @@ class SiteQuota:
 
     def _await_record(self, project_id: str, waiting: Parked) -> None:
         if project_id not in self._early:
-            self._homes.runtime.spawn(self._fetch_record(project_id), "fetch a new project")
+            self._homes.runtime.keep("fetch a new project", self._fetch_record, project_id)
         self._early.setdefault(project_id, []).append(waiting)
 
     async def _fetch_record(self, project_id: str) -> None:
@@ -228,7 +228,7 @@ class SiteQuota:
         except Unavailable as error:
             refusal = error
         is_here = homes.local.row(Project, project_id) is not None
-        for waiting in self._early.pop(project_id):
+        for waiting in self._early.pop(project_id, []):
             if is_here:
                 waiting.retry()
             else:

@@ -5,7 +5,6 @@ in ERROR after a deadline, and keeps its claim until the host reports or is fenc
 """
 
 import asyncio
-from contextlib import suppress
 from functools import partial
 
 from skerry.compute import claims
@@ -18,7 +17,7 @@ from skerry.compute.steps.stage import Answer, is_awaited
 from skerry.mapper import Homes, Transaction
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server
-from skerry.runtime.errors import NoCapacity, SkerryError
+from skerry.runtime.errors import NoCapacity
 
 ROUND_S = 1.0
 ROUNDS_BETWEEN_DEADLINES = 10
@@ -39,7 +38,7 @@ class DeadBoots:
             for _ in range(ROUNDS_BETWEEN_DEADLINES):
                 await asyncio.sleep(ROUND_S)
                 for name in dict.fromkeys(host for host, _ in self._boots.unsent):
-                    with suppress(SkerryError):
+                    with homes.runtime.isolated("end a dead host's boots"):
                         move = partial(self._move_unsent, name)
                         while standing.is_lost(name) and (moved := await homes.write_now(move)):
                             self._counts["boots_moved"] += moved
@@ -48,7 +47,7 @@ class DeadBoots:
             down_s = {host.name: down_s.get(host.name, -step_s) + step_s for host in down}
             for name in [name for name, waited_s in down_s.items() if waited_s >= DEADLINE_S]:
                 if any(each.status == "BUILD" for each in claims.servers_on(homes.local, name)):
-                    with suppress(SkerryError):
+                    with homes.runtime.isolated("end a dead host's boots"):
                         while ended := await homes.write_now(partial(self._give_up, name)):
                             self._counts["boots_given_up"] += ended
 

@@ -66,10 +66,11 @@ class KeyLife:
             now, expired = self._clock.monotonic(), defaultdict[str, list[Row]](list)
             for row in rows:
                 version = row.project_id, row.key, row.revision
-                if version in idle_before or not _has_servers(local, row):
-                    since = idle_since[version] = idle_before.get(version, now)
-                    if now - since >= KEY_LIFE_S and row.sent_to not in silent:
-                        expired[row.sent_to].append(row)
+                with self._homes.runtime.isolated("sweep launch keys"):
+                    if version in idle_before or not _has_servers(local, row):
+                        since = idle_since[version] = idle_before.get(version, now)
+                        if now - since >= KEY_LIFE_S and row.sent_to not in silent:
+                            expired[row.sent_to].append(row)
             await asyncio.gather(*(self._forget(*each, silent) for each in expired.items()))
             if cursor is None:
                 return idle_since

@@ -2,13 +2,11 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 
 from skerry.compute.idempotency.claim_recovery import claim_of
 from skerry.compute.idempotency.key_life import clear_away
 from skerry.mapper import Homes
 from skerry.models.servers import KeyClaim, KeyNote, LaunchKey, UntoldKey
-from skerry.runtime.errors import SkerryError
 
 TOLD_AT_ONCE, RETRY_S = 32, 0.5
 
@@ -20,7 +18,7 @@ def claim_untold_keys(
 ) -> None:
     async def tell(row: UntoldKey) -> None:
         """If another attempt has landed meanwhile, that one keeps the claim."""
-        with suppress(SkerryError):
+        with homes.runtime.isolated("tell of a launch key"):
             if seen := homes.local.get(LaunchKey, row.project_id, row.key):
                 wanted, ended = claim_of(seen, homes.site, row.entry, row.attempt), 0
                 while (rival := await claim(wanted, ended)) and await withdraw(rival):

@@ -5,7 +5,6 @@ A restore can bring the group back, and its next member must then join those tha
 
 import asyncio
 from collections import defaultdict
-from contextlib import suppress
 from functools import partial
 
 from skerry.compute.server_groups.pin_recovery import PROVEN
@@ -16,7 +15,6 @@ from skerry.models.directory import ServerGroup
 from skerry.models.servers import AffinityPin
 from skerry.recovery import tenure
 from skerry.recovery.deposits.quorums import is_retired
-from skerry.runtime.errors import SkerryError
 
 SWEEP_AFTER_S = 60.0
 
@@ -56,9 +54,10 @@ def sweep_pins(homes: Homes) -> None:
             for pin in await homes.runtime.long_work.collect("affinity pins", steps):
                 by_site[pin.site].append(pin)
             for site, pins in by_site.items():
-                with suppress(SkerryError):
+                with homes.runtime.isolated("sweep affinity pins"):
                     for pin in await unused(site, pins):
-                        await homes.write_now(partial(drop, pin))
+                        with homes.runtime.isolated("sweep affinity pins"):
+                            await homes.write_now(partial(drop, pin))
 
     homes.watch(AffinityPin, note)
     homes.while_leading(run)

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Iterator
-from contextlib import suppress
 
 from skerry.compute.usage import lapses, sums, users
 from skerry.mapper import Homes, Reader, decode_record
@@ -10,7 +9,6 @@ from skerry.mapper.large_tables import resumable
 from skerry.models.restores import HeardRestore
 from skerry.models.servers import Server
 from skerry.models.usage import EndedUse, UsageSum, UsedSpan
-from skerry.runtime.errors import SkerryError
 
 ROUND_S = 2.0
 # Changes to servers between two looks for surplus spans. Each makes one span at most.
@@ -34,9 +32,9 @@ class UsageUpkeep:
         lengthen_at = now()
         while True:
             await self._follow_servers()
-            with suppress(SkerryError):
+            with homes.runtime.isolated("keep usage"):
                 await self._tell_region()
-            with suppress(SkerryError):
+            with homes.runtime.isolated("keep usage"):
                 if self._changes >= CHANGES_A_LOOK:
                     await sums.drop_surplus(homes, sorted(self._projects))
                     self._changes = 0

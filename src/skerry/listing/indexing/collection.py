@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.shelf import EVERY_PROJECT
+from skerry.listing.copies.site_copy import SiteCopy
 from skerry.listing.indexing.archive import Archive
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S
 from skerry.listing.indexing.second_opinions import SecondOpinions
@@ -90,7 +91,8 @@ class Collection:
         rpc.serve(CONFIRM, self._serve_confirm, any_node)
         rpc.receive(PUSH, self._receive, any_node)
         rpc.runtime.keep("collect and publish listing updates", self._run)
-        rpc.runtime.spawn(self._rebuild(disk), "rebuild and archive the listing index")
+        archive = Archive(self._intake, disk) if disk else None
+        rpc.runtime.keep("rebuild the listing index", self._rebuild, archive)
 
     def _note_map_change(self, _changed: list[Group]) -> None:
         self._map_changed = True
@@ -130,8 +132,11 @@ class Collection:
         )
         for upstream in (*self._peers.values(), *feeds):
             upstream.renew_now()
-        steps = chain.from_iterable(map(index.shed_other_parts, list(index.copies.values())))
-        runtime.spawn(runtime.long_work.collect("index", steps), "shed other parts of the index")
+        runtime.keep("shed other parts of the index", self._shed, list(index.copies.values()))
+
+    async def _shed(self, copies: list[SiteCopy]) -> None:
+        steps = chain.from_iterable(map(self._index.shed_other_parts, copies))
+        await self._rpc.runtime.long_work.collect("index", steps)
 
     def _place_for(self, site: Group) -> _Place | None:
         if (key := (site.region, site.number % self._turns)) not in self._places:
@@ -198,10 +203,9 @@ class Collection:
                 await self._publish_late(late, ROUND_S - RESEND_S - MARGIN_S)
             await asyncio.sleep(next_round_at - self._clock.monotonic())
 
-    async def _rebuild(self, disk: Disk | None) -> None:
+    async def _rebuild(self, archive: Archive | None) -> None:
         """Answering sooner would drop from listings the servers of a cut site that a peer holds."""
         lateness, patient_until = self.lateness, self._clock.monotonic() + PATIENCE_S
-        archive = Archive(self._intake, disk) if disk else None
         while (unheard := lateness.served_sites - self._index.copies.keys()) and (
             self._clock.monotonic() < patient_until
             or any(key[0] in unheard for key in (*self._intake.pulling, *lateness.owed(None)))
@@ -211,9 +215,11 @@ class Collection:
             await archive.recall()
         await self.tenancies.start()
         self.is_ready = True
-        self._tend_polls(self._clock.monotonic())
         if archive:
-            await archive.keep()
+            self._rpc.runtime.keep("archive the listing index", archive.keep)
+        # Or a failure here would start those jobs twice. Each round does it again.
+        with self._rpc.runtime.isolated("rebuild the listing index"):
+            self._tend_polls(self._clock.monotonic())
 
     async def _publish_late(self, late: list[FollowedSite], wait_s: float) -> list[FollowedSite]:
         """As soon as all have pushed, or else after the wait. Returns those that have not."""

@@ -422,7 +422,7 @@ class Notifier:
             n for n in doubted if self._excused.get(n, 0) < due and n not in self._being_marked
         ]:
             self._being_marked.update(unexcused)
-            spawn(self._excuse(unexcused, now), "mark nodes as untold")
+            self._rpc.runtime.keep("mark nodes as untold", self._excuse, unexcused, now)
         if self._now() >= self._renew_at or not self.permits(lagging, now + MAX_AHEAD_S):
             self._renew_at = self._now() + RENEW_S
             notice = Notice(keepers.digest, now + NOTICE_S, lagging)

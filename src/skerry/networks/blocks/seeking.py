@@ -63,7 +63,7 @@ class Seeker:
             await homes.write_now(partial(_note_search, project_id, key))
         finally:
             if is_first:
-                homes.runtime.spawn(self._leave_if_unused(project_id, key), "await a first port")
+                homes.runtime.keep("await a first port", self._leave_if_unused, project_id, key)
             keep_s = KEEP_S if self.has_least(project_id, lack) else 0
             homes.runtime.spawn(self._keep_for(keep_s, lack), "keep new addresses")
 

@@ -7,9 +7,10 @@ neighbour that it cannot reach. A leader that is new, or was passed over, copies
 import asyncio
 import math
 from collections import deque
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from functools import partial
+from typing import TypeVar
 
 import msgspec
 
@@ -107,7 +108,9 @@ class Gossip:
         clock = self._runtime.clock
         if batch.has_gap and clock.monotonic() > self._copied_at + COPY_EVERY_S:
             self._copied_at = clock.monotonic()
-            self._start(self._copy_one_of([group_of(peer.name)]), "copy the map of idle rights")
+            self._start(
+                partial(self._copy_one_of, [group_of(peer.name)]), "copy the map of idle rights"
+            )
         latest = clock.wall() + MOST_AHEAD_S
         for count, bulletin in enumerate(batch.bulletins, 1):
             self._runtime.counts["quota_map_bytes"] += HEADER_BYTES + len(bulletin.changes)
@@ -124,7 +127,7 @@ class Gossip:
             if name != side:
                 if name not in self._outboxes:
                     self._outboxes[name] = _Outbox()
-                    self._start(self._empty_outbox(name), f"tell {name} of idle rights")
+                    self._start(partial(self._empty_outbox, name), f"tell {name} of idle rights")
                 self._outboxes[name].queue.append(bulletin)
 
     async def _empty_outbox(self, name: str) -> None:
@@ -188,10 +191,10 @@ class Gossip:
     async def _call(self, site: str, method: Method[Request, Reply], request: Request) -> Reply:
         return await self._homes.rpc.call_group(site, method, request, TIMEOUT_S, PATIENCE_S)
 
-    def _start(self, work: Coroutine[Any, Any, None], name: str) -> None:
+    def _start(self, work: Callable[[], Awaitable[None]], name: str) -> None:
         if earlier := self._tasks.get(name):
             earlier.cancel()
-        self._tasks[name] = self._runtime.spawn(work, name)
+        self._tasks[name] = self._runtime.keep(name, work)
 
     def _require_lead(self) -> None:
         if self._announcer is None:

@@ -254,7 +254,7 @@ class Deposits:
         await self._record(Trustees(region=homes.group, sites=wanted))
         for site in seated(sites):
             if site not in wanted:
-                homes.runtime.spawn(self._dismiss(site), "clear a deposit")
+                homes.runtime.keep("clear a deposit", self._dismiss, site)
 
     @contextmanager
     def _sending(
