@@ -44,7 +44,7 @@ def test_a_site_that_reports_between_its_payment_and_its_launch():
     pair = Pair()
     with pytest.raises(Postponed) as postponed:
         pair.launch()
-    postponed.value.hold(SimpleNamespace(patience_s=8.0, done=False, retry=pair.launch))
+    postponed.value.hold(SimpleNamespace(patience_s=8.0, done=False, retry=lambda _: pair.launch()))
     pair.hear("c", GREETING, PAYMENT)
     assert pair.picture.possible_holders() == ["a"]
 

@@ -105,7 +105,7 @@ class Launch:
         walk.launches.append(self)
         self.retry()
 
-    def retry(self):
+    def retry(self, instead_of_turn=None):
         try:
             self.node.party.spend(self.node.store, PROJECT, self.size, 1, 1)
         except Postponed as postponed:
