@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.store.operations import CHANGE_MEMBERS, MemberChange
+from skerry.store.spares import Spares
 from tests.quota.probes import SETTLE_S, fill, remove
 
 HOLDER, OTHERS = "site-004", ["site-005", "site-001", "site-002"]
@@ -35,7 +36,12 @@ def test_a_leader_that_hears_nothing_from_the_wan(make_fleet):
 
 
 @pytest.mark.parametrize("number", [1, 2, 3])
-def test_a_replacement_that_is_not_yet_promoted(make_fleet, number):
+def test_a_replacement_that_is_not_yet_promoted(make_fleet, monkeypatch, number):
+    async def none_found(_):
+        return []
+
+    # It knows of no leader only until the leader finds it, which would be within seconds.
+    monkeypatch.setattr(Spares, "_running_outsiders", none_found)
     fleet = make_fleet(sites=5, hosts=1, host_vcpus=128)
     tenants = tenants_with_rights_at_the_holder(fleet, 6)
     node, operator = fleet[f"{HOLDER}/node-{number}"], fleet.operator
