@@ -102,7 +102,7 @@ def test_a_resize_in_place_cannot_use_up_its_own_place(site):
     reserve(site, c8=1)
     server_id = site.tenant.boot(8)
     others_take(site)
-    site.tenant.resize(server_id, 4).expect(409)
+    assert "reserve" in str(site.tenant.resize(server_id, 4).expect(409).json)
     assert shown(site)["is_held"]
 
 

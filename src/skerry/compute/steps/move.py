@@ -50,7 +50,7 @@ def start(
     target = claims.host_named(tx, server.host)
     new = flavor or server.flavor
     either = claim.reserved.at_least(new.shape)
-    if flavor and places.needs_room_of(tx, server):
+    if fills_place := flavor is not None and places.needs_room_of(tx, server):
         either = claim.reserved + new.shape  # What it has must go back to its reserve whole.
     stays = flavor and suitable(tx, new)(target) and (target.free + claim.reserved).covers(either)
     stays = stays and _can_change_in_place(target, server.flavor, new)
@@ -59,7 +59,16 @@ def start(
     if not stays:
         _require_may_leave(tx, target, server)
         need = need_of(server, target, new, named_host)
-        target = books.scheduler.choose(tx, need if heeds_group else need._replace(group=None))
+        need = need if heeds_group else need._replace(group=None)
+        try:
+            target = books.scheduler.choose(tx, need)
+        except NoCapacity as refusal:
+            if not fills_place:
+                raise
+            raise NoCapacity(
+                f"{refusal.message} The project's reserve keeps this server's room for flavor "
+                f"{server.flavor.name}, so the new flavor needs room of its own."
+            ) from None
     move = Move(server.host, target.name, server.flavor, new, confirms_itself)
     moving = replace(starting(server, "resize"), move=move, host_was_named=named_host is not None)
     if growth := moving.charge - server.charge:
