@@ -1,6 +1,6 @@
 # A restored site gives out a router's address
 
-**Open.** Found by a model, testing the operator's tools with real guests. No fix has been tried.
+Found by a model, testing the operator's tools with real guests.
 
 A guest was launched behind a router after its site's backup. The project's region died, and the site, which belongs to another region, was restored.
 A second project then launched a guest with the address from which the router still sent. The two took that address from each other, and the first
@@ -9,4 +9,8 @@ guest's pings failed meanwhile. The doctor reported no `unclaimed_address`. The 
 **Cause.** Only the site stores an `Outlet`, so the restore frees its address. A host keeps its routers until the site has the project's plan again
 (`agent/guard/service.py`), but it never tells the site their addresses. The site gives addresses out as soon as its own region has answered.
 
-**Test.** `test_a_restored_site_holds_the_outlet_that_its_host_keeps`, in `tests/networks/test_open_restores.py`, is expected to fail unless the backup has the outlet.
+**Fix.** An agent's poll for filters names the outlets that its guard has. A restored site that cannot yet work that host's routers out claims them, under each router's MAC address, and hands them to their routers once it has the plan.
+To give out no address until every project's region had answered would have let one region stop the others' tenants.
+The site does not wait for that poll, so a launch just as a host is first heard could still come before it. An agent of 0.7.0 names no outlets.
+
+**Test.** `test_a_restored_site_holds_the_outlet_that_its_host_keeps` in `tests/networks/test_restored_host_filters.py`.

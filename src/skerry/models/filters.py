@@ -21,6 +21,8 @@ MAC_PREFIXES = ("fa:16:3e", "fa:17", "fa:18")
 # Of every router on every tenant network, so that a guest finds it on any host.
 GATEWAY_MAC = "f2:00:00:00:00:01"
 MAC_BLOCKS = 1 << 16
+# Among unread sites: all that have no far port, as a restored site has yet to learn its peers.
+OTHER_SITES = "*"
 
 Direction = Literal["ingress", "egress"]
 Mac = Annotated[str, Meta(pattern=r"\A[0-9a-f]{2}(:[0-9a-f]{2}){5}\Z")]
@@ -176,6 +178,10 @@ class Segment(Struct, frozen=True):
     # The site's other hosts that have ports on it.
     peers: tuple[str, ...] = ()
     far: tuple[FarNic, ...] = ()
+    # The site of each end that those have.
+    sites: dict[str, str] = {}
+    # Those whose ports a restored site has yet to read. The host keeps the ways that it has there.
+    unread: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         _check(IPv4Address, *self.peers)

@@ -28,4 +28,5 @@ RIGHTS = {
     "networks.join": PEER,
     "networks.reaches": PEER,
     "compute.set_outlets": PEER,
+    "compute.keep_outlets": PEER,
 }

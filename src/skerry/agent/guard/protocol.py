@@ -46,6 +46,8 @@ class Outcome(msgspec.Struct, frozen=True):
     error: str | None = None
     # The MAC address of each port whose tap is ready and whose rules are known, by its key.
     ports: dict[str, str] = {}
+    # The address that each of its routers sends from, by that one's MAC address.
+    outlets: dict[str, str] = {}
 
 
 def tap_of(port_key: str) -> str:

@@ -21,7 +21,7 @@ from skerry.agent.guard.names import BRIDGE, uplink_of
 from skerry.agent.guard.plumbing import FAILURES, Plumbing, domain_of
 from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S, MAX_ORDER_BYTES, Order, Outcome, tap_of
 from skerry.agent.guard.ruleset import MAX_PORTS, ruleset, zones_for
-from skerry.models.filters import Filters, SecurityGroup, server_of
+from skerry.models.filters import OTHER_SITES, Filters, SecurityGroup, Segment, server_of
 from skerry.runtime.socket_paths import short_path
 
 LOOK_EVERY_S = 0.2
@@ -90,7 +90,9 @@ class Guard:
             if {*port.groups} <= filters.groups.keys()
             and domain_of(filters, port) not in self._plumbing.unfinished
         }
-        return Outcome(self._error, {} if self._error else ready)
+        routers = filters.routers.values()
+        outlets = {r.mac: r.outside.outlet for r in routers if r.outside and r.outside.outlet}
+        return Outcome(self._error, {} if self._error else ready, outlets)
 
     def look(self) -> None:
         """Anybody's change to the firewall may have touched its tables."""
@@ -171,7 +173,27 @@ def _after(old: Filters, order: Order) -> Filters:
     domains = {old.networks[port.network].domain for port in kept.values() if port.network}
     networks = {vni: segment for vni, segment in old.networks.items() if segment.domain in domains}
     routers = {domain: router for domain, router in old.routers.items() if domain in domains}
-    return Filters(ports, groups | new.groups, networks | new.networks, routers | new.routers)
+    networks |= new.networks
+    # A restored site may have given a network's id to another project, but then no port stays.
+    staying = (
+        p for key, p in old.ports.items() if key in ports and ports[key].network == p.network
+    )
+    same = {domain_of(old, port) for port in staying}
+    own = {(port.network, port.nic.mac) for port in ports.values()}
+    for vni, segment in new.networks.items():
+        if segment.unread and (before := old.networks.get(vni)) and before.domain in same:
+            away = tuple(way for way in before.far if (vni, way.nic.mac) not in own)
+            networks[vni] = _with_unread_ways(segment, replace(before, far=away))
+    return Filters(ports, groups | new.groups, networks, routers | new.routers)
+
+
+def _with_unread_ways(new: Segment, old: Segment) -> Segment:
+    unread, told = set(new.unread), {way.nic.mac for way in new.far}
+    if OTHER_SITES in unread:
+        unread |= {*old.sites.values()} - {*new.sites.values()}
+    sites = {end: site for end, site in old.sites.items() if site in unread}
+    kept = (way for way in old.far if way.end in sites and way.nic.mac not in told)
+    return replace(new, far=(*new.far, *kept), sites=sites | new.sites)
 
 
 def _without_far_members(groups: dict[str, SecurityGroup]) -> dict[str, SecurityGroup]:

@@ -107,7 +107,8 @@ class Ports:
 
     async def _follow(self, rpc: Rpc, hosts: frozenset[str]) -> None:
         while True:
-            poll, gap_s = FilterPoll(hosts, self._news.digest if self._news else b""), LEAST_GAP_S
+            digest, gap_s = self._news.digest if self._news else b"", LEAST_GAP_S
+            poll = FilterPoll(hosts, digest, self._outcome.outlets)
             try:
                 asked_at = self._runtime.clock.monotonic()
                 news = await rpc.call_group(rpc.site, FILTERS, poll, HOLD_S + CALL_TIMEOUT_S)

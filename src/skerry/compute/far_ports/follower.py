@@ -242,10 +242,14 @@ def _misjudged(
     def counts(far: FarSite) -> bool:
         return far.project_id in lasting and (far.is_heard or far.project_id in heard)
 
+    def is_first_heard(far: FarSite) -> bool:
+        """Since a restore. Its row is written anew, which shows that its pages are whole."""
+        return far.revision <= reader.restored_at and far.project_id in heard
+
     rows = filter(None, (reader.get(FarSite, project_id, site) for project_id in due))
-    return [far for far in rows if far.is_heard != counts(far)]
+    return [far for far in rows if far.is_heard != counts(far) or is_first_heard(far)]
 
 
 def _judge(site: str, due: list[str], heard: set[str], lasting: set[str], tx: Transaction) -> None:
     for far in _misjudged(tx, site, due, heard, lasting):
-        tx.put(far, is_heard=not far.is_heard)
+        tx.put(far, is_heard=far.project_id in heard and far.project_id in lasting)

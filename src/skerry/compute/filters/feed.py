@@ -7,6 +7,7 @@ replica keeps its list of ports only once such a host has asked.
 import asyncio
 from collections import defaultdict
 from contextlib import suppress
+from ipaddress import IPv4Address
 from typing import Any
 
 import msgspec
@@ -24,8 +25,8 @@ from skerry.compute.site.settings import settings_of
 from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader, RecordChange
 from skerry.models.far_ports import FarPage, FarSite
-from skerry.models.filters import DEFAULT_GROUP, Filters
-from skerry.models.hosts import Claim
+from skerry.models.filters import DEFAULT_GROUP, Filters, Mac
+from skerry.models.hosts import Claim, Host
 from skerry.models.plans import NetworkNames, Plan, PlanCopy
 from skerry.models.ports import Outlet
 from skerry.models.servers import Server
@@ -42,6 +43,12 @@ class FilterPoll(msgspec.Struct, frozen=True):
     hosts: frozenset[str]
     # Of the news that they have.
     digest: bytes
+    # The address that each of their routers sends from, by that one's MAC address.
+    outlets: dict[Mac, str] = {}
+
+    def __post_init__(self) -> None:
+        for address in self.outlets.values():
+            IPv4Address(address)
 
 
 class FilterNews(msgspec.Struct, frozen=True):
@@ -60,6 +67,8 @@ class _Draft(msgspec.Struct):
     projects: set[str]
     # None if its outlets are as they should be, or the site does not know enough to tell.
     wanted_outlets: list[str] | None
+    # If not, the host may keep routers of which the news says nothing.
+    is_whole: bool
 
 
 class FilterFeed:
@@ -93,6 +102,8 @@ class FilterFeed:
             change = asyncio.get_running_loop().create_future()
             self._held[change] = {*hosts, *draft.projects}
             try:
+                if not draft.is_whole:
+                    await self._keep_outlets(hosts[0], poll.outlets)
                 await self._do_chores(hosts[0], draft)
                 if draft.news.digest != poll.digest:
                     return draft.news
@@ -100,6 +111,13 @@ class FilterFeed:
                     return None
             finally:
                 del self._held[change]
+
+    async def _keep_outlets(self, host: str, kept: dict[str, str]) -> None:
+        if lost := outlets.forgotten(self._homes.local, host, kept):
+            with suppress(SkerryError):
+                await self._homes.write(
+                    self._homes.site, outlets.KEEP, (host, lost), CHORE_WITHIN_S
+                )
 
     async def _do_chores(self, host: str, draft: _Draft) -> None:
         """A plain launch joins no project, though its default group may be in that one's plan."""
@@ -118,10 +136,10 @@ class FilterFeed:
         site = self._homes.topology.group(self._homes.site)
         network = network_of(settings_of(reader, site.name), site.number)
         machine, barred, projects, is_whole = (
-            MachineFilters(reader, site, hosts, network),
+            MachineFilters(reader, self._homes.topology, site, hosts, network),
             [],
             set(),
-            True,
+            not any(reader.row(Host, host) and is_unheard(reader, host) for host in hosts),
         )
         claims = [claim for host in hosts for claim in reader.query(Claim).where(host=host)]
         for claim, guest in ((claim, claim.guest) for claim in claims if claim.guest):
@@ -143,7 +161,7 @@ class FilterFeed:
         filters, digest = machine.finish(barred)
         is_due = is_whole and machine.wanted_outlets != machine.outlets.keys()
         news = FilterNews(filters, frozenset(barred), digest)
-        return _Draft(news, projects, sorted(machine.wanted_outlets) if is_due else None)
+        return _Draft(news, projects, sorted(machine.wanted_outlets) if is_due else None, is_whole)
 
     def _project(self, reader: Reader, project_id: str) -> ProjectFilters:
         plan, names = shares.copy_of(reader, project_id), shares.names_in(reader, project_id)

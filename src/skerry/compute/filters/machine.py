@@ -10,11 +10,12 @@ from skerry.compute.filters.outlets import outlets_on
 from skerry.compute.filters.project import ProjectFilters, Wiring
 from skerry.mapper import Reader
 from skerry.models import filters
-from skerry.models.filters import Filters, Outside, Segment, router_mac
+from skerry.models.filters import OTHER_SITES, Filters, Outside, Segment, router_mac
 from skerry.models.hosts import Host
 from skerry.models.plans import Router
 from skerry.models.ports import Port
-from skerry.net.topology import Group
+from skerry.net.topology import Group, Topology
+from skerry.networks import shares
 
 
 def tunnel_end(reader: Reader, site: Group, name: str | None) -> str | None:
@@ -26,11 +27,16 @@ def tunnel_end(reader: Reader, site: Group, name: str | None) -> str | None:
 
 class MachineFilters:
     def __init__(
-        self, reader: Reader, site: Group, hosts: list[str], site_network: SiteNetwork
+        self,
+        reader: Reader,
+        topology: Topology,
+        site: Group,
+        hosts: list[str],
+        site_network: SiteNetwork,
     ) -> None:
         """Its first host stands for it."""
         self._reader, self._hosts, self._site_network = reader, hosts, site_network
-        self._site, self._filters = site, Filters()
+        self._topology, self._site, self._filters = topology, site, Filters()
         self._wirings: defaultdict[ProjectFilters, list[Wiring]] = defaultdict(list)
         self.outlets = outlets_on(reader, hosts[0])
         # By their routers' ids. It is whole once `finish` has run.
@@ -62,17 +68,25 @@ class MachineFilters:
                     continue
                 joined = project.plan.networks_with(network.id)
                 peers = self._peers({host for each in joined for host in project.hosts_on(each)})
-                found.networks.update(
-                    {
-                        project.vni(n): Segment(domain, n.mtu, peers, project.far_nics(n))
-                        for n in joined
-                    }
-                )
+                for each in joined:
+                    far = project.far_nics(each), project.far_sites(each), self._unread(project)
+                    found.networks[project.vni(each)] = Segment(domain, each.mtu, peers, *far)
                 if (router := project.plan.router_of(network.id)) and router.is_up:
                     mac, legs = router_mac(router.id, self._hosts[0]), project.legs(router)
                     found.routers[domain] = filters.Router(mac, legs, self._outside(router, homed))
         digest.update(msgspec.msgpack.encode((found.ports, found.networks, found.routers, barred)))
         return found, digest.digest()
+
+    def _unread(self, project: ProjectFilters) -> tuple[str, ...]:
+        """No host keeps a way to a peer that has been shut out."""
+        if not (reader := self._reader).restored_at:
+            return ()
+        sites = filter(None, map(self._topology.find, project.unread_sites))
+        unread = [site.name for site in sites if not site.is_shut_out]
+        knows_peers = shares.is_confirmed(reader, shares.share_of(reader, project.project_id))
+        if not knows_peers and unread == project.unread_sites:
+            unread.append(OTHER_SITES)
+        return tuple(unread)
 
     def _peers(self, names: set[str]) -> tuple[str, ...]:
         ends = {tunnel_end(self._reader, self._site, name) for name in names - set(self._hosts)}

@@ -80,7 +80,8 @@ class ProjectFilters:
         self._ports = [port for _, each in sorted(servers.items()) for port in each.ports.values()]
         self._block = tunnel_block(reader, project_id, self._ports)
         self._has_far_members = has_far_members and self._block is not None
-        self._far = _far_ports(reader, project_id, self.plan, self._ports)
+        self._far, self._sites = _far_ports(reader, project_id, self.plan, self._ports)
+        self.unread_sites = _unread_sites(reader, project_id)
         self._rules = self._rules_by_group()
         self._remote = {rule.remote_group for listed in self._rules.values() for rule in listed}
         self._groups: dict[str, tuple[SecurityGroup, bytes]] = {}
@@ -133,6 +134,9 @@ class ProjectFilters:
 
     def far_nics(self, network: Network) -> tuple[FarNic, ...]:
         return tuple(port.way for port in self._far[network.id])
+
+    def far_sites(self, network: Network) -> dict[str, str]:
+        return {port.way.end: self._sites[port.way.end] for port in self._far[network.id]}
 
     def hosts_on(self, network: Network) -> set[str]:
         return {
@@ -217,18 +221,33 @@ class ProjectFilters:
         return f"{self.project_id}/{key}"
 
 
+def _unread_sites(reader: Reader, project_id: str) -> list[str]:
+    """Those of which its hosts may know more than a restored site does."""
+    if not reader.restored_at:
+        return []
+    pages, since = reader.query(FarPage).where(project_id=project_id).all(), reader.restored_at
+    peers = reader.query(FarSite).where(project_id=project_id).all()
+    read = {page.site for page in pages} - {page.site for page in pages if page.revision <= since}
+    read |= {far.site for far in peers if far.is_heard and far.revision > since}
+    return [far.site for far in peers if far.site not in read]
+
+
 def _far_ports(
     reader: Reader, project_id: str, plan: Plan, own: list[Port]
-) -> defaultdict[str, list[FarPort]]:
-    """By network. An address may have moved, so this site counts first, and then newer news."""
-    found, seen = defaultdict(list), {port.mac for port in own}
+) -> tuple[defaultdict[str, list[FarPort]], dict[str, str]]:
+    """By network, with the site of each tunnel's end.
+
+    An address may have moved, so this site counts first, and then newer news.
+    """
+    found, sites, seen = defaultdict(list), {}, {port.mac for port in own}
     heard = {far.site for far in reader.query(FarSite).where(project_id=project_id) if far.is_heard}
     pages = reader.query(FarPage).where(project_id=project_id)
     for page in sorted(pages, key=lambda page: (page.site not in heard, -page.revision)):
         if page.revision > reader.restored_at and page.network_id in plan.items:
             for port in (port for port in ports_in(page.ports) if port.way.nic.mac not in seen):
                 seen.add(port.way.nic.mac)
+                sites[port.way.end] = page.site
                 found[page.network_id].append(
                     port if page.site in heard else replace(port, groups=())
                 )
-    return found
+    return found, sites
