@@ -4,6 +4,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.racks import RackHost
+from skerry.agent.deletes import DeleteLog
 from skerry.compute.site.settings import settings_of
 from tests.compute.sites import HOST_1
 from tests.compute.test_adoption import go_back
@@ -11,6 +12,7 @@ from tests.compute.test_recalled_deletes import boot, delete
 from tests.compute.test_restore import back_up, restore
 from tests.compute.test_restored_guests import do
 
+LARGE = {f"key-{number}": "x" * 255 for number in range(100)}
 still_open = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
@@ -35,12 +37,16 @@ def test_a_new_leader_hands_out_a_delete_that_has_ended(site):
 
 @pytest.mark.parametrize("leader_dies", [False, True])
 @pytest.mark.parametrize("is_own_host_first", [False, True])
-def test_a_restore_keeps_the_edits_that_a_down_host_missed(site, is_own_host_first, leader_dies):
+@pytest.mark.parametrize("metadata", [{}, LARGE])
+def test_a_restore_keeps_the_edits_that_a_down_host_missed(
+    site, metadata, is_own_host_first, leader_dies
+):
     (other := RackHost(site.fleet, site.name, 1, 16)).start()
     site.world.run_for(5)
     old, backup, new = boot(site), back_up(site), boot(site)
     site.agent.kill()
     for each in (old, new):
+        site.admin.put(f"{COMPUTE}/servers/{each}/metadata", {"metadata": metadata}).expect(200)
         site.admin.put(f"{COMPUTE}/servers/{each}", {"server": {"name": "later"}}).expect(200)
     if leader_dies:
         (leader := site.fleet.leader(site.name)).kill()
@@ -52,6 +58,22 @@ def test_a_restore_keeps_the_edits_that_a_down_host_missed(site, is_own_host_fir
         agent.start()
         site.world.run_for(10)
     assert [site.admin.show(each).server["name"] for each in (old, new)] == ["later"] * 2
+
+
+def test_hosts_keep_no_large_record_of_a_deleted_server(site, monkeypatch):
+    def add(log, notes, real=DeleteLog.add):
+        sizes.extend(len(each.port) for each in notes)
+        real(log, notes)
+
+    sizes = []
+    monkeypatch.setattr(DeleteLog, "add", add)
+    for lives_s in (0, 5):
+        server_id = boot(site)
+        site.admin.put(f"{COMPUTE}/servers/{server_id}/metadata", {"metadata": LARGE}).expect(200)
+        site.world.run_for(lives_s)
+        delete(site, server_id)
+    site.world.run_for(5)
+    assert max(sizes) < 2000
 
 
 @still_open

@@ -117,6 +117,23 @@ def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat):
     neutron.get("port", port).expect(200)
 
 
+def test_a_removed_host_that_returns_brings_no_deleted_port_back(site, neutron, flat):
+    (other := RackHost(site.fleet, FAR, 1, 16)).start()
+    site.world.run_for(5)
+    backup, port = back_up(site), neutron.port(flat)
+    site.world.run_for(2)
+    other.agent.kill()
+    go_back(site, backup)
+    site.change(other.name, fenced=True)
+    site.run(site.hosts.remove(None, site.host(other.name)))
+    neutron.delete("port", port).expect(204)
+    site.world.run_for(30)
+    other.agent.start()
+    site.world.run_for(30)
+    assert site.host(other.name).up
+    neutron.get("port", port).expect(404)
+
+
 def test_edits_of_one_port_take_bounded_room_on_a_host(tmp_path, monkeypatch):
     monkeypatch.setattr(deletes, "FILE_BYTES", 64_000)
     log = deletes.DeleteLog(tmp_path / "deletes")

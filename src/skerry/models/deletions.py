@@ -43,6 +43,18 @@ class GonePort(Record, kw_only=True, frozen=True):
     id: str
 
 
+@model("admin_change", home="site", key=("host", "aggregate"))
+class AdminChange(Record, kw_only=True, frozen=True):
+    """An operator's latest change to one host, or else to one aggregate. It outlasts either."""
+
+    host: str = ""
+    aggregate: int = 0
+    # The revision that first made it.
+    changed_at: int
+    disabled: bool = False
+    reason: str | None = None
+
+
 @model("notes_saved", home="site", key=("site",))
 class NotesSaved(Record, kw_only=True, frozen=True):
     """Hosts have saved the note of every change up to that revision."""

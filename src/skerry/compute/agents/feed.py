@@ -133,7 +133,7 @@ class Feed:
                 taken.append(keepsake)
                 if (room := room - len(keepsake.body)) <= 0:
                     break
-        session.unconfirmed += [keepsake.deleted for keepsake in taken if keepsake.deleted]
+        session.unconfirmed += taken
         return taken
 
     def _release(self, reply: asyncio.Future[News], found: list[tuple[str, Guest]]) -> None:

@@ -127,7 +127,7 @@ class Exchange(msgspec.Struct, frozen=True, array_like=True):
     after: int | None
     # For `Host.stepped_at`.
     stepped_at: int = 0
-    # Its disk has refused a `Deleted`.
+    # Its disk has refused a `Deleted` or a `Keepsake`.
     has_unsaved: bool = False
 
 

@@ -1,8 +1,8 @@
 """Seeing that some host has saved each note that a restored site will need.
 
 A delete goes to its server's own host, in a keepsake. If that host does not soon say that it has
-saved it, or there is none, other agents are given it. So is every change to a free port, and every
-launch's key and server's edit. An agent says so by asking for more news.
+saved it, or there is none, other agents are given it. So is every other note (`free_ports.py`),
+but a large server's edit, which goes as a delete does. An agent says so by asking for more news.
 
 No change waits for that. The leader stores now and then how far hosts have saved, and the next one
 makes the later notes again from the records (journal/design/notes-for-a-restore.md).
@@ -15,14 +15,14 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from skerry.compute.agents.protocol import Deleted
+from skerry.compute.agents.protocol import Deleted, Keepsake
 from skerry.compute.agents.session import Session
 from skerry.compute.restores import free_ports, keepsakes
 from skerry.compute.site.settings import holder_of_later_record
 from skerry.listing import deletions
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.mapper.large_tables import resumable
-from skerry.models.deletions import GonePort, NotesSaved
+from skerry.models.deletions import AdminChange, GonePort, NotesSaved
 from skerry.models.hosts import Claim
 from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import LaunchKey, Server
@@ -39,7 +39,9 @@ RECORD_EVERY_S = 10.0
 # Keys are many, so hosts take turns at them, and no file fills much faster than the others.
 REVISIONS_A_TURN = 4096
 ROWS_A_SWEEP = 500
-_WATCHED: tuple[type[Any], ...] = PortRow, FloatingRow, GonePort, LaunchKey
+# A note outlasts its server, so a longer edit is not handed out if its own host saves it in time.
+MAX_SPARE_EDIT_BYTES = 1024
+_WATCHED: tuple[type[Any], ...] = PortRow, FloatingRow, GonePort, LaunchKey, AdminChange
 _NOTED: tuple[type[Any], ...] = *_WATCHED, Server
 
 
@@ -104,14 +106,21 @@ class Safekeeping:
     def note_poll(self, session: Session, has_unsaved: bool) -> None:
         """Its agent has had all that it was sent."""
         session.has_unsaved = has_unsaved
-        for note in () if has_unsaved else session.unconfirmed:
-            if (owed := self._owed.get(note.server_id)) is None:
+        for saved in () if has_unsaved else session.unconfirmed:
+            if saved.body and self._owed:
+                self._settle_edit(saved)
+            if (note := saved.deleted) is None or (owed := self._owed.get(note.server_id)) is None:
                 continue
             if owed.note and note.revision >= owed.note.revision:
                 owed.savers |= {session.agent}
             if owed.host in session.hosts or len(owed.savers) >= STAND_INS:
                 del self._owed[note.server_id]
         session.unconfirmed.clear()
+
+    def _settle_edit(self, saved: Keepsake) -> None:
+        owed = self._owed.get(note_id := free_ports.id_of_edit(saved.server_id))
+        if owed and owed.note and owed.host == saved.host and owed.note.revision <= saved.revision:
+            del self._owed[note_id]
 
     def _spread_changes(self, changes: list[RecordChange[Any]] | None) -> None:
         self._has_missed_changes |= changes is None
@@ -128,6 +137,8 @@ class Safekeeping:
         # Waking three agents would cost more than the change, so that is left to the timer.
         owed = self._spread_soon(note)
         owed.turn = row.revision // REVISIONS_A_TURN
+        if isinstance(row, Server) and len(note.port) > MAX_SPARE_EDIT_BYTES:
+            owed.host, owed.due_at = row.host or "", self._now() + PATIENCE_S
 
     def _spread_soon(self, note: Deleted) -> _Owed:
         self._latest = max(self._latest, note.revision)
@@ -171,7 +182,7 @@ class Safekeeping:
     def _record(self, up_to: int, tx: Transaction) -> None:
         tx.put(NotesSaved(site=self._homes.site, up_to=up_to))
         for gone in _needless(tx, up_to):
-            tx.delete(gone)
+            free_ports.forget(tx, gone)
 
     def _owe(self, note_id: str, owed: _Owed) -> None:
         self._owed[note_id] = owed

@@ -7,6 +7,7 @@ import msgspec
 
 from skerry.compute.agents.protocol import (
     Deleted,
+    Keepsake,
     News,
     SerialAsk,
 )
@@ -47,8 +48,8 @@ class Session:
     held: dict[asyncio.Future[News], int] = field(default_factory=dict)
     # The guests whose keepsakes its agent lacks, by host and server, with the delete of any gone.
     unkept: dict[tuple[str, str], Deleted | None] = field(default_factory=dict)
-    # The notes in its last news, and whether its agent last said that its disk refuses them.
-    unconfirmed: list[Deleted] = field(default_factory=list)
+    # What its last news had to keep, and whether its agent last said that its disk refuses any.
+    unconfirmed: list[Keepsake] = field(default_factory=list)
     has_unsaved: bool = False
     # The bodies that each host has given back, by server, until it attaches.
     given_back: dict[str, dict[str, bytes]] = field(default_factory=dict)

@@ -76,11 +76,11 @@ def require_not_forgotten(reader: Reader, server_id: str) -> None:
 
 def possible_holder(reader: Reader, server_id: str) -> str | None:
     """An unheard host that may yet bring back that server, which has no record."""
-    return holder_of_later_record(reader, None) if _may_be_lost(reader, server_id) else None
+    return holder_of_later_record(reader, None) if may_be_lost(reader, server_id) else None
 
 
-def _may_be_lost(reader: Reader, server_id: str) -> bool:
-    """Whether it may have been launched before the site's restore, and is not known to be gone."""
+def may_be_lost(reader: Reader, server_id: str) -> bool:
+    """Whether it may have been made before the site's restore, and is not known to be gone."""
     lapse = reader.last(Lapse) if reader.restored_at else None
     if lapse is None or site_number_of(server_id) is None:
         return False
@@ -93,7 +93,7 @@ def redo_edit(tx: Transaction, edited: Server) -> None:
     if server := tx.get(Server, edited.id):
         if server.project_id == edited.project_id and server.edited_at < edited.edited_at:
             _relabel(tx, server, edited)
-    elif _may_be_lost(tx, edited.id):
+    elif may_be_lost(tx, edited.id):
         held = tx.get(RecalledEdit, edited.id)
         if held is None or decode_record(Server, held.server).edited_at < edited.edited_at:
             tx.put(RecalledEdit(server_id=edited.id, server=encode_record(edited)))

@@ -4,22 +4,25 @@ Hosts keep them among their deletes. Each host has only some, and they come back
 note has the whole row, the later change counts, and a deletion is recorded for good.
 
 A launch's key goes the same way, as the one host that has its keepsake may be fenced. So does
-a server's edit, as that host may be down.
+a server's edit, as that host may be down, and an operator's change to a host or an aggregate.
 """
+
+import hashlib
 
 import msgspec
 
 from skerry.compute.agents.protocol import Deleted
 from skerry.compute.attachments.ports import recovery
-from skerry.compute.restores import adoption, recalled_keys
+from skerry.compute.restores import admin_changes, adoption, recalled_keys
 from skerry.compute.usage import lapses
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.deletions import GonePort, RecalledDelete
+from skerry.models.deletions import AdminChange, GonePort, RecalledDelete
+from skerry.models.hosts import Aggregate
 from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import LaunchKey, Server
 from skerry.models.usage import Lapse
 
-Noteworthy = PortRow | FloatingRow | GonePort | LaunchKey | Server
+Noteworthy = PortRow | FloatingRow | GonePort | LaunchKey | Server | AdminChange
 
 
 class Noted(msgspec.Struct, frozen=True, array_like=True):
@@ -31,6 +34,8 @@ class Noted(msgspec.Struct, frozen=True, array_like=True):
     floating: FloatingRow | None = None
     key: LaunchKey | None = None
     edited: Server | None = None
+    by_admin: AdminChange | None = None
+    aggregate: Aggregate | None = None
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -41,7 +46,9 @@ def note_of(reader: Reader, site: str, row: Noteworthy) -> Deleted | None:
     if isinstance(row, LaunchKey):
         return _note_of_key(site, row)
     if isinstance(row, Server):
-        return Deleted(_id_of("new", row.id), row.edited_at, port=_encode(Noted(site, edited=row)))
+        return Deleted(id_of_edit(row.id), row.edited_at, port=_encode(Noted(site, edited=row)))
+    if isinstance(row, AdminChange):
+        return _note_of_change(reader, site, row)
     if isinstance(row, PortRow):
         noted = None if row.server_id else Noted(site, port=row)
     elif isinstance(row, FloatingRow):
@@ -56,6 +63,18 @@ def _note_of_key(site: str, key: LaunchKey) -> Deleted | None:
         return None
     noted = Noted(site, key=replace(key, server_ids=key.server_ids[:1], sealed_password=None))
     return Deleted(_id_of("key", key.server_ids[0]), key.revision, port=_encode(noted))
+
+
+def _note_of_change(reader: Reader, site: str, change: AdminChange) -> Deleted | None:
+    if change.changed_at < change.revision:
+        return None  # It came back from a note, and its aggregate may be under a spare name.
+    noted = Noted(site, by_admin=change, aggregate=reader.get(Aggregate, change.aggregate))
+    digits = hashlib.sha256(f"{change.host} {change.aggregate}".encode()).hexdigest()[:32]
+    return Deleted(_id_of("adm", digits), change.changed_at, port=_encode(noted))
+
+
+def id_of_edit(server_id: str) -> str:
+    return _id_of("new", server_id)
 
 
 def _id_of(kind: str, server_id: str) -> str:
@@ -76,7 +95,7 @@ def was_lost(reader: Reader, site: str, note: Deleted) -> bool:
         return False
     if noted.site != site or (lapse := reader.last(Lapse)) is None:
         return False
-    if noted.edited:
+    if noted.edited or noted.by_admin:
         return lapses.that_lost(reader, note.revision) is not None
     if noted.key:
         return bool(noted.key.server_ids and lapses.that_lost(reader, note.revision))
@@ -87,6 +106,8 @@ def redo(tx: Transaction, note: Deleted) -> None:
     noted = _decode(note.port)
     if noted.edited:
         adoption.redo_edit(tx, noted.edited)
+    elif noted.by_admin:
+        admin_changes.redo(tx, noted.site, noted.by_admin, noted.aggregate)
     elif noted.key:
         recalled_keys.take_back(tx, noted.key, noted.key.server_ids[0], is_live=False)
     elif not (noted.port or noted.floating):
@@ -98,6 +119,13 @@ def redo(tx: Transaction, note: Deleted) -> None:
         recovery.take_back_free_port(tx, noted.port)
     elif noted.floating:
         recovery.take_back_free_floating(tx, noted.floating)
+
+
+def forget(tx: Transaction, gone: GonePort) -> None:
+    """A host that was removed unheard may yet rejoin, with a note from before the restore."""
+    tx.delete(gone)
+    if adoption.may_be_lost(tx, gone.id) and _was_deleted(tx, gone.id):
+        tx.put(RecalledDelete(server_id=gone.id))
 
 
 def _has_gone_since(reader: Reader, note: Deleted) -> bool:

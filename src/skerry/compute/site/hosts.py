@@ -9,6 +9,7 @@ from skerry.compute import claims
 from skerry.compute.agents.protocol import Greeting
 from skerry.compute.attachments.pins.books import note_layout
 from skerry.compute.orders import HostChange, HostDetail, HostSpec
+from skerry.compute.restores import admin_changes
 from skerry.compute.server_groups import groups
 from skerry.compute.site import silence
 from skerry.compute.site.settings import may_hide_guests, next_serial, region_doubt, settings_of
@@ -73,6 +74,7 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
                 # It may be new only because the site's disks have gone back.
                 doubted_at=tx.revision if region_doubt(tx, site.name) else 0,
             )
+            new = admin_changes.as_last_set(tx, new)
             host = tx.add(replace(new, tombstones=_revive_tombstones(tx, spec.name)))
         told = replace(host, real_guests=spec.real_guests, hypervisor=spec.hypervisor)
         told = replace(told, physical=spec.shape, ip=spec.ip or host.ip)
@@ -132,8 +134,7 @@ def detail(reader: Reader, wanted: str) -> HostDetail:
 def change(tx: Transaction, books: Books, name: str, wanted: HostChange) -> Host:
     host = existing(tx, name)
     if wanted.disabled is not None:
-        reason = wanted.disabled_reason if wanted.disabled else None
-        host = replace(host, disabled=wanted.disabled, disabled_reason=reason)
+        host = admin_changes.set_disabled(tx, host, wanted.disabled, wanted.disabled_reason)
     if wanted.disabled is False:
         host = replace(host, failed_boots=0, boot_error=None)
     if host.fenced and wanted.fenced is False:
@@ -207,6 +208,8 @@ def remove(tx: Transaction, name: str) -> None:
         tx.put(replace(left, evacuated_at=tombstone.evacuated_at, is_blind=tombstone.is_blind))
     for aggregate in tx.query(Aggregate).keep(lambda found: name in found.hosts).all():
         tx.put(replace(aggregate, hosts=tuple(h for h in aggregate.hosts if h != name)))
+        admin_changes.note_aggregate(tx, aggregate.id)
+    admin_changes.set_disabled(tx, host, False)  # For the next host of that name.
     if bmc := tx.get(Bmc, name):
         tx.delete(bmc)
     tx.delete(HostImages(host=name))
