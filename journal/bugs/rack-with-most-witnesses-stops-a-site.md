@@ -14,6 +14,7 @@
 **Two histories.** In the first, a rack dies with node C and all witnesses, and A and B confirm a write. Then A dies, B's disk goes back, and the rack returns. In the second, the whole site
 loses power when the rack did, and A stays dead. B, C and every witness hold the same bytes in both. A site that resumes in the second loses the write in the first, so it must not confirm it.
 This binds only the hosts that a resumption must hear. Where another rack has two hosts with no seat, knowing the racks would be a fix.
+With one witness outside the rack, as in both runs above, the histories match only if that one's disk goes back too. And they show only that a site cannot both go on and resume by itself. The first option gives up the latter.
 
 **Fixed: just after a power cut.** A new leader gave the seats to the first hosts that found it, which could all be in one rack. For 10 s it now names none, unless it has heard every host that had a seat.
 If a node dies in a second power cut within those 10 s, the site needs a vouch. `test_the_rack_that_is_first_back_from_a_power_cut_does_not_get_every_seat` shows it.

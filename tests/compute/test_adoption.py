@@ -102,10 +102,12 @@ def test_a_batchs_key_is_answered_with_its_first_server_whichever_come_back(site
         assert site.tenant.launch(1, site.name, **batch).expect(202).id == first
 
 
+@pytest.mark.parametrize("others_have_it", [False, True])
 def test_a_repeat_is_not_called_invalid_while_a_host_that_may_have_its_key_is_silent(
-    site, monkeypatch
+    site, monkeypatch, others_have_it
 ):
-    monkeypatch.setattr("skerry.compute.restores.free_ports._note_of_key", lambda *_: None)
+    if not others_have_it:
+        monkeypatch.setattr("skerry.compute.restores.free_ports._note_of_key", lambda *_: None)
     order, backup = {"key": "k", "flavorRef": new_flavor(site.fleet, "brief")}, back_up(site)
     site.world.run_for(5)
     first = site.tenant.launch(1, site.name, **order).expect(202).id
@@ -114,7 +116,8 @@ def test_a_repeat_is_not_called_invalid_while_a_host_that_may_have_its_key_is_si
     site.switch_off(host := site.host_of(first))
 
     go_back(site, backup)
-    site.tenant.launch(1, site.name, **order).expect(503)
+    again = site.tenant.launch(1, site.name, **order).expect(202 if others_have_it else 503)
+    assert not others_have_it or again.id == first
     site.switch_on(host)
     site.world.run_for(5)
     assert site.tenant.launch(1, site.name, **order).expect(202).id == first
