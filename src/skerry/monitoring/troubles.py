@@ -25,7 +25,7 @@ ADVICE = {
     "no_leader": "Start its stopped nodes. After a power cut, see `skerry group vouch`.",
     "replica": "Start it, or mend its disk or link. If it is lost, see `skerry group replace`.",
     "old_release": "Install the fleet's version on it, and run `skerry restart` for its group.",
-    "held_up": "Start that replica or those hosts' agents. If all are lost: `skerry group vouch`.",
+    "held_up": "Start that replica or those hosts. Else: `skerry group vouch --without-witnesses`.",
     "left_out": "A power cut might now need a vouch. Check its disk, its CPU and its link.",
     "resumed": "Nothing was lost. Mend the silent replica, as the site can lose no other.",
     "replaced": "If it returns, it is the next spare. If not: `skerry group remove`, and add one.",
