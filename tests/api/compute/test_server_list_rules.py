@@ -43,7 +43,6 @@ EQUALITIES = {
 }
 OTHER_FILTERS = {
     "name=web": lambda row: "web" in row["name"],
-    "ip=[02468]$": lambda row: any(a[0]["addr"][-1] in "02468" for a in row["addresses"].values()),
     "tags=a,b": lambda row: {"a", "b"} <= set(row["tags"]),
     "tags=a&tags=": lambda row: "a" in row["tags"],
     "tags-any=a,b": lambda row: {"a", "b"} & set(row["tags"]),
@@ -51,7 +50,7 @@ OTHER_FILTERS = {
     "not-tags-any=a,b": lambda row: not {"a", "b"} & set(row["tags"]),
     "status=paused&status=SHUTOFF&status=": lambda row: row["status"] in ("PAUSED", "SHUTOFF"),
 }
-TESTED_APART = {"all_tenants", "deleted", "changes-since", "changes-before"}
+TESTED_APART = {"all_tenants", "deleted", "changes-since", "changes-before", "ip"}
 NOT_FILTERS = {"limit", "marker", "sort_key", "sort_dir", "explain", "freshness", "complete"}
 
 
@@ -125,6 +124,17 @@ def test_a_filter_keeps_the_rows_that_show_its_value(crowd, name):
 @pytest.mark.parametrize("query", OTHER_FILTERS)
 def test_a_filter_keeps_the_rows_that_match(crowd, query):
     assert everybodys(crowd).check_filter(query, OTHER_FILTERS[query])
+
+
+def test_the_filter_of_addresses_is_a_pattern(crowd):
+    """Addresses are drawn at random, so no one pattern is sure to tell them apart."""
+
+    def ends_in(digits):
+        return lambda row: any(a[0]["addr"][-1] in digits for a in row["addresses"].values())
+
+    classes = ["02468", "2367", "4567", "89"]  # Some class parts any two digits.
+    told_apart = [everybodys(crowd).check_filter(f"ip=[{c}]$", ends_in(c)) for c in classes]
+    assert any(told_apart)
 
 
 def test_filters_narrow_each_other(crowd):
