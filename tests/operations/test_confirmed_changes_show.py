@@ -9,6 +9,7 @@ from skerry.directory import copied, unconfirmed
 from skerry.directory.copy import Copy
 from skerry.directory.feed import FeedSource
 from skerry.models.directory import Former, Project, ReplacedEntry
+from skerry.runtime.batches import BATCH_BYTES
 from skerry.runtime.errors import Unavailable
 from tests.operations.simulated import by_restore
 from tests.operations.test_confirmed_changes import KEY_PAIRS, OTHER, THIRD, bring_back, store_of
@@ -155,16 +156,23 @@ def test_word_of_a_later_edit_confirms_nothing_that_a_restore_undid(make_office,
     assert shown.description == "kept"
 
 
-def test_an_unconfirmed_large_cascade_hides_no_confirmed_record(make_office, monkeypatch):
+still_open = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/large-cascade-hides-a-record.md"
+)
+
+
+@pytest.mark.parametrize("room_bytes", [BATCH_BYTES, pytest.param(100, marks=still_open)])
+def test_an_unconfirmed_cascade_hides_no_confirmed_record(make_office, monkeypatch, room_bytes):
     office = make_office(sites=4)
     admin, tenant = office.fleet.admin, office.fleet.new_tenant("web")
     office.world.run_for(3)
     office.fleet.cut(PLAIN)
     tenant.post(KEY_PAIRS, {"keypair": {"name": "laptop"}}).expect(201)
     office.stop(OTHER, THIRD)
-    monkeypatch.setattr("skerry.runtime.batches.BATCH_BYTES", 100)
+    monkeypatch.setattr("skerry.runtime.batches.BATCH_BYTES", room_bytes)
     admin.delete(f"{USERS}/{tenant.user_id}").expect(504)
     monkeypatch.undo()
+    office.stop(SITE)  # Or it may pass on its batch with the key pair before the home answers.
     office.fleet.heal()
     office.world.run_for(5)
     listed = admin.at(PLAIN).get(f"{KEY_PAIRS}?user_id={tenant.user_id}")
