@@ -3,17 +3,20 @@
 Partly open. Found by a model, testing [the fix for another spelling](filter-misses-another-spelling.md). Rules were made with `TCP` through Neutron's API and
 Nova's. Tasks with `protocol: tcp` and `state: absent` reported success, and left both. On 0.7.0 they removed both.
 
-**Cause.** Since that fix a rule shows its protocol as it was sent, and Ansible compares that with its task, letter by letter.
+**Cause.** Since that fix a rule showed its protocol as it was sent, and Ansible compares that with its task, letter by letter.
 
-**Fix.** Nova's API stores lower case again. Ansible makes no rule through it.
+**Fix.** Both APIs store lower case, as Neutron and 0.7.0 do, so a task with `tcp` finds the rule whoever made it. Capitals get 400 if they come from openstacksdk, which
+is all that Ansible's requests name. So no task makes a rule that it could not remove.
 
-**Still open** for a rule that was made through Neutron's API. Ansible sends nothing of its task, so whichever single spelling a rule shows, a task with the other misses it.
-None of these was built:
+**Cost.** A program that sends `TCP` through that SDK must now send `tcp`. 0.7.0's docs offered only lower case.
 
-| Option | Outcome |
+| Option not chosen | Outcome |
 |---|---|
-| Store lower case, as 0.7.0 did. | A task misses the rule that it made itself, which seems the likelier case. |
-| Refuse capitals. | It ends both cases, but stops clients that work today. A task with `TCP` still misses a rule made with `tcp`. |
+| Only store lower case. | A task misses the rule that it made itself. |
+| Refuse capitals from every client. | It stops more clients, and the case below remains. |
 | List the rule under both spellings. | Every client sees a rule that does not exist. |
 
-**Test.** In `tests/api/network/test_spellings.py`: the test of Nova's rules, and `test_ansible_finds_a_rule_in_capitals_by_its_usual_spelling`, which is expected to fail.
+**Still open.** A task with `TCP` and `state: absent` leaves a `tcp` rule that something else made. Ansible reads the group and compares on its own side. A task with
+`TCP` and one with `udp` send the same requests, and only the first should remove the rule, so no node can tell them apart.
+
+**Test.** `test_a_rule_has_one_spelling_and_ansible_can_make_none_with_another` in `tests/api/network/test_spellings.py`.

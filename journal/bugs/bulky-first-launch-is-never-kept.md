@@ -1,7 +1,5 @@
 # A site keeps no rows for a project whose first launch there was bulky
 
-**Open.** `tests/listing/test_bulky_first_launch.py` is expected to fail.
-
 **Found by** a model, testing the core.
 
 **How it shows.** A project has one small server at one site. Its first launch at another site is a batch of 30, with 60 kB of metadata.
@@ -12,4 +10,6 @@ In a lab that happened to 7 projects of 8, and to none without the metadata. Wit
 `_users_of` adds the late project, and `_due` drops it again, as it has no row at the site yet. When the rows come, `_users_of` reads only those with later revisions, and so never sees them.
 The project gets neither rows nor a total until one of its servers there changes, or the index node has cause to read the whole site again.
 
-**A possible fix.** `_due` drops no project that is late at that site.
+**Fix.** `_due` drops no project that is late at that site.
+
+**Test.** `tests/listing/test_bulky_first_launch.py`.

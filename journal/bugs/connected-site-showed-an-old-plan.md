@@ -10,9 +10,8 @@ A site that was not cut did so too, for as long as the region was down, while ot
 
 **Fix.** A site gives a copy that it knows to be old only if no other group answers it (`directory/isolation.py`). Otherwise it answers 503, as 0.7.0 did.
 
-**Not built.** It could fetch the plan from other sites. But often only the trustees have it, and one trustee's copy may be unconfirmed, or later than any digest that the reader can check.
+It also [fetches the plan from other sites](plans-are-not-passed-on.md).
 
-**Cost.** If a region dies just after an edit, that project's reads of groups and networks get 503 at some sites until it is back. A cut site's first such read takes 2 s longer.
-Hosts go on with the rules that their site last got, as before.
+**Cost.** If a region dies before any site has an edit, that project's reads of groups and networks get 503 at some sites until it is back. A cut site's first such read takes 2 s longer.
 
 **Test.** `test_a_connected_site_shows_no_plan_that_it_knows_to_be_old` in `tests/networks/test_copies.py`.

@@ -1,7 +1,5 @@
 # A cut site drops a project's plan with its last server
 
-**Open.** No fix was tried.
-
 **Found by** a model, testing the core.
 
 **How it shows.** A project has a security group, and one plain server at a site that is then cut. The tenant deletes that server and launches another.
@@ -11,4 +9,13 @@ the new server came first. A cut site should have the groups of [each project th
 **Cause.** `_wanted`, in `networks/following.py`, gives 0 as soon as the project uses nothing at the site, and the leader then deletes its `SeenPlan`.
 The site keeps the rights to launch again, but cannot fetch the plan again.
 
-**Test.** `test_a_cut_site_lists_groups_after_its_only_server_is_replaced`, in `tests/networks/test_open_copies.py`, is expected to fail.
+**Fix.** A site that has a plan keeps it current for as long as it has a row of the project's rights.
+
+A like refusal came if the leader changed just after a cut during a project's first edit, as only the leader noted that the last plan was empty. Every node now notes it.
+
+**Cost.** A site goes on fetching the edits of a project that has left it.
+
+**Still open.** A site that is cut just as a project comes there has no plan, and refuses. So does one whose nodes all restart just after such a first edit.
+
+**Test.** `test_a_cut_site_lists_groups_after_its_only_server_is_replaced` in `tests/networks/test_deletions_in_faults.py`, and
+`test_a_new_leader_knows_that_the_last_plan_was_empty` in `tests/networks/test_lent_plans.py`.

@@ -8,8 +8,7 @@ gave empty lists too.
 
 **Failed try.** The first guess was that Ansible searches with a filter. With filters mended, the rule still stayed.
 
-**Fix.** A rule keeps the spelling of its protocol, once every node runs 0.8.0. Refusing capitals would have stopped clients that work today.
-A task that spells a protocol otherwise than the rule's maker did misses it, and [one such case is new](ansible-misses-a-rule-in-capitals.md).
+**Fix.** A task that would make a rule in capitals gets 400. Keeping each rule's spelling was tried first, and [caused another bug](ansible-misses-a-rule-in-capitals.md).
 
 `api/network/spellings.py` parses both the filter and the row's value, for switches, numbers, times, prefixes and
 protocols. A value that the field cannot have gets 400, even if the list is empty.
@@ -17,6 +16,6 @@ protocols. A value that the field cannot have gets 400, even if the list is empt
 Two faults that were found by reading went with it. A change of a group's rules now sets its `updated_at`, by which
 `project cleanup` chooses what to delete. A sort checks its key in every row, as a null in the first hid a list in the others.
 
-**Cost.** A client that sends `TCP` reads `TCP` back, and no longer `tcp`.
+**Cost.** Other users of openstacksdk must send lower case too.
 
 **Test.** `tests/api/network/test_spellings.py`. The sort has none.

@@ -1,7 +1,5 @@
 # A list with ages shows a deleted port as recent
 
-**Open.** No fix was tried.
-
 **Found by** a model, running `verification/record grey` (seed 694273), where a site lost its large packets.
 
 **How it shows.** A free port follows a launch to another site, and its first site is cut before it hears that the move was made. The port is then
@@ -11,4 +9,6 @@ three runs of three showed ports that had been deleted over 8 s before. A run wi
 **Cause.** `following_trails`, in `api/network/canvass.py`, asks a site again if its first answer had frozen ports. If that second question fails,
 the first answer stays, with those ports. The older test of this case looks only at the named sites, and not at the rows.
 
-**Test.** `test_a_list_with_ages_has_no_port_that_was_deleted_long_before`, in `tests/networks/test_open_copies.py`, is expected to fail.
+**Fix.** A site that is asked again and is silent loses its first answer. So the list lacks that site's other ports too, as it does any named site's.
+
+**Test.** `test_a_list_with_ages_has_no_port_that_was_deleted_long_before` in `tests/networks/test_deletions_in_faults.py`.

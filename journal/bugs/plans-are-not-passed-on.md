@@ -1,7 +1,5 @@
 # A deleted rule stays at connected sites while its region is down
 
-**Open.** [Reads no longer show the old rule](connected-site-showed-an-old-plan.md), but the sites still lack the change.
-
 **Found by** a model, tracing a run of `verification/record --profile regions` (seed 392100).
 
 **How it shows.** A project has a server in one group at each of six sites. A rule is deleted with 204, and the project's region loses its nodes just after
@@ -13,4 +11,17 @@ Those sites now answer 503 to reads of the project's groups, even their own serv
 
 **Cause.** Keepers pass on a silent home's `NetworkNames`, so every site learns the new version. But `Copier` and `HeldPlans` fetch the plan only from the region.
 
-**Test.** `test_a_deleted_rule_leaves_every_site_though_its_region_dies`, in `tests/networks/test_open_copies.py`, is expected to fail.
+**Fix.** It has two parts.
+
+- `NetworkNames` has a mark for each rule. A site whose plan is older gives its hosts only the rules that still have one (`remains.without_deleted_rules`). That needs no other site.
+- While the region is silent, a site's leader asks other sites for the confirmed version, 16 at each try (`networks/lending.py`). It takes only a plan with the
+  directory's digest, so a stolen site cannot forge one. It stores that as a `SeenPlan`, which reads and hosts use.
+
+**Not chosen.** Storing it as the site's `PlanCopy` would have marked the site as level, though blocks, peers and moved ports come only with the region's answer.
+
+**Cost.** A site that is two edits behind drops a deleted rule before it has the rule that replaces it, so it can refuse new connections until the plan comes.
+A site that stays behind for a second makes one more small call to the region.
+
+**Still open.** If no site got the plan, added rules and other edits, such as a network's `admin_state_up`, wait for the region, and reads get 503.
+
+**Test.** `test_a_deleted_rule_leaves_every_site_though_its_region_dies` in `tests/networks/test_deletions_in_faults.py`, and `tests/networks/test_lent_plans.py`.

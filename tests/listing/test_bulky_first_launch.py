@@ -6,10 +6,9 @@ from string import ascii_letters
 import pytest
 
 HERE, THERE = "site-004", "site-003"
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/bulky-first-launch-is-never-kept.md")
 
 
-@pytest.mark.parametrize("items", [pytest.param(125, marks=OPEN), 0])
+@pytest.mark.parametrize("items", [125, 0])
 def test_a_cut_site_lists_a_project_whose_first_launch_there_was_bulky(make_fleet, items):
     fleet, chance = make_fleet(sites=4), random.Random(1)
     tenant = fleet.tenant.at(HERE)

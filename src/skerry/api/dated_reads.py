@@ -6,8 +6,10 @@
 import re
 from collections.abc import Awaitable, Callable
 
-from skerry.api.compute.ages import RENDER_S, age_headers, with_copies
-from skerry.api.messages import Request, Response
+import msgspec
+
+from skerry.api.compute.ages import RENDER_S, age_headers, stated, wants_ages, with_copies
+from skerry.api.messages import JSON, Request, Response
 from skerry.api.services import Services
 from skerry.directory import project_region
 from skerry.directory.basis import Basis, noted_in
@@ -40,6 +42,8 @@ class DatedReads:
         )
 
         async def handle(request: Request) -> Response:
+            if request.query:
+                request.set_ages_aside()
             if may_be_exact and not request.caller.is_admin:
                 await self._dates.prepare([project_region(topology, request.caller.project_id)])
             else:
@@ -47,14 +51,22 @@ class DatedReads:
             with noted_in(basis := Basis(self._dates, may_be_exact)):
                 response = await handler(request)
                 if not basis.is_stated:
-                    self._state(request, response)
+                    return self._stated(request, response)
             return response
 
         return handler if _FROM_NO_COPY.fullmatch(pattern) else handle
 
-    def _state(self, request: Request, response: Response) -> None:
+    def _stated(self, request: Request, response: Response) -> Response:
         """The handler may have stated figures of its own, and the larger one holds."""
         freshness = with_copies(self._services, request, EXACT)
-        for name, figure in age_headers(freshness.at(freshness.dated_at + RENDER_S)).items():
+        freshness = freshness.at(freshness.dated_at + RENDER_S)
+        figures = age_headers(freshness)
+        for name, figure in figures.items():
             own = request.reply_headers.get(name) or response.headers.get(name, "0")
             request.reply_headers[name] = max(own, figure, key=int)
+        is_object = response.content_type == JSON and response.body.startswith(b"{")
+        if wants_ages(request) and is_object and figures.items() <= request.reply_headers.items():
+            body = msgspec.json.decode(response.body, type=dict[str, msgspec.Raw])
+            whole = msgspec.json.encode({"freshness": stated(freshness)} | body)
+            return msgspec.structs.replace(response, body=whole)
+        return response

@@ -17,6 +17,7 @@ MAX_QUERY_FIELDS = 200
 JSON = "application/json"
 
 _encode_json = msgspec.json.Encoder().encode
+AGE_PARAMETERS = ("freshness", "complete")
 
 
 class Request(msgspec.Struct, dict=True):
@@ -75,6 +76,15 @@ class Request(msgspec.Struct, dict=True):
     def args(self) -> dict[str, str]:
         """The query's fields; the last value of a repeated one."""
         return dict(self.query_pairs) if self.query else {}
+
+    @cached_property
+    def age_args(self) -> dict[str, str]:
+        return {name: value for name, value in self.args.items() if name in AGE_PARAMETERS}
+
+    def set_ages_aside(self) -> None:
+        """Only `age_args` then has them, so that no handler takes one for a filter."""
+        aside = self.age_args
+        self.query_pairs[:] = [pair for pair in self.query_pairs if pair[0] not in aside]
 
     def take_only(self, *accepted: str) -> None:
         """Refuse other query parameters. "name=value" accepts a name with only that value.

@@ -284,7 +284,7 @@ class PlanCopy(Record, kw_only=True, frozen=True):
 
 @model("seen_plan", home="site", key=("project_id",), is_cached=True)
 class SeenPlan(Record, kw_only=True, frozen=True):
-    """At a site that has not joined the project. It is only shown, and nothing is made from it."""
+    """At a site whose PlanCopy is missing or older. No port or server is made from it."""
 
     project_id: str
     plan: Plan

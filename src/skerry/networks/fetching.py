@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from skerry.directory import project_region
 from skerry.mapper import Homes
 from skerry.models.formats import V0_8, fleet_uses
-from skerry.models.plans import Plan, SeenPlan
+from skerry.models.plans import Plan
 from skerry.net.channel import PATIENCE_S
 from skerry.networks import protocol, shares
 from skerry.networks.asking import STEP_S
@@ -41,10 +41,7 @@ class HeldPlans:
 
     def stored(self, project_id: str) -> Plan | None:
         """The copy that the site keeps current while it can."""
-        if copy := shares.copy_of(self._homes.local, project_id):
-            return copy
-        seen = self._homes.local.get(SeenPlan, project_id)
-        return seen.plan if seen else None
+        return shares.stored_plan(self._homes.local, project_id)
 
     def newest(self, project_id: str) -> Plan | None:
         kept = self._kept.get(project_id)

@@ -179,6 +179,10 @@ JOINS = Procedure[tuple[str, str], list[Join]]("networks.joins", tuple[str, str]
 COPY = Method[tuple[str, bytes], tuple[Plan, Parcel]](
     "networks.copy", tuple[str, bytes], tuple[Plan, Parcel]
 )
+# The same, from a site that has that version, while the region is silent.
+LEND = Method[tuple[str, int, bytes], tuple[Plan, Parcel]](
+    "networks.lend", tuple[str, int, bytes], tuple[Plan, Parcel]
+)
 # Those of the named sites whose ports the asking site's can reach. A project that the region cannot
 # speak for is left out.
 SitesByProject = dict[str, list[str]]

@@ -61,6 +61,15 @@ def trimmed(old: Plan, names: NetworkNames) -> Plan:
     return Plan(items=items, limits=names.limits)
 
 
+def without_deleted_rules(old: Plan, names: NetworkNames) -> Plan:
+    """So that access ends at a site that hears of a version, even if it never gets that plan."""
+    if old.version >= names.sequence:
+        return old
+    marks = _marks_in(names)
+    gone = {rule.id for rule in old.all(GroupRule) if _mark(rule) not in marks}
+    return replace(old, items={key: item for key, item in old.items.items() if key not in gone})
+
+
 def with_items_of(copy: Plan, own: Plan, names: NetworkNames) -> Plan:
     """For a copy that no digest vouches for. The marks vouch for what cannot change."""
     plan, marks = Plan(items=_lasting(own, names)), _marks_in(names)

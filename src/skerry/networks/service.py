@@ -110,25 +110,27 @@ class Networks:
         homes, region = self._homes, self._region(project_id)
         if (shares.copy_of(homes.local, project_id) or Plan()).items.keys() >= set(group_ids):
             return
-        can_reach = False
-        if homes.is_worker:  # Only its node has links.
-            with suppress(SkerryError):
-                can_reach = await homes.rpc.call(homes.rpc.name, protocol.REACHES, region, STEP_S)
-        else:
-            can_reach = await self._reaches(homes.rpc.identity, region)
-        if not can_reach:
+        if not await self.may_reach(region):
             raise Unavailable(
                 f"{homes.site} lacks those security groups, and cannot reach {region}. "
                 "Nothing was created."
             )
 
+    async def may_reach(self, region: str) -> bool:
+        rpc = self._homes.rpc
+        if not self._homes.is_worker:
+            return await self._reaches(rpc.identity, region)
+        with suppress(SkerryError):  # Only its node has links.
+            return await rpc.call(rpc.name, protocol.REACHES, region, STEP_S)
+        return False
+
     async def _reaches(self, _: Identity, region: str) -> bool:
         rpc = self._homes.rpc
         return not (rpc.is_majority(region, rpc.is_down) or rpc.is_out_of_reach(region))
 
-    async def joins(self, caller: Caller, project_id: str) -> list[Join]:
+    async def joins(self, caller: Caller, project_id: str, within_s: float = STEP_S) -> list[Join]:
         asked = caller.token, project_id
-        return await self._homes.read(self._region(project_id), protocol.JOINS, asked, STEP_S)
+        return await self._homes.read(self._region(project_id), protocol.JOINS, asked, within_s)
 
     async def change(self, caller: Caller, project_id: str, edit: Edit) -> Plan:
         clearance, region = Clearance(), self._region(project_id)

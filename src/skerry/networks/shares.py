@@ -6,7 +6,17 @@ from contextlib import contextmanager
 import msgspec
 
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.plans import Allowed, ChangedItem, Join, NetworkNames, Plan, PlanCopy, Share, Use
+from skerry.models.plans import (
+    Allowed,
+    ChangedItem,
+    Join,
+    NetworkNames,
+    Plan,
+    PlanCopy,
+    SeenPlan,
+    Share,
+    Use,
+)
 from skerry.models.ports import PortRow
 from skerry.networks.allowances import has_room, with_more
 from skerry.networks.protocol import Readiness
@@ -28,6 +38,12 @@ def copy_of(reader: Reader, project_id: str) -> Plan | None:
     """As the region last sent it, which may be a while ago."""
     copy = reader.get(PlanCopy, project_id)
     return copy.plan if copy and copy.revision > reader.restored_at else None
+
+
+def stored_plan(reader: Reader, project_id: str) -> Plan | None:
+    """The latest that the site has, from the region or from another site."""
+    copy, seen = copy_of(reader, project_id), reader.get(SeenPlan, project_id)
+    return seen.plan if seen and (copy is None or copy.version < seen.plan.version) else copy
 
 
 def names_in(reader: Reader, project_id: str) -> NetworkNames:

@@ -2,12 +2,7 @@
 
 from urllib.parse import quote
 
-import pytest
-
 from simulation.fleet.client import COMPUTE
-from skerry.api.network import security_groups
-from skerry.models.plans import GroupRule
-from skerry.networks.rules import enforced
 from tests.networks.neutron import SSH, Neutron, path_of
 
 RULE = "security_group_rule"
@@ -41,30 +36,23 @@ def test_a_filter_finds_what_a_body_with_that_value_has_made(make_fleet):
         neutron.client.get(f"{path_of(kind)}?{query}").expect(400)
 
 
-def test_a_rule_shows_its_protocol_as_it_was_sent_once_every_node_can_read_that(
-    make_fleet, monkeypatch
-):
+def test_a_rule_has_one_spelling_and_ansible_can_make_none_with_another(make_fleet):
     neutron = Neutron(make_fleet(sites=1).tenant)
     group, loud = neutron.make("security_group", name="web"), SSH | {"protocol": "TCP"}
+
+    def from_ansible(rule):
+        body = {RULE: rule | {"security_group_id": group["id"], "direction": "ingress"}}
+        agent = {"User-Agent": "openstacksdk/4.0.0 keystoneauth1/5.8.0"}
+        return neutron.client.post(path_of(RULE), body, headers=agent)
+
+    from_ansible(loud).expect(400)
+    assert neutron.show("security_group", group) == group
     rule = neutron.allow(group, **loud).expect(201).json[RULE]
-    assert neutron.show("security_group", group)["security_group_rules"][-1]["protocol"] == "TCP"
-    assert (
-        enforced(GroupRule(id="", group_id="", direction="ingress", protocol="TCP")).protocol == 6
-    )
+    assert neutron.show("security_group", group)["security_group_rules"][-1]["protocol"] == "tcp"
     neutron.allow(group, **SSH).expect(409)
     neutron.allow(group, protocol="ICMPv6").expect(400)
     neutron.delete(RULE, rule).expect(204)
-    monkeypatch.setattr(security_groups, "fleet_uses", lambda *_: False)
-    assert neutron.allow(group, **loud).json[RULE]["protocol"] == "tcp"
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A rule shows only one spelling.")
-def test_ansible_finds_a_rule_in_capitals_by_its_usual_spelling(make_fleet):
-    neutron = Neutron(make_fleet(sites=1).tenant)
-    group = neutron.make("security_group", name="web")
-    is_made = neutron.allow(group, **SSH | {"protocol": "TCP"}).status == 201
-    shown = neutron.show("security_group", group)["security_group_rules"]
-    assert any(rule["protocol"] == "tcp" for rule in shown) == is_made
+    from_ansible(SSH).expect(201)
 
 
 def test_a_read_by_id_finds_its_item_whatever_the_query(make_fleet):

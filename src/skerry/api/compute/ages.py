@@ -18,7 +18,6 @@ from skerry.runtime.errors import Unavailable
 
 # A first guess at how long a small reply takes to render.
 RENDER_S = 0.0009
-AGE_PARAMETERS = ("freshness", "complete")
 SILENT_REGIONS = "Skerry-Unavailable-Regions"
 _AGE_IN_A_BODY = re.compile(rb'age_ms":[1-9]')
 
@@ -27,14 +26,14 @@ def wants_ages(request: Request) -> bool:
     # `freshness=true` puts ages in the body, and gets a page that would be refused for a silent
     # site. It is off because stock clients take any page for whole. Send it from a client that
     # reads which sites are unavailable (journal/design/kept-rows-in-the-store.md).
-    return switch(request.args.get("freshness"), "freshness")
+    return switch(request.age_args.get("freshness"), "freshness")
 
 
 def wants_every_site(request: Request) -> bool:
     # `complete=true` rules out a page with stale or missing sites. It is off because any cut site
     # then fails the call. Send it when absence will be acted on
     # (journal/design/absence-at-a-cut-site.md).
-    return switch(request.args.get("complete"), "complete")
+    return switch(request.age_args.get("complete"), "complete")
 
 
 def fleet_for(services: Services, request: Request) -> FleetReader:

@@ -2,11 +2,11 @@
 
 from typing import Any
 
-from skerry.api.compute.ages import AGE_PARAMETERS, SILENT_REGIONS, age_headers, sites_housing
+from skerry.api.compute.ages import SILENT_REGIONS, age_headers, sites_housing
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query, unsupported
 from skerry.api.compute.quota_use import KnownUse, known_use, last_known_limits, use_response
-from skerry.api.messages import Response, json_response
+from skerry.api.messages import AGE_PARAMETERS, Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.directory import project_region

@@ -6,7 +6,7 @@ from typing import Any, Literal
 
 from msgspec import UNSET, UnsetType
 
-from skerry.api.compute.ages import AGE_PARAMETERS, aged_response, fleet_for
+from skerry.api.compute.ages import aged_response, fleet_for
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Count, Fields, Key, Name, Numeral, Text, number, query, switch
 from skerry.api.messages import Response, json_response
@@ -55,9 +55,7 @@ def add_routes(routes: ComputeRoutes) -> None:
     path = "/os-server-groups"
     routes.add("GET", path, list_groups, Access.READER, takes=None)
     routes.add("POST", path, create, Access.MEMBER)
-    routes.add(
-        "GET", path + "/{group}", show, Access.READER, takes=("all_projects", *AGE_PARAMETERS)
-    )
+    routes.add("GET", path + "/{group}", show, Access.READER, takes=("all_projects",))
     routes.add("DELETE", path + "/{group}", delete, Access.MEMBER)
 
 

@@ -161,7 +161,7 @@ async def _show_last_known(call: Call, why: Unavailable) -> Response:
     homes = call.services.homes
     # A read at the server's own site is linearizable or refused.
     is_home = site_number_of(request.params["id"]) == homes.topology.group(homes.site).number
-    if is_home or switch(request.args.get("complete"), "complete"):
+    if is_home or switch(request.age_args.get("complete"), "complete"):
         raise why
     known = await call.services.listing.last_known(request.caller, request.params["id"])
     if known is None:

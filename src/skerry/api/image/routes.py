@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 from typing import Any
+from urllib.parse import urlencode
 
 from skerry.api.errors import NO_IMPORT, HttpRefusal
 from skerry.api.image import definitions, document, listing
@@ -59,6 +60,8 @@ class ImageRoutes:
         body = await listing.page(
             self._images, self._long_work, request.caller, request.query_pairs
         )
+        if "next" in body and request.age_args:
+            body["next"] += f"&{urlencode(request.age_args)}"
         return json_response(body)
 
     async def _create(self, request: Request) -> Response:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -13,7 +14,7 @@ from skerry.directory import basis, project_region
 from skerry.mapper import Procedure, replace
 from skerry.mapper.ages import Freshness, read_since, some_of
 from skerry.mapper.large_tables import resumable
-from skerry.models.plans import NetworkNames
+from skerry.models.plans import Join, NetworkNames
 from skerry.models.ports import Trail
 from skerry.net.topology import Topology
 from skerry.networks.moves import is_served
@@ -24,6 +25,7 @@ Asked = TypeVar("Asked")
 Answer = TypeVar("Answer")
 
 READ_WITHIN_S = 3.0
+FIRST_LOOK_S = 1.5
 
 
 class Leads(dict[str, dict[str, int]]):
@@ -47,6 +49,7 @@ async def following_trails(
     """A site is asked again if it may have answered before a port came that another had dropped.
 
     So is one whose first answer had frozen ports. Any that it freezes later were its own meanwhile.
+    If it is then silent, its first answer counts for nothing.
     """
     answers, due, frozen = dict[str, Found](), sorted(leads), dict[str, tuple[str, ...]]()
     while due:
@@ -54,7 +57,7 @@ async def following_trails(
             {s: replace(scan, versions=leads[s], awaited=frozen.get(s, ())) for s in due}
         )
         frozen = {s: found.frozen for s, found in new.items() if found.frozen and s not in answers}
-        answers |= new
+        answers = {s: found for s, found in (answers | new).items() if s in new or s not in due}
         for site, found in new.items():
             leads[site] = leads[site] | found.versions
         trails = (trail for found in new.values() for trail in found.trails)
@@ -76,11 +79,13 @@ class Canvass:
         self._may_lack_sites = may_lack_sites(request)
         self._silent: set[str] = set()
         self._has_trusted_copy = False
+        self._joins: dict[str, list[Join] | None] = {}
         self._asked_at: float | None = None
 
     def begin_again(self) -> None:
         """Its earlier answers are dropped. A site that was silent is not asked again."""
         self._asked_at = None
+        self._joins = {key: None for key, joins in self._joins.items() if joins is None}
 
     @property
     def freshness(self) -> Freshness:
@@ -93,7 +98,7 @@ class Canvass:
         return read_since(self._asked_at, tuple(sorted(named)))
 
     async def are_any_stored(self, project_id: str | None) -> bool:
-        """A no comes from the directory's copy, and is only as recent as that."""
+        """If the region is silent, a no comes from the directory's copy, and is only as recent."""
         homes = self._homes
         if project_id is None:
             every = (n.has_ports or None for n in resumable(homes.local.query(NetworkNames)))
@@ -102,10 +107,24 @@ class Canvass:
         else:
             has_any = names_in(homes.local, project_id).has_ports
             regions = [project_region(homes.topology, project_id)]
+            if not has_any and (joins := await self._first_joins(project_id)):
+                has_any = any(join.has_ports for join in joins)
         if not has_any:
             self._has_trusted_copy = True
             basis.rest_on(*regions)
         return has_any
+
+    async def _first_joins(self, project_id: str) -> list[Join] | None:
+        """The copy may have yet to hear of the project's first port. None if nobody can say."""
+        networks, region = self._services.networks, project_region(self._homes.topology, project_id)
+        if project_id not in self._joins:
+            self._joins[project_id] = None
+            if await networks.may_reach(region):
+                with suppress(Unavailable):
+                    caller, asked_at = self._request.caller, self._homes.runtime.clock.monotonic()
+                    self._joins[project_id] = await networks.joins(caller, project_id, FIRST_LOOK_S)
+                    self._asked_at = self._asked_at or asked_at
+        return self._joins[project_id]
 
     async def sites_of(self, project_id: str | None, network_id: str = "") -> list[str]:
         """Those that may store the project's ports and floating addresses, or one network's.
@@ -122,7 +141,9 @@ class Canvass:
             return [site.name for site in homes.topology.served_sites()]
         asked_at = homes.runtime.clock.monotonic()
         try:
-            joins = await self._services.networks.joins(self._request.caller, project_id)
+            joins = self._joins.get(project_id) or await self._services.networks.joins(
+                self._request.caller, project_id
+            )
         except Unavailable:
             if not self._may_lack_sites:
                 raise

@@ -145,7 +145,7 @@ async def list_rows(services: Services, kind: str, source: Source, request: Requ
 
 def unfiltered(request: Request) -> Request:
     """For a read by id, whose 404 says that the item has gone."""
-    kept = [pair for pair in request.query_pairs if pair[0] in ("complete", "freshness")]
+    kept = request.age_args
     return replace(request, query=urlencode(kept))
 
 

@@ -13,7 +13,6 @@ from skerry.api.services import Services
 from skerry.mapper import replace
 from skerry.models.directory import Project
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS, Direction
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import Group, GroupRule, ItemT, Plan
 from skerry.networks import edits
 from skerry.networks.ids import new_item_id
@@ -153,7 +152,7 @@ async def make_rules(
             group_id=key_of(body.security_group_id),
             direction=body.direction,
             ethertype=body.ethertype,
-            protocol=_protocol(services, body.protocol),
+            protocol=_protocol(request, body.protocol),
             first_port=_port_number(body.port_range_min),
             last_port=_port_number(body.port_range_max),
             prefix=body.remote_ip_prefix or None,
@@ -203,10 +202,18 @@ def _labels(body: _NewGroup | _GroupChanges) -> dict[str, Any]:
     return labels_of(body)
 
 
-def _protocol(services: Services, sent: str | int | None) -> str | None:
-    """Ansible finds a rule again only by its own spelling. Older nodes read only lower case."""
-    if sent not in (None, "", "any") and fleet_uses(services.homes.local, V0_8):
-        return str(sent)
+def _protocol(request: Request, sent: str | int | None) -> str | None:
+    """A rule has one spelling, as in Neutron.
+
+    Ansible compares a task with it letter by letter, so a task in capitals could never remove the
+    rule that it had made. Its requests name only the SDK.
+    """
+    has_capitals = isinstance(sent, str) and sent != sent.lower()
+    if has_capitals and "openstacksdk/" in request.headers.get("user-agent", ""):
+        raise Invalid(
+            f"Write the protocol in lower case, as {str(sent).lower()[:50]!r}. Ansible would not "
+            "find the rule again by any other spelling. Nothing was done."
+        )
     return protocol_named(sent)
 
 

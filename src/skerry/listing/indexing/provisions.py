@@ -178,6 +178,8 @@ class Provisions:
     ) -> dict[int, int]:
         """The digest of the rows elsewhere of each of these that is to be kept, smallest first."""
         sized, part, shelves = [], self._index.part, self._index.shelves
+        # Their rows will come with revisions that `_users_of` has passed.
+        late = copy.late if (copy := self._index.copies.get(site)) else ()
         for key in keys:
             project = users.get(key, b"")
             if part is not None and part != part_of(project):
@@ -191,7 +193,7 @@ class Provisions:
                 )
             if tally and (tally.has_rows_at_site or key in reserved):
                 sized.append((key not in reserved, tally.size_bytes, key, tally.digest))
-            elif tally:
+            elif tally and project not in late:
                 users.pop(key, None)
         share = share_of(self._index.part)
         due, room = {}, MAX_SITE_BYTES * share

@@ -1,4 +1,4 @@
-"""Open bugs of sites' copies of a project's networks. Each also runs without its trigger."""
+"""What is deleted just before or during a fault leaves every copy, and takes no more with it."""
 
 import pytest
 
@@ -10,12 +10,7 @@ from tests.networks.test_moving_ports import plan_at
 GROUP, NEAR, FAR = "security_group", "site-002", "site-004"
 
 
-def with_and_without(trigger, entry):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
-    return pytest.mark.parametrize(trigger, [pytest.param(True, marks=mark), False])
-
-
-@with_and_without("deletes_first", "cut-site-dropped-its-plan-with-its-last-server")
+@pytest.mark.parametrize("deletes_first", [True, False])
 def test_a_cut_site_lists_groups_after_its_only_server_is_replaced(fleet, neutron, deletes_first):
     far, group = neutron.at(FAR), neutron.make(GROUP, name="web")
     old = far.client.boot(site=FAR)
@@ -29,7 +24,7 @@ def test_a_cut_site_lists_groups_after_its_only_server_is_replaced(fleet, neutro
     assert group["id"] in far.ids(GROUP)
 
 
-@with_and_without("dies_at_once", "plans-are-not-passed-on")
+@pytest.mark.parametrize("dies_at_once", [True, False])
 def test_a_deleted_rule_leaves_every_site_though_its_region_dies(make_fleet, dies_at_once):
     fleet = make_fleet(sites=6, regions=2)
     home = fleet.nodes(project_region(fleet.operator.program.topology, fleet.tenant.project_id))
@@ -49,7 +44,7 @@ def test_a_deleted_rule_leaves_every_site_though_its_region_dies(make_fleet, die
         assert shown["rules"] == []
 
 
-@with_and_without("misses_the_move", "frozen-port-is-listed-as-recent")
+@pytest.mark.parametrize("misses_the_move", [True, False])
 def test_a_list_with_ages_has_no_port_that_was_deleted_long_before(fleet, neutron, misses_the_move):
     network, region = neutron.network(site=FAR), fleet.leader(fleet.regions[0])
     moving, staying = neutron.port(network), neutron.port(network)

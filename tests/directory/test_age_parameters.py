@@ -1,4 +1,4 @@
-"""An open bug of reads from the directory's copy. Lists of networks do not have it."""
+"""Every read from the directory's copy takes `complete` and `freshness`, and neither filters."""
 
 import pytest
 
@@ -7,18 +7,13 @@ from simulation.fleet.client import COMPUTE
 USERS = "/identity/v3/users"
 
 
-def still_open(value, entry):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
-    return pytest.param(value, marks=mark)
-
-
 @pytest.mark.parametrize("word", ["complete", "freshness"])
 @pytest.mark.parametrize(
     "path",
     [
-        still_open("/image/v2/images", "complete-lists-no-images"),
-        still_open(f"{COMPUTE}/flavors", "complete-lists-no-images"),
-        still_open(USERS, "complete-lists-no-images"),
+        "/image/v2/images",
+        f"{COMPUTE}/flavors",
+        USERS,
         "/network/v2.0/networks",
     ],
 )
@@ -29,3 +24,4 @@ def test_asking_about_ages_changes_no_list_of_a_healthy_fleet(make_fleet, path, 
         return [row["id"] for row in admin.get(path + query).expect(200).json[path.split("/")[-1]]]
 
     assert ids(f"?{word}=true") == ids("") != []
+    assert admin.get(f"{path}?freshness=true").json["freshness"]["unavailable_sites"] == []

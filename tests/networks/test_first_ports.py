@@ -1,4 +1,4 @@
-"""An open bug: other sites deny a project's first port or floating address just after its 201."""
+"""Other sites know of a project's first port or floating address just after its 201."""
 
 import pytest
 
@@ -7,14 +7,9 @@ from skerry.runtime.errors import Unavailable
 from tests.networks.neutron import ROOT, path_of
 
 FAR = "site-004"
-OPEN = pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="journal/bugs/first-floating-address-is-not-counted.md",
-)
 
 
-@pytest.mark.parametrize("total", [pytest.param(1, marks=OPEN), 2], ids=["first", "second"])
+@pytest.mark.parametrize("total", [1, 2], ids=["first", "second"])
 @pytest.mark.parametrize("kind", ["floatingip", "port"])
 def test_another_site_lists_and_counts_it_at_once(fleet, neutron, monkeypatch, kind, total):
     async def store_unless_far(copy, *arguments):
