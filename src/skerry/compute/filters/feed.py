@@ -27,12 +27,12 @@ from skerry.mapper import Homes, Reader, RecordChange
 from skerry.models.far_ports import FarPage, FarSite
 from skerry.models.filters import DEFAULT_GROUP, Filters, Mac
 from skerry.models.hosts import Claim, Host
-from skerry.models.plans import NetworkNames, Plan, PlanCopy
+from skerry.models.plans import NetworkNames, Plan, PlanCopy, SeenPlan
 from skerry.models.ports import Outlet
 from skerry.models.servers import Server
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
-from skerry.networks import shares
+from skerry.networks import remains, shares
 from skerry.networks.protocol import JOIN
 from skerry.runtime.errors import SkerryError
 
@@ -90,7 +90,7 @@ class FilterFeed:
         await homes.sync()
         if self._revision is None:
             homes.watch(Server, lambda _: self._catch_up())
-            for kind in (Claim, Outlet, PlanCopy, NetworkNames):
+            for kind in (Claim, Outlet, PlanCopy, SeenPlan, NetworkNames):
                 homes.watch(kind, self._note_rows)
             for far_kind in (FarSite, FarPage):
                 homes.watch(far_kind, self._note_far)
@@ -165,6 +165,8 @@ class FilterFeed:
 
     def _project(self, reader: Reader, project_id: str) -> ProjectFilters:
         plan, names = shares.copy_of(reader, project_id), shares.names_in(reader, project_id)
+        if plan and plan.version < names.sequence:
+            plan = shares.stored_plan(reader, project_id)
         unknown = set[str]()
         if (plan or Plan()).version < names.sequence:
             unknown = names.groups.keys() - (plan or Plan()).items.keys()
@@ -172,9 +174,11 @@ class FilterFeed:
         if plan is None and awaited_for(reader, self._homes.topology, project_id):
             unknown.add(DEFAULT_GROUP)
         is_live = self._beats.are_recent()
-        basis, kept = (plan and plan.version, unknown, is_live), self._projects.get(project_id)
+        basis = plan and plan.version, names.sequence, unknown, is_live
+        kept = self._projects.get(project_id)
         if kept is None or kept[0] != basis:
             servers = self._servers[project_id]
+            plan = plan and remains.without_deleted_rules(plan, names)
             kept = basis, ProjectFilters(reader, project_id, servers, plan, unknown, is_live)
             self._projects[project_id] = kept
         return kept[1]
