@@ -9,6 +9,8 @@ three runs of three showed ports that had been deleted over 8 s before. A run wi
 **Cause.** `following_trails`, in `api/network/canvass.py`, asks a site again if its first answer had frozen ports. If that second question fails,
 the first answer stays, with those ports. The older test of this case looks only at the named sites, and not at the rows.
 
-**Fix.** A site that is asked again and is silent loses its first answer. So the list lacks that site's other ports too, as it does any named site's.
+**Fix.** If a site is asked again and is silent, its frozen ports are left out.
+
+**Failed try.** With its whole first answer dropped, a cut site's own list got 503.
 
 **Test.** `test_a_list_with_ages_has_no_port_that_was_deleted_long_before` in `tests/networks/test_deletions_in_faults.py`.

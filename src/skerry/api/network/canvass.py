@@ -49,7 +49,7 @@ async def following_trails(
     """A site is asked again if it may have answered before a port came that another had dropped.
 
     So is one whose first answer had frozen ports. Any that it freezes later were its own meanwhile.
-    If it is then silent, its first answer counts for nothing.
+    If it is then silent, the frozen ports are left out.
     """
     answers, due, frozen = dict[str, Found](), sorted(leads), dict[str, tuple[str, ...]]()
     while due:
@@ -57,7 +57,11 @@ async def following_trails(
             {s: replace(scan, versions=leads[s], awaited=frozen.get(s, ())) for s in due}
         )
         frozen = {s: found.frozen for s, found in new.items() if found.frozen and s not in answers}
-        answers = {s: found for s, found in (answers | new).items() if s in new or s not in due}
+        for site in (answers.keys() & due) - new.keys():
+            first = answers[site]
+            sure = [each for each in first.ports if each[0].id not in first.frozen]
+            answers[site] = replace(first, ports=sure)
+        answers |= new
         for site, found in new.items():
             leads[site] = leads[site] | found.versions
         trails = (trail for found in new.values() for trail in found.trails)
