@@ -10,3 +10,4 @@
 To refuse it, each launch, move, attachment and new gateway would have to claim the outlet. That has not been tried.
 
 **Test.** `test_a_guest_gets_a_way_out_or_somebody_is_told` in `tests/networks/test_floating_on_real_hosts.py`.
+`test_a_launch_on_a_full_network_is_refused_or_has_a_way_out`, in `tests/networks/test_open_outlets.py`, is expected to fail.

@@ -10,3 +10,5 @@
 A connection's first packet now passes one rule for each of the router's floating addresses on that host.
 
 **Test.** `test_a_steady_sender_follows_a_floating_address_to_another_guest_of_its_host` in `tests/agent/guard/test_moving_addresses.py`.
+
+**A regression,** found by a model reading the fix. If the kernel refused to forget, as one without `nf_conntrack_netlink` would, the guard failed at every order from then on, so the host booted no guest. It now logs that and goes on. `tests/agent/guard/test_old_kernels.py` imitates the refusal.

@@ -14,3 +14,4 @@ To give out no address until every project's region had answered would have let 
 The site does not wait for that poll, so a launch just as a host is first heard could still come before it. An agent of 0.7.0 names no outlets.
 
 **Test.** `test_a_restored_site_holds_the_outlet_that_its_host_keeps` in `tests/networks/test_restored_host_filters.py`.
+`test_a_restored_site_gives_out_no_outlet_before_its_host_polls_for_filters`, in `tests/networks/test_open_outlets.py`, is expected to fail: it withholds the poll, and a floating address takes the outlet.

@@ -1,6 +1,7 @@
 """A network namespace for each router, which routes and translates for this host's guests only."""
 
 import json
+import logging
 from collections.abc import Iterator, Set
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
@@ -9,7 +10,7 @@ from pathlib import Path
 from socket import AF_INET
 from typing import Any
 
-from pyroute2 import IPRoute, NFCTSocket
+from pyroute2 import IPRoute, NetlinkError, NFCTSocket
 
 from skerry.agent.guard import links
 from skerry.agent.guard.announcements import announce
@@ -36,6 +37,8 @@ _IP_MARK = 1
 # A connection's mark names the outside addresses that it comes in by and leaves from, in a half
 # each. A site's network is at most a /16, so half of an address tells it from the others.
 _IN, _OUT = 0xFFFF0000, 0x0000FFFF
+
+log = logging.getLogger(__name__)
 
 
 @dataclass
@@ -135,9 +138,13 @@ def _mark(address: str, half: int) -> int:
 def _forget_connections(addresses: set[str]) -> None:
     """The rules drop their packets, but each packet renews its connection and that translation."""
     for address in addresses:
-        with NFCTSocket() as tracker:
-            for half in (_IN, _OUT):
-                tracker.flush(_mark(address, half), half)
+        try:
+            with NFCTSocket() as tracker:
+                for half in (_IN, _OUT):
+                    tracker.flush(_mark(address, half), half)
+        except NetlinkError as error:
+            # Safe, as the rules still drop them. To fail would stop every launch on this host.
+            log.warning("%s keeps its connections; load nf_conntrack_netlink: %s", address, error)
 
 
 def _configure(settings: dict[str, int]) -> None:
