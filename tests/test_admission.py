@@ -98,6 +98,20 @@ def test_a_flood_is_shed_and_hardly_delays_another_project(world):
     assert worst_s <= 3 * WORK_S + 1e-6
 
 
+def test_a_flood_whose_clients_ask_again_at_once_is_refused_at_a_bounded_rate(world):
+    site, ends_at, fates = Site(world), world.now + 3, []
+
+    async def client():
+        while world.now < ends_at:
+            fates.append(await site.request(0, "one", "flood"))
+
+    async def everyone():
+        await asyncio.gather(*(client() for _ in range(1000)))
+
+    site.process.run(everyone())
+    assert 0 < sum(not fate.is_served for fate in fates) < 4 * limits.EARLY_REFUSALS_A_SECOND
+
+
 def test_a_few_heavy_requests_are_a_flood_too_and_another_project_waits_for_one_at_most(world):
     fates = Site(world).serve(steady(40, 4, "heavy") + steady(100, 4, "launch", ["other"]))
     others = [fate for fate in fates if fate.kind == "launch"]

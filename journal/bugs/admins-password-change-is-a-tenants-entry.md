@@ -1,6 +1,6 @@
 # An admin's change of its own password is filed as a nameless tenant's
 
-**Open.** Found by a model, testing the clients. Its test in `tests/monitoring/test_audit_gaps.py` is expected to fail.
+**Fixed.** Found by a model, testing the clients. Its test is in `tests/monitoring/test_audit_gaps.py`.
 
 ## What happened
 
@@ -15,6 +15,6 @@ files.
 The route is public, so `request.authenticated` stays empty. `src/skerry/api/recorder.py` works out the caller only for
 a login.
 
-## What could mend it
+## Fix
 
-Let the handler say whose password it has checked.
+The handler says whose password it has checked, and whether that user has the admin role. The change's receipt still names nobody. It costs one local read.

@@ -1,6 +1,6 @@
 # The audit trail lacks the ids of batches and snapshots
 
-**Open.** Found by a model, testing the clients. Its test in `tests/monitoring/test_audit_gaps.py` is expected to fail.
+**Fixed.** Found by a model, testing the clients. Its test is in `tests/monitoring/test_audit_gaps.py`.
 
 ## What happened
 
@@ -14,6 +14,6 @@ request. Made singly, each was found.
 `_created` in `src/skerry/monitoring/audit/entries.py` reads one `id` from the reply. A batch's reply has only its first
 server, a snapshot's has `image_id`, and a bulk reply has a list.
 
-## What could mend it
+## Fix
 
-Let the handler give the ids.
+The handlers give the ids. `created` keeps the first, as before, and `also_created` has the rest. A batch's entry grows by 39 bytes a server. A receipt still has only the first.

@@ -1,6 +1,6 @@
 # Paging through the audit trail skips entries
 
-**Open.** Found by a model, testing the clients. Its test in `tests/monitoring/test_audit_gaps.py` is expected to fail.
+**Fixed.** Found by a model, testing the clients. Its test is in `tests/monitoring/test_audit_gaps.py`.
 
 ## What happened
 
@@ -16,6 +16,6 @@ exited with 0. With the 60 sent in turn, none was skipped.
 A later merge drops the receipts whose entries are in `newer`, and fills the page with older entries of other parts. The
 next `--before` is then past entries that the first part had cut off.
 
-## What could mend it
+## Fix
 
-Let each part say how far back it is whole, and end no page beyond that.
+Each part says how far back it is whole, and no page goes beyond that. By itself that could give an empty page, which reads as the end, so a search asks again until its page is full. That costs a further round of calls.

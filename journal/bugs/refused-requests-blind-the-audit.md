@@ -1,6 +1,6 @@
 # A tenant's refused requests hide a node's audit trail
 
-**Open.** Found by a model, testing the clients. Its test in `tests/monitoring/test_audit_gaps.py` is expected to fail.
+**Fixed.** Found by a model, testing the clients. Its test is in `tests/monitoring/test_audit_gaps.py`.
 
 ## What happened
 
@@ -16,6 +16,6 @@ among them. By the same sizes, about 450 such requests push out every other tena
 `_outline` in `src/skerry/monitoring/audit/entries.py` keeps 24 times 24 names of 255 characters. A page is bounded only
 in entries, so it passes the 16 MiB of a frame.
 
-## What could mend it
+## Fix
 
-Bound an entry and a page in bytes.
+An outline of over 4 kB keeps only the fields whose values are shown. A part ends at 2 MiB, which also covers the large entries that 0.7.0 wrote. Each outline is encoded once more.

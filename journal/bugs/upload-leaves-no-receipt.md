@@ -1,6 +1,6 @@
 # An image's upload leaves no receipt
 
-**Open.** Found by a model, testing the clients. Its test in `tests/monitoring/test_audit_gaps.py` is expected to fail.
+**Fixed.** Found by a model, testing the clients. Its test is in `tests/monitoring/test_audit_gaps.py`.
 
 ## What happened
 
@@ -15,6 +15,6 @@ image. Issuing a serial console's URL, which writes to no store, was likewise go
 For an `Unhurried` answer, `Gateway._serve` sets a new `Errand` without the `asker`. All of an upload's writes come
 after that.
 
-## What could mend it
+## Fix
 
-Keep the asker.
+The errand keeps its asker. Each of an upload's writes now carries a receipt.

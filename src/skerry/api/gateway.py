@@ -244,7 +244,7 @@ class Gateway:
         if visit.turn:
             self._admission.leave(visit.turn)
         if type(response) is Unhurried:
-            errand.set(Errand(request_id=request.id))
+            errand.set(Errand(request_id=request.id, asker=errand.get().asker))
             ticket.set(None)
             try:
                 response = await response.finish()

@@ -8,6 +8,7 @@ from urllib.parse import parse_qsl
 import msgspec
 
 from skerry.directory import Caller
+from skerry.runtime.errands import Asker
 from skerry.runtime.errors import Invalid
 
 T = TypeVar("T")
@@ -44,6 +45,9 @@ class Request(msgspec.Struct, dict=True):
     inflow: AsyncIterator[bytes] | None = None
     # Its handler knows that the client looks at the status. See `unread_refusals.py`.
     is_status_read: bool = False
+    # For the audit trail: the ids of all that it made, and whose password a public route checked.
+    made: tuple[str, ...] = ()
+    proven: Asker | None = None
 
     @property
     def caller(self) -> Caller:

@@ -68,9 +68,10 @@ class Recorder:
                 except SkerryError:
                     caller = None
         method, path, status = request.method, request.path, response.status
-        change = ApiChange(self._wall(), request.id, caller, method, path, status, body, reply)
-        change.timing = request.reply_headers.get("Server-Timing")
-        series: Series = "admins" if caller and caller.is_admin else "tenants"
+        who = caller or request.proven
+        change = ApiChange(self._wall(), request.id, who, method, path, status, body, reply)
+        change.timing, change.made = request.reply_headers.get("Server-Timing"), request.made
+        series: Series = "admins" if who and who.is_admin else "tenants"
         self._trail.add(series, change)
         # A login writes to no store, so it has no receipt.
         if "X-Subject-Token" in response.headers:

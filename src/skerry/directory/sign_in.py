@@ -411,9 +411,12 @@ class SignIn:
             withdrawals=len(grant.endings),
         )
 
-    async def _may_act_as_admin(self, user_id: str) -> bool:
+    def has_admin_role(self, user_id: str) -> bool:
         stored = self._homes.local.query(Grant).where(user_id=user_id)
-        if any(grant and "admin" in grant.roles for grant in map(self._copy.current, stored)):
+        return any(grant and "admin" in grant.roles for grant in map(self._copy.current, stored))
+
+    async def _may_act_as_admin(self, user_id: str) -> bool:
+        if self.has_admin_role(user_id):
             return True
         return any(map(self._copy.current, await self._admin_trusts.find(user_id)))
 

@@ -25,6 +25,7 @@ from collections.abc import Awaitable, Callable
 from contextvars import Context
 
 from skerry.runtime import Runtime
+from skerry.runtime.budget import Budget
 from skerry.runtime.charges import Ticket
 from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 
@@ -38,6 +39,8 @@ SHORT_WAIT_S = 0.05
 STANDING_S = 1.0
 # So few are served in a moment once turns are quick again (journal/design/needless-refusals.md).
 SHORT_QUEUE = 4 * MAX_TURNS
+# Of a flood's queue. Its clients may ask again at once, and refusing them would then fill the core.
+EARLY_REFUSALS_A_SECOND = 2000
 # For workers to start, and then to work off what has gathered.
 RELIEF_S = 3.0
 # Most requests end sooner than this, and then no marker is needed.
@@ -81,6 +84,7 @@ class Admission:
         # What waited at `_busy_since` because of an election. Infinite until that is over.
         self._backlog = 0.0
         self._relieved_by = -math.inf
+        self._early_refusals = Budget(runtime.clock, EARLY_REFUSALS_A_SECOND, MAX_WAITING / 2)
         self._is_marking = self._has_timer = False
 
     def expect_relief(self) -> None:
@@ -191,22 +195,30 @@ class Admission:
         is_overloaded &= now >= self._relieved_by
         for project_id, queue in list(self._waiting.items()):
             if self._is_held_back(project_id):
-                # A few clients that each await their answer are only slowed.
                 if is_overloaded or now - queue.since > STANDING_S:
-                    self._shed_from(queue.others, now - SHORT_WAIT_S, MAX_TURNS_A_PROJECT)
+                    self._trim(queue.others, now - SHORT_WAIT_S)
             elif is_overloaded and self._shed_from(queue.others, now - SHORT_WAIT_S):
                 self._shed_at = now
             if not queue:
                 del self._waiting[project_id]
         self._note_if_clear()
 
-    def _shed_from(self, tickets: deque[Ticket], before: float, keep: int = 0) -> bool:
+    def _shed_from(self, tickets: deque[Ticket], before: float) -> bool:
         count = len(tickets)
-        while len(tickets) > keep and tickets[0].since < before:
-            ticket = tickets[0]
-            if granted := self._take(tickets):
-                granted.set_exception(self._shed_one(ticket))
+        while tickets and tickets[0].since < before:
+            self._shed_first(tickets)
         return len(tickets) < count
+
+    def _trim(self, tickets: deque[Ticket], before: float) -> None:
+        """A few clients that each await their answer are only slowed."""
+        permit = self._early_refusals.take
+        while len(tickets) > MAX_TURNS_A_PROJECT and tickets[0].since < before and permit():
+            self._shed_first(tickets)
+
+    def _shed_first(self, tickets: deque[Ticket]) -> None:
+        ticket = tickets[0]
+        if granted := self._take(tickets):
+            granted.set_exception(self._shed_one(ticket))
 
     def _grant(self) -> None:
         while (project_id := self._next_project()) is not None:

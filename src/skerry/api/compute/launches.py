@@ -138,6 +138,7 @@ async def create(call: Call) -> Response:
     finally:
         spent.reset(previous)
         request.reply_headers["Server-Timing"] = _timing(now() - began_at, times)
+    request.made = launched.server_ids
     if launched.waited_for_rights:
         request.reply_headers["Skerry-Waited-For-Rights"] = "1"
     if by_reservation:

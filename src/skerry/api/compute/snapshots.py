@@ -64,6 +64,7 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
             with suppress(SkerryError):  # Its site then deletes it a little later.
                 await services.directory.images.delete(caller, image.id)
             raise
+    call.request.made = (image.id,)
     if call.version >= 45:
         return json_response({"image_id": image.id}, 202)
     return Response(202, headers={"Location": f"{call.request.base_url}{IMAGES}/{image.id}"})

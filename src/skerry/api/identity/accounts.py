@@ -17,6 +17,7 @@ from skerry.directory.accounts import Account
 from skerry.mapper import replace
 from skerry.models.directory import LongText, Name, Project, Tags, Text, User
 from skerry.runtime import Runtime
+from skerry.runtime.errands import Asker
 from skerry.runtime.errors import Invalid, NotFound, OutcomeUnknown
 
 _ACCOUNT_FILTERS = ("name", "enabled", "domain_id", *long_lists.PAGING)
@@ -211,9 +212,9 @@ class AccountRoutes:
     async def _change_password(self, request: Request) -> Response:
         change = request.json(_PasswordBody).user
         token = request.headers.get("x-auth-token", "")
-        await self._directory.sign_in.change_password(
-            request.params["id"], change.original_password, change.password, token
-        )
+        sign_in, user_id = self._directory.sign_in, request.params["id"]
+        await sign_in.change_password(user_id, change.original_password, change.password, token)
+        request.proven = Asker("", user_id, is_admin=sign_in.has_admin_role(user_id))
         return Response(204)
 
     async def _project(self, request: Request) -> Project:

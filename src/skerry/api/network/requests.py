@@ -62,6 +62,7 @@ def bodies_of(request: Request, kind: str, shape: type[B]) -> list[B]:
 
 
 def created(request: Request, kind: str, rows: list[Row]) -> Response:
+    request.made = tuple(row["id"] for row in rows)
     return json_response({f"{kind}s": rows} if _is_bulk(request, kind) else {kind: rows[0]}, 201)
 
 

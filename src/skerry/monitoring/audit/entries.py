@@ -12,11 +12,13 @@ from typing import Any
 import msgspec
 
 from skerry.directory import Caller
+from skerry.runtime.errands import Asker
 
 HIDDEN = "*"
 MAX_FIELDS = 24
 MAX_TEXT = 255
 MAX_DEPTH = 5
+MAX_OUTLINE_BYTES, MAX_GIST_TEXT = 4096, 36
 # fmt: off
 _SHOWN = frozenset({
     "availability_zone", "cores", "disk", "enabled", "flavorRef", "force", "forced_down", "host",
@@ -46,6 +48,8 @@ class Entry(msgspec.Struct, kw_only=True, omit_defaults=True, gc=False):
     timing: str | None = None
     # Only a receipt has it: that of its write.
     revision: int = 0
+    # The rest of a batch.
+    also_created: tuple[str, ...] = ()
 
 
 class ApiChange(msgspec.Struct, gc=False):
@@ -53,13 +57,15 @@ class ApiChange(msgspec.Struct, gc=False):
 
     at: float
     request_id: str
-    caller: Caller | None
+    caller: Caller | Asker | None
     method: str
     path: str
     status: int
     body: bytes
     reply: bytes
     timing: str | None = None
+    # From a handler whose reply may not have them all.
+    made: tuple[str, ...] = ()
 
 
 class PeerChange(msgspec.Struct, gc=False):
@@ -93,6 +99,7 @@ def _second(second: int) -> str:
 def api_entry(node: str, change: ApiChange, user: str | None) -> Entry:
     caller = change.caller
     is_creation = change.method == "POST" and change.status < 300 and change.reply
+    created = change.made[0] if change.made else _created(change.reply) if is_creation else None
     return Entry(
         time=timestamp(change.at),
         node=node,
@@ -102,7 +109,8 @@ def api_entry(node: str, change: ApiChange, user: str | None) -> Entry:
         project_id=(caller.project_id or None) if caller else None,
         action=f"{change.method} {change.path[: 2 * MAX_TEXT]}",
         outcome=str(change.status),
-        created=_created(change.reply) if is_creation else None,
+        created=created,
+        also_created=change.made[1:],
         detail=_body_outline(change.body) if change.body else None,
         timing=change.timing,
     )
@@ -135,7 +143,21 @@ def _body_outline(body: bytes) -> Any:
         fields = msgspec.json.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
         return None
-    return _outline(fields, is_top=True) if isinstance(fields, dict) else None
+    if not isinstance(fields, dict):
+        return None
+    outline = _outline(fields, is_top=True)
+    return _gist(outline) if len(msgspec.json.encode(outline)) > MAX_OUTLINE_BYTES else outline
+
+
+def _gist(outline: dict[str, Any]) -> dict[str, Any]:
+    """Only the fields that are shown, so padding a body neither hides them nor fills the trail."""
+    levels = (outline, *(inner for inner in outline.values() if isinstance(inner, dict)))
+    return {
+        key: value[:MAX_GIST_TEXT] if isinstance(value, str) else value
+        for level in levels
+        for key, value in level.items()
+        if key in _SHOWN and not isinstance(value, dict)
+    }
 
 
 def _outline(fields: dict[str, Any], is_top: bool) -> dict[str, Any]:

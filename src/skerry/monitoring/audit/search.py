@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import islice
@@ -18,10 +19,13 @@ from skerry.monitoring.audit.shelves import RECEIPTS, SERIES, Series, Shelf
 from skerry.monitoring.audit.trail import Trail
 from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
+from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Overloaded, SkerryError, Unavailable
 
 MAX_ENTRIES = 1000
 MAX_SEARCHES_AT_ONCE = 4
+# After a scan, the next waits for this many times as long as that one took.
+RESTS_A_SCAN, LONGEST_REST_S = 4, 0.25
 # Entries that other processes may write between the dating and the writing of one.
 OUT_OF_ORDER = 256
 # A launch that searches for a site leaves several receipts in one group.
@@ -53,6 +57,8 @@ class Found(msgspec.Struct, frozen=True):
 class Part(Found, frozen=True):
     # Requests whose entries are just too new to match. Their receipts are a little older.
     newer: list[str | None] = []
+    # A timestamp. It has every match from then on, and may lack any that is older.
+    whole_from: str = ""
 
 
 _Signed = tuple[str | None, Search]
@@ -74,8 +80,16 @@ async def search_groups(
             except SkerryError:
                 return Part([], [group])
 
-    whole = _merged(await asyncio.gather(*map(ask, groups)), search.limit)
-    return Found(whole.entries, whole.unavailable)
+    found, asked, limit = Found([], []), list(groups), search.limit
+    # A round can come short, as receipts fill the parts and then give way to their entries.
+    while True:
+        page = _merged(await asyncio.gather(*map(ask, asked)), limit - len(found.entries))
+        found.entries.extend(page.entries)
+        found.unavailable.extend(name for name in page.unavailable if name not in found.unavailable)
+        if len(found.entries) >= limit or not page.whole_from:
+            return found
+        search = replace(search, before=page.whole_from)
+        asked = [group for group in asked if group not in found.unavailable]
 
 
 class Searches:
@@ -84,7 +98,7 @@ class Searches:
     ) -> None:
         self._receipts = receipts
         self._homes, self._onlookers, self._trail = homes, onlookers, trail
-        self._running = 0
+        self._running, self._turn, self._rests_until = 0, asyncio.Lock(), -math.inf
         homes.rpc.serve(SEARCH_GROUP, self._search_group, nodes_and_operators)
         homes.rpc.serve(SEARCH_NODE, self._search_node, homes.rpc.own_group)
 
@@ -108,11 +122,21 @@ class Searches:
         try:
             self._receipts.shelve()
             await self._trail.settle()
-            return await self._homes.runtime.offload(_scan, self._trail.shelf, request[1])
+            return await self._scan_in_turn(request[1])
         except OSError as error:
             raise Unavailable(f"Cannot read the audit trail: {error}.") from None
         finally:
             self._running -= 1
+
+    async def _scan_in_turn(self, search: Search) -> Part:
+        """A thread's work is charged to no project, and yet it takes the event loop's time."""
+        runtime, now = self._homes.runtime, self._homes.runtime.clock.monotonic
+        async with self._turn:
+            await asyncio.sleep(max(self._rests_until - now(), 0))
+            began_at = now()
+            part = await runtime.offload(_scan, self._trail.shelf, search)
+            self._rests_until = now() + min(RESTS_A_SCAN * (now() - began_at), LONGEST_REST_S)
+            return part
 
 
 def _scan(shelf: Shelf, search: Search) -> Part:
@@ -121,8 +145,10 @@ def _scan(shelf: Shelf, search: Search) -> Part:
         for series in kinds[:1] if search.only_admins else kinds:
             newer = deque[str | None](maxlen=OUT_OF_ORDER)
             found = _matches(shelf, series, search, newer)
-            entries = list(islice(found, each * search.limit + OUT_OF_ORDER))
-            parts.append(Part(entries, [], list(newer) if series in SERIES else []))
+            entries = list(islice(found, most := each * search.limit + OUT_OF_ORDER))
+            times = sorted(entry.time for entry in entries)
+            whole_from = times[OUT_OF_ORDER] if len(entries) == most else ""
+            parts.append(Part(entries, [], list(newer) if series in SERIES else [], whole_from))
     return _merged(parts, search.limit)
 
 
@@ -179,6 +205,8 @@ def _merged(parts: list[Part], limit: int) -> Part:
     entries = [*(entry for entry in found if not entry.revision), *receipts.values()]
     entries.sort(key=lambda entry: entry.time, reverse=True)
     # The next page has only older entries, so this one has all that are as old as its last.
-    oldest = entries[:limit][-1].time if entries else ""
+    fitting = list(until_full(entries[:limit], lambda entry: len(msgspec.json.encode(entry))))
+    oldest = fitting[-1].time if len(fitting) < len(entries) else ""
+    oldest = max([oldest, *(part.whole_from for part in parts)])
     page = [entry for entry in entries if entry.time >= oldest]
-    return Part(page, [name for part in parts for name in part.unavailable], newer)
+    return Part(page, [name for part in parts for name in part.unavailable], newer, oldest)
