@@ -37,6 +37,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A dead region made a group's members name healthy sites](dead-region-named-healthy-sites.md)
 - [A dead region's repair blocks revocations that another region would spread](dead-regions-repair-blocks-revocations.md)
 - [A dead region's repair stopped the withdrawal of another home's token keys](dead-regions-repair-stopped-a-rotation.md)
+- [A dead spare stopped a replacement](dead-spare-stopped-a-replacement.md)
 - [A delete that a restored site did again undid later changes to its port](redone-delete-undid-its-ports-edits.md)
 - [A deleted flavor still read 200](deleted-flavor-shown.md)
 - [A deleted marker skipped the rest of a listing](deleted-marker.md)
@@ -95,6 +96,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A keyed repeat got 409 once its affinity group had moved](keyed-repeat-after-group-moved.md)
 - [A keyed repeat was refused under a leader of 0.5.0](repeat-refused-under-old-leader.md)
 - [A large page hid every other site](large-page-hides-sites.md)
+- [A large unconfirmed deletion hides a confirmed record](large-cascade-hides-a-record.md)
 - [A launch stops at the first site that its network hints](launch-409-though-second-hinted-site-has-room.md)
 - [A launch that had run was refused after its site lost the commit](refusal-after-a-lost-commit.md)
 - [A launch that ran out of time named no cause](late-launch-named-no-cause.md)
@@ -137,6 +139,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A node that missed an upgrade came to lead](old-release-came-to-lead.md)
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
+- [A page names a site, but shows its servers as current](named-site-has-current-rows.md)
 - [A page of a deposit that just missed its time was sent again and again](deposit-page-missed-its-time-for-ever.md)
 - [A page's ages left out the time that it took to render](ages-left-out-the-rendering.md)
 - [A paused node's refusal lost its request id](redirected-refusal-lost-its-request-id.md)
@@ -177,6 +180,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A region's restore dropped a limit that had just been confirmed](restore-drops-a-fresh-limit.md)
 - [A region's restore dropped a reserve that had just been confirmed](restore-drops-a-fresh-reserve.md)
 - [A removed directory of images killed its node](lost-image-directory-killed-its-node.md)
+- [A removed host brought a deleted port back](removed-host-brought-a-deleted-port-back.md)
 - [A removed host came back with guests that had been deleted](removed-host-returns.md)
 - [A repeated launch is refused once its hinted network is gone](keyed-repeat-refused-once-hinted-network-is-gone.md)
 - [A repeated launch with `near` gets 409 while its server runs](keyed-near-repeat-409-through-other-site.md)
@@ -208,9 +212,8 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore that asked a lagging site first erased what the other sites held](lagging-site-hid-later-changes.md)
 - [A restore that failed left its disks full](failed-restore-fills-disks.md)
 - [A restore undid a delete whose host was down, and forgot keys](restore-undid-a-delete-on-a-down-host.md)
+- [A restore undid drains and aggregates](restore-undoes-drains-and-aggregates.md)
 - [A restore undid the edits that a down host had missed](restore-undid-edits-on-a-down-host.md)
-- [A restore undoes drains and aggregates](restore-undoes-drains-and-aggregates.md)
-- [A restore undoes the edits of a server whose host is down](restore-undoes-edits-on-a-down-host.md)
 - [A restore undoes what no host was told](restore-undoes-what-no-host-was-told.md)
 - [A restored entry site let one key make two servers](restored-entry-site-made-a-twin.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](restored-ledger.md)
@@ -259,13 +262,16 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A search said that a name was free](name-wrongly-free.md)
 - [A second cut stopped the region of a small fleet](second-cut-stopped-a-small-fleet.md)
 - [A second evacuation started a stopped server](evacuation-starts-stopped-server.md)
+- [A serial console goes mute with its guest's log](console-goes-mute-with-its-log.md)
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
+- [A server that loses its disk does not return to a copy that was set aside](server-does-not-return-to-a-copy-set-aside.md)
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
 - [A set erased an added server in place of a stand-in](added-server-was-erased-as-a-stand-in.md)
 - [A set never restarts a crashed server that has a long history](set-never-restarts-a-server-with-a-long-history.md)
 - [A set reads as whole with a server of another flavor](resized-member-reads-as-up-to-date.md)
 - [A set stays short when the host to which its server is moving dies](set-stays-short-when-a-moves-host-dies.md)
 - [A set with dedicated CPUs lands on one host](pinned-set-lands-on-one-host.md)
+- [A silent node's key outlived a withdrawal](silent-nodes-key-outlived-a-withdrawal.md)
 - [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
 - [A site could resume without acknowledged writes](one-witness-could-spoil-a-resumption.md)
 - [A site keeps no rows for a project whose first launch there was bulky](bulky-first-launch-is-never-kept.md)
@@ -331,6 +337,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An edit that changed nothing disabled a project](empty-edit-disabled-a-project.md)
 - [An election in the only region gave an admin a token for one site](local-admin-token-after-election.md)
 - [An empty page ended a stock client's listing](empty-page-with-a-link.md)
+- [An empty pipe fails an image with a location](empty-pipe-fails-an-image-with-a-location.md)
 - [An ended token froze every node that saw it](ended-token-froze-its-node.md)
 - [An ending in a stuck move left a credential listed, and its token in doubt](endings-half-showed-in-a-stuck-move.md)
 - [An endpoint acknowledged a tag, and then listed without it](repeated-tag-not-listed.md)
@@ -439,8 +446,10 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The audit trail lacks the ids of batches and snapshots](audit-lacks-ids-of-what-was-made.md)
 - [The checks excused what the bugs did](checks-excused-bugs.md)
 - [The console said untrue things](console-untruths.md)
+- [The doctor advised a vouch that a held-up site refuses](held-up-sites-remedy-was-refused.md)
 - [The doctor found no problem while a region could not store its feed](doctor-missed-a-stuck-feed.md)
 - [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
+- [The edits of deleted servers filled hosts' disks](edits-of-deleted-servers-filled-hosts.md)
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
 - [The outside check failed while regions failed](untraced-violations-in-region-faults.md)
@@ -455,6 +464,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Trustees that had only rebooted threw the last copy away](rebooted-trustees-dropped-the-last-copy.md)
 - [Trusts that can never work again use up the limit](dead-trusts-use-up-the-limit.md)
 - [Two copies of a keyed launch withdrew each other until both were refused](keyed-copies-withdrew-each-other.md)
+- [Two floods failed a neighbour's calls](floods-failed-a-neighbours-calls.md)
 - [Two floods took more than their share of a core](floods-pass-their-share.md)
 - [Two messages meant one thing to 0.6.0 and another to 0.7.0](messages-between-releases.md)
 - [Two pulls of one copy ended each other for ever](pulls-end-each-other.md)

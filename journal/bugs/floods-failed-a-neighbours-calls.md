@@ -1,6 +1,6 @@
 # Two floods failed a neighbour's calls
 
-**Fixed.** Found by `benchmarks.floods`. An admin's 1,000 clients that made projects and users failed 156 of a neighbour's 750 calls, and eight readers of the audit trail failed 251. No other flood of that run failed any.
+**Partly fixed.** Found by `benchmarks.floods`. An admin's 1,000 clients that made projects and users failed 156 of a neighbour's 750 calls, and eight readers of the audit trail failed 251. No other flood of that run failed any.
 
 **Causes.** We expected the new accounts' own work, and were wrong. The admin was paced, and its queue was refused after 50 ms. Each client then asked again at once, and about 5,000 refusals a second filled the core.
 A search of the trail runs in a thread, whose time is charged to nobody.
@@ -9,7 +9,7 @@ A search of the trail runs in a thread, whose time is charged to nobody.
 |---|---|
 | Never refuse a paced project's queue early | Its clients waited up to 2.5 s, and `test_a_flood_gets_the_room_that_others_leave` failed. |
 | Refuse at most 2,000 a second early | The neighbour lost no call. But the queue of the flood's first second drained too slowly for two cases of that test. |
-| **The same, after a burst of 1,024** | That test passes unchanged. |
+| **The same, after a burst of 1,024** | That test passes unchanged. The neighbour still lost 21 calls in one run on a crowded machine, and 107 in another that may have read the source while the bound was switched off. |
 | **A node scans its trail for one search at a time, and then rests four times as long, up to 0.25 s** | The neighbour lost no call. |
 
 **Cost.** A flood of over 2,000 calls a second waits up to 3 s for its 429s. Searches that come together take longer.

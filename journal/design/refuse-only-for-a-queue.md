@@ -109,4 +109,13 @@ Refusals took 9 s or more at p99 even where a late node refused all that it coul
 A starved fleet is late with acknowledged steps, and takes 10 s or more to recover. We did not trace what it does in those seconds.
 `test_a_starved_node_finishes_what_it_acknowledged_and_recovers_at_once` passes, so only the benchmark shows this.
 
-In `verification/one_machine`, the hottest site's two nodes do have a queue when they refuse. Whether it would have drained without the refusals is not known.
+In `verification/one_machine`, the hottest site's nodes do have a queue when they refuse. We tried letting a queue stand until it overflows or keeps a request for 2.5 s.
+
+| Seed | Cores' wait for the host, s | Idle under the load, % | Unexcused 429s from that queue | Other unexcused calls, at least |
+|---|---|---|---|---|
+| 760080400 | 110 | 15 to 21 | 1,686 | 600 |
+| 311907215 | 297 | 11 to 19 | 901 | 176 |
+| 640233871 | 127 | 11 to 17 | 445 | 608 |
+
+**It did not help, and we dropped it.** In several spells the refused calls had already waited 3 to 6 s, and most spells had no fault at their site. So the hottest site lacks CPU, whatever the rule.
+The others were mostly 503s as that site came back from a power cut, and 429s from the index. The third run also had calls over 10 s and a slow election, and 11,842 429s in all. We did not keep that total for the first two.
