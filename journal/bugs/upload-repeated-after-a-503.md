@@ -1,6 +1,6 @@
 # An upload that got 503 becomes active without its data
 
-A model found it with stock clients on real processes. Its test in `tests/api/test_open_client_faults.py` is expected to fail.
+A model found it with stock clients on real processes.
 
 Ansible's `image` uploaded a file and reported success. The image was active with no data. That happened after a cut of 8 s as the upload began, and after the site's other two
 nodes were restarted in turn during it. With a file of 100 MiB, the cut left an active image of 33 MiB. `openstack image create` from a pipe did the same after those restarts. All settings were the defaults. With no fault, Ansible's image was whole.
