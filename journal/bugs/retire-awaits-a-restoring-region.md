@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. The region may be waiting for the site that is half retired. Or the refusal is right, and the simulated operator should give `--give-up-data`.
 
-**Test.** `test_a_fleet_whose_sites_have_witnesses_breaks_no_promise[12]` in `tests/simulation/test_campaigns.py`, which is expected to fail.
+**Test.** `test_a_fleet_whose_sites_have_witnesses_breaks_no_promise[12]` in `tests/simulation/test_campaigns.py`, which may fail or pass: unrelated changes move the seed's timing off the bug. There is no directed test yet.
