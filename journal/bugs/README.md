@@ -133,6 +133,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
 - [A new port can wait 7 s and blame a healthy site](new-port-blames-a-healthy-site.md)
 - [A new port got its network's settings from before a confirmed edit](new-port-misses-a-confirmed-edit.md)
+- [A new server on an overdue host lacked that host's mark](new-server-lacked-its-hosts-mark.md)
 - [A node could sign a token that was too long to read](longest-token-was-malformed.md)
 - [A node that could hear but not send swallowed quota notes](mute-node-swallowed-notes.md)
 - [A node that is replaced while its region is down gives out tokens that its site refuses](replaced-nodes-tokens-fail-while-region-is-down.md)

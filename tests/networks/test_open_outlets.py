@@ -1,14 +1,19 @@
 """Open bugs of the addresses that routers send from."""
 
+import pytest
+
 from tests.compute.test_adoption import go_back
 from tests.compute.test_filters import told
 from tests.compute.test_real_hosts import real_image
 from tests.compute.test_restore import back_up
-from tests.compute.test_what_only_a_site_stores import still_open
 from tests.networks.neutron import on
 from tests.networks.test_floating_on_real_hosts import boot
 from tests.networks.test_floating_on_real_hosts import fleet as fleet
 from tests.networks.test_floating_on_real_hosts import site as site
+
+
+def still_open(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def outside_of(site, server_id):

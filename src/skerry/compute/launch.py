@@ -16,6 +16,7 @@ from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.server_groups import affinity
 from skerry.compute.sets import members
+from skerry.compute.site import silence
 from skerry.compute.site.settings import reconciled_settings
 from skerry.compute.steps.boot import CREATING
 from skerry.compute.steps.stage import guest_of, hold_for
@@ -283,7 +284,7 @@ class Launches:
             in_set=stamp,
         )
         members.note(tx, server)
-        server = tx.add(attachments.reserve(tx, server, offers))
+        server = tx.add(silence.marked(tx, attachments.reserve(tx, server, offers)))
         hold_for(tx, host, server, server.flavor, guest_of(server, CREATING.operation, "running"))
         if has_setup:
             setup = GuestSetup(server_id=server.id, user_data=order.user_data)

@@ -18,7 +18,7 @@ RIGHTS = {
     # A site speaks only for itself. It can read any plan, as it can the directory.
     "networks.state": SITES,
     "networks.copy": SITES,
-    "networks.lend": SITES,
+    "networks.lend": {"other site", "peer"},
     "networks.peers": SITES,
     "networks.share_parcels": REGIONS,
     "networks.shares": REGIONS,
