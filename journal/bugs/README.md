@@ -11,6 +11,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A burst of large listings froze its node](listing-burst-froze-its-node.md)
 - [A busy node's listing waited past its deadline for a shared answer](shared-answer-outlasted-a-page.md)
 - [A busy site refused the launches that an election had held up](election-backlog-taken-for-overload.md)
+- [A busy site's core is too full in the test of a leader's death](core-too-full-after-a-leaders-death.md)
 - [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
 - [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
