@@ -254,7 +254,9 @@ def test_a_site_waits_for_a_host_that_enrolled_in_the_lost_time(make_office, pre
         office.crew.save(replace(office.crew.group(SITE), revoked=(), valid_from=-1))
     office.run(lose())
     office.world.run_for(15)
-    assert "newer" in office.fleet.tenant.launch(1, SITE).expect(503).body.decode()
+    # Only an admin is told which host it is.
+    assert "newer" not in office.fleet.tenant.launch(1, SITE).expect(503).body.decode()
+    assert "newer" in office.fleet.admin.launch(1, SITE).expect(503).body.decode()
 
 
 @either_way
