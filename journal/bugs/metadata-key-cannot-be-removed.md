@@ -8,8 +8,8 @@ A model found it with stock clients on real processes.
 
 **Fix.** A metadata key, of a server or an image, is the whole rest of the path.
 
-A `#` never leaves the client, so the requests to remove `c#` and `c` are the same bytes. If the server has another key or tag that such a client would send alike, the removal gets 400, which says to give it as `c%23`. Refusing such keys, as Nova does, would break programs that follow 0.7.0's manual, and help no server that has one.
+A `#` never leaves the client, so the requests to remove `c#` and `c` are the same bytes. If the server, image, project or network resource has another key or tag that such a client would send alike, the removal gets 400, which says to give it as `c%23`. Refusing such keys, as Nova does, would break programs that follow 0.7.0's manual, and help no server that has one.
 
-**Cost.** A stock client's removal first reads the server, and it cannot remove `c` while `c#` is there. Tags of images, projects and Neutron's resources have no such check.
+**Cost.** A stock client's removal first reads the server, and it cannot remove `c` while `c#` is there.
 
 **Test.** `tests/api/compute/test_odd_labels.py`.

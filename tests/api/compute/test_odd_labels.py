@@ -5,6 +5,7 @@ from urllib.parse import quote
 import pytest
 
 from simulation.fleet.client import COMPUTE
+from tests.networks.neutron import Neutron, path_of
 
 SDK = {"user-agent": "openstacksdk/4.0.0 keystoneauth1/5.8.0"}
 
@@ -30,3 +31,24 @@ def test_a_name_that_its_client_cuts_short_removes_no_other(fleet, kind):
         tenant.request("DELETE", f"{path}/{quote(odd)}", None, SDK).expect(204)
         assert list(tenant.get(path).json[kind]) == ["c"]
         tenant.request("DELETE", f"{path}/c", None, SDK).expect(204)
+
+
+def path_of_one(kind, admin):
+    if kind == "image":
+        return f"/image/v2/images/{admin.post('/image/v2/images', {'name': 'new'}).json['id']}"
+    if kind == "project":
+        return f"/identity/v3/projects/{admin.project_id}"
+    return path_of(kind, Neutron(admin).make(kind, name="new"))
+
+
+@pytest.mark.parametrize("kind", ["image", "project", "network", "security_group"])
+def test_nor_does_a_tag_of_another_resource(fleet, kind):
+    admin = fleet.admin
+    path = path_of_one(kind, admin)
+    for tag in "c", "c%23":
+        admin.put(f"{path}/tags/{tag}").expect(204 if kind == "image" else 201)
+    admin.request("DELETE", f"{path}/tags/c", None, SDK).expect(400)
+    admin.request("DELETE", f"{path}/tags/c%23", None, SDK).expect(204)
+    shown = admin.get(path).json
+    assert shown.get(kind, shown)["tags"] == ["c"]
+    admin.request("DELETE", f"{path}/tags/c", None, SDK).expect(204)

@@ -1,9 +1,9 @@
 """A server's metadata and tags. Each change is applied inside one transaction at its home."""
 
-import re
 from typing import Literal
-from urllib.parse import quote, unquote
+from urllib.parse import quote
 
+from skerry.api import odd_labels
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Metadata, Tag, convert
 from skerry.api.compute.servers import act, fetch
@@ -11,9 +11,6 @@ from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.orders import Edit
 from skerry.runtime.errors import Conflict, Invalid, NotFound
-
-# These put a key or a tag into the path as it is.
-_ESCAPES_NOTHING = re.compile("openstacksdk/|gophercloud/|python-novaclient")
 
 
 class _AllMetadata(Fields):
@@ -119,13 +116,5 @@ async def delete_tag(call: Call) -> Response:
 
 
 async def _require_unmistakable(call: Call, kind: Literal["metadata", "tags"], sent: str) -> None:
-    """A stock client sends the same request to remove `c#` as to remove `c`."""
-    if not _ESCAPES_NOTHING.search(call.request.headers.get("user-agent", "")):
-        return
-    for held in getattr(await fetch(call), kind):
-        if held != sent and unquote(re.split("[#?]", held)[0].rstrip("/")) == sent:
-            raise Invalid(
-                f"This client sends {held!r} as {sent!r}, so it is not known which to remove. "
-                f"Nothing was done. Give {held!r} as {quote(held, safe='')!r}, or replace all of "
-                f"the server's {kind}."
-            )
+    if odd_labels.may_be_mistaken(call.request):
+        odd_labels.require_unmistakable(call.request, sent, getattr(await fetch(call), kind))

@@ -6,6 +6,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from skerry.api import odd_labels
 from skerry.api.compute.fields import convert
 from skerry.api.identity import long_lists, views
 from skerry.api.identity.long_lists import Row
@@ -178,7 +179,8 @@ class AccountRoutes:
 
     async def _remove_tag(self, request: Request) -> Response:
         def remove(old: Project) -> Project:
-            _require_tag(old, tag := request.params["tag"])
+            odd_labels.require_unmistakable(request, tag := request.params["tag"], old.tags)
+            _require_tag(old, tag)
             return replace(old, tags=tuple(each for each in old.tags if each != tag))
 
         await self._accounts.update(request.caller, Project, request.params["id"], remove)

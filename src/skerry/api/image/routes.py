@@ -5,6 +5,7 @@ from functools import partial
 from typing import Any
 from urllib.parse import urlencode
 
+from skerry.api import odd_labels
 from skerry.api.errors import NO_IMPORT, HttpRefusal
 from skerry.api.image import definitions, document, listing
 from skerry.api.messages import Request, Response, json_response
@@ -100,6 +101,7 @@ class ImageRoutes:
 
     async def _remove_tag(self, request: Request) -> Response:
         def remove(image: Image) -> Image:
+            odd_labels.require_unmistakable(request, request.params["tag"], image.tags)
             if request.params["tag"] not in image.tags:
                 raise NotFound("The image has no such tag.")
             return _with_tags(image, [tag for tag in image.tags if tag != request.params["tag"]])

@@ -5,6 +5,7 @@ from typing import Any
 
 from msgspec import UNSET, UnsetType
 
+from skerry.api import odd_labels
 from skerry.api.compute.fields import Fields, convert
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import floating, networks, port_changes, requests, security_groups
@@ -48,6 +49,8 @@ async def add_or_remove(kind: str, services: Services, request: Request) -> Resp
     tag, is_added = request.params["tag"], request.method == "PUT"
     for tries_left in reversed(range(MOST_TRIES)):
         old = await (_read if is_added else partial(_read_with, tag))(kind, services, request)
+        if not is_added:
+            odd_labels.require_unmistakable(request, tag, old)
         new = [each for each in dict.fromkeys((*old, tag)) if is_added or each != tag]
         shape: Any = Tags
         try:
