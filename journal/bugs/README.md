@@ -152,11 +152,13 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A poll can lack both a server and its deletion](poll-lacks-a-server-and-its-deletion.md)
 - [A poll lost a change for good](polls-lose-changes.md)
 - [A port passed for a member that had its address on another network](port-passed-for-a-member-with-its-address.md)
+- [A port ties a launch to its site, and a refused launch moves it](port-ties-a-launch-to-its-site.md)
 - [A power cut lost the receipts that the log still held](power-cut-lost-replayed-receipts.md)
 - [A power cut that took the leader last needed a vouch](staggered-power-cut-needed-a-vouch.md)
 - [A project's first floating address or port is not yet listed or counted at other sites](first-floating-address-is-not-counted.md)
 - [A qcow2 file that was cut inside its last cluster became active](qcow2-cut-in-its-last-cluster.md)
 - [A rack with all witnesses but one stops its site](rack-with-most-witnesses-stops-a-site.md)
+- [A re-homed region that still runs denies what its heir has made](former-home-denies-a-new-record.md)
 - [A re-homing brought back a user whose deletion a live site held](rehoming-undid-what-a-live-site-held.md)
 - [A re-homing dropped networks that three trustees still held](rehoming-ignored-the-copies-that-were-left.md)
 - [A read by id got 404 for its query](read-by-id-applies-its-query.md)
@@ -264,6 +266,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A search said that a name was free](name-wrongly-free.md)
 - [A second cut stopped the region of a small fleet](second-cut-stopped-a-small-fleet.md)
 - [A second evacuation started a stopped server](evacuation-starts-stopped-server.md)
+- [A security group is deleted under a project's first launch at a site](group-is-deleted-under-a-first-launch.md)
 - [A serial console goes mute with its guest's log](console-goes-mute-with-its-log.md)
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
 - [A server that loses its disk does not return to a copy that was set aside](server-does-not-return-to-a-copy-set-aside.md)
@@ -453,6 +456,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
 - [The edits of deleted servers filled hosts' disks](edits-of-deleted-servers-filled-hosts.md)
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
+- [The manual contradicted itself or the brief in 31 places](manual-contradicted-itself.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
 - [The outside check failed while regions failed](untraced-violations-in-region-faults.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)

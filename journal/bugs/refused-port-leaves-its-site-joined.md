@@ -14,4 +14,4 @@ This is partly open.
 
 **Still open.** After a change of leader in those 8 s, or a refused launch that joined only for a security group, the join lasts until a sweep finds no server of the project there.
 
-**Test.** `tests/networks/test_refused_first_port.py`. An earlier test asked that the region have no `Join` row. But a site that leaves always keeps one, whose `turn` stops a late message from joining it again. So the test asks that the row joins nothing, and deletes a group while the site is cut.
+**Test.** `tests/networks/test_refused_first_port.py`. An earlier test asked that the region have no `Join` row. But a site that leaves always keeps one, whose `turn` stops a late message from joining it again. So the test asks that the row joins nothing, and deletes a group while the site is cut. The change of leader is an expected failure in `tests/networks/test_open_launches.py`. Two tries with a launch that got 409 left no join.

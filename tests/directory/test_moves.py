@@ -194,6 +194,22 @@ def test_a_region_that_was_only_cut_gives_out_nothing_more(make_fleet):
     assert fill(tenant, "site-009") == []
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/former-home-denies-a-new-record.md"
+)
+def test_a_region_that_was_only_cut_does_not_deny_what_its_heir_has_made(make_fleet):
+    fleet = make_fleet(sites=9)
+    tenant, processes = tenant_homed_in(fleet, THREE, "web"), fleet.world.processes
+    fleet.world.run_for(3)
+    island = {each for each in processes if each.startswith((THREE, "site-009"))}
+    pairs = [(a, b) for a in island for b in processes.keys() - island]
+    fleet.world.internet.blocked.update(pairs + [(b, a) for a, b in pairs])
+    run(fleet, homes.rehome, [THREE], None, ())
+    tenant.post(KEY_PAIRS, {"keypair": {"name": "new", "public_key": PUBLIC_KEY}}).expect(201)
+    fleet.world.run_for(10)
+    tenant.at("site-009").get(f"{KEY_PAIRS}/new").expect(503)
+
+
 def test_a_lost_region_leaves_alone_a_record_that_it_has_copied_from_its_heir(make_fleet):
     """Or it would list the heir's survivors without that one, and its sites would drop it."""
     fleet = make_fleet(sites=9)
