@@ -55,6 +55,14 @@ class Template(Struct, frozen=True, kw_only=True, omit_defaults=True):
         ).digest()
 
 
+class UsedKey(Struct, frozen=True, array_like=True):
+    name: Name
+    public_key: str
+    owner: Name | None
+    templates: tuple[bytes, ...]
+    """The meaning of each that the set has had with this key, the latest first."""
+
+
 @model("server_set", home="any", key=("id",), indexes=[("project_id",)])
 class ServerSet(DirectoryRecord, kw_only=True, frozen=True):
     """Its id hashes to the project's home."""
@@ -77,6 +85,8 @@ class ServerSet(DirectoryRecord, kw_only=True, frozen=True):
     updated_at: int = 0
     key_owner: Name | None = None
     """Whose key pair the template has a copy of. None if that is not known, as 0.7.0 kept none."""
+    former_keys: tuple[UsedKey, ...] = ()
+    """Those of its earlier templates, which servers may still have. The latest comes first."""
 
     def wanted_at(self, site: str) -> int:
         return self.per_site if site in self.sites else 0
