@@ -4,11 +4,12 @@ import pytest
 
 from simulation.fleet import COMPUTE
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import unconfirmed
-from skerry.models.directory import Former, User
+from skerry.directory import rules, unconfirmed
+from skerry.models.directory import ApplicationCredential, Former, User
 from skerry.runtime import batches
 from skerry.runtime.errors import Unavailable
 from tests.api.identity.test_keystone import make_credential
+from tests.api.identity.test_trusts import entrust, new_trust
 from tests.operations.simulated import by_restore
 from tests.operations.test_confirmed_changes import (
     FLAVORS,
@@ -157,3 +158,21 @@ def test_nor_does_a_limit_or_a_reserve_show_before_it_is_copied(make_office):
     bring_back(office, OTHER)
     assert admin.get(quota).expect(200).json["quota_set"]["cores"] == 20
     admin.delete(reserved).expect(404)
+
+
+def test_a_trust_does_not_give_way_while_its_trustees_deletion_could_be_undone(
+    make_office, monkeypatch
+):
+    monkeypatch.setattr(rules, "MAX_TRUSTS_PER_USER", 1)
+    office = make_office(sites=4)
+    fleet = office.fleet
+    trustee = fleet.new_tenant("trustee")
+    new_trust(fleet.tenant, trustee)
+    office.world.run_for(3)
+    office.stop(OTHER, THIRD)
+    fleet.admin.delete(f"{USERS}/{trustee.user_id}").expect(504)
+    entrust(fleet.tenant, fleet.tenant).expect(403)
+    (trust,) = store_of(office).query(ApplicationCredential).all()
+    assert trust.trustee_id == trustee.user_id
+    bring_back(office, OTHER)
+    new_trust(fleet.tenant, fleet.tenant)

@@ -8,6 +8,7 @@ from contextlib import suppress
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
+from skerry.directory.unconfirmed import showing
 from skerry.mapper import Homes
 from skerry.models.directory import ApplicationCredential, User
 from skerry.runtime.errors import NotFound, OverQuota
@@ -39,4 +40,9 @@ async def create_making_room(
 async def _is_dead(copy: Copy, credential: ApplicationCredential, now_ms: float) -> bool:
     if credential.expires_at_us is not None and credential.expires_at_us <= now_ms * 1000:
         return True
-    return bool(credential.trustee_id) and await copy.find(User, credential.trustee_id) is None
+    if not credential.trustee_id:
+        return False
+    # A restore may undo a deletion that is not confirmed. A witness would not tell those apart.
+    with showing():
+        await copy.standing.confirm()
+        return await copy.find(User, credential.trustee_id) is None
