@@ -4,6 +4,7 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from tests.api.network.test_ports import PORTS, boot
+from tests.networks.neutron import Neutron
 
 
 def port_of(tenant, server_id):
@@ -34,6 +35,38 @@ def test_a_server_with_no_address_has_no_interface(fleet):
     reply = fleet.tenant.get(f"{COMPUTE}/servers/{server_id}/os-interface")
     assert reply.json == {"interfaceAttachments": []}
     fleet.tenant.put(f"{PORTS}/{server_id[:14]}8{server_id[15:]}", {"port": {}}).expect(404)
+
+
+def group_names(tenant, server_id):
+    return sorted(group["name"] for group in tenant.show(server_id).server["security_groups"])
+
+
+@pytest.mark.parametrize("names", [["web"], ["skerry-ssh", "web"], ["default", "skerry-ssh"]])
+def test_a_server_with_no_nic_keeps_its_groups_for_its_first(fleet, names):
+    tenant, neutron = fleet.tenant, Neutron(fleet.tenant)
+    web, network = neutron.make("security_group", name="web"), neutron.network()
+    server_id = tenant.boot(networks="none", security_groups=[{"name": name} for name in names])
+    neutron.attach(server_id, net_id=network["id"]).expect(200)
+    assert group_names(tenant, server_id) == names
+    first = port_of(tenant, server_id)
+    assert sorted(first["security_groups"]) == sorted(
+        neutron.named("security_group", name)["id"] for name in names
+    )
+    if "web" in names:
+        neutron.delete("security_group", web).expect(409)
+    neutron.attach(server_id, net_id=network["id"]).expect(200)
+    neutron.detach(server_id, first).expect(202)
+    assert group_names(tenant, server_id) == ["default"]
+    neutron.delete("security_group", web).expect(204)
+
+
+def test_a_first_nic_without_port_security_drops_no_group(fleet):
+    tenant, neutron = fleet.tenant, Neutron(fleet.tenant)
+    network = neutron.network(port_security_enabled=False)
+    server_id = tenant.boot(networks="none", security_groups=[{"name": "skerry-ssh"}])
+    neutron.attach(server_id, net_id=network["id"]).expect(400)
+    assert group_names(tenant, server_id) == ["skerry-ssh"]
+    neutron.attach(tenant.boot(networks="none"), net_id=network["id"]).expect(200)
 
 
 def test_a_port_is_updated_only_to_what_it_is(fleet):

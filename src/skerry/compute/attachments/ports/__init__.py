@@ -81,10 +81,8 @@ def _ports_for(
             )
             if len(drafts) < order.min_count or not is_all:
                 raise making.too_few(site, project_id, _lack(order, plan, nic.network_id, count))
-        if not drafts[0].has_security and list(groups) != [DEFAULT_GROUP]:
-            raise Invalid(f"Network {nic.network_id} has no port security, so it takes no group.")
         taken |= {(draft.network_id, draft.address) for draft in drafts}
-        columns.append([memberships.port_in(d, groups if d.has_security else {}) for d in drafts])
+        columns.append([memberships.new_port_in(draft, groups) for draft in drafts])
     return columns
 
 

@@ -160,8 +160,8 @@ def _attach(
     elif not (port := _draft(tx, site, server.project_id, nic, version)).address:
         message = f"Network {nic.network_id} has no subnet. Nothing was done."
         raise shares.unready(Readiness(server.project_id), message, Invalid, tries=1)
-    elif port.has_security:
-        port = replace(port, groups=(DEFAULT_GROUP,))
+    else:
+        port = memberships.new_port_in(port, memberships.for_next_nic(server))
     if not server.has_nic:
         server = memberships.put_first_port_in(tx, server, {})
     return replace(server, ports=(*server.ports, ports.attach(tx, server, port)))

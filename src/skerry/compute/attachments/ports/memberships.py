@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from skerry.compute.attachments.ports.making import require_open
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
+from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS, NO_OTHER_GROUP
 from skerry.models.plans import Group, Plan
 from skerry.models.ports import KnownNames, Port
 from skerry.models.servers import Server
@@ -48,6 +48,19 @@ def port_in(port: Port, groups: Groups) -> Port:
     names = {key: name for key, name in port.names.items() if key == port.network_id}
     names |= {key: name for key, name in groups.items() if key not in FIXED_GROUPS}
     return replace(port, groups=tuple(groups), names=names)
+
+
+def new_port_in(draft: Port, groups: Groups) -> Port:
+    if not draft.has_security and list(groups) != [DEFAULT_GROUP]:
+        raise Invalid(f"Network {draft.network_id} has no port security, so it takes no group.")
+    return port_in(draft, groups if draft.has_security else {})
+
+
+def for_next_nic(server: Server) -> Groups:
+    """A server with no NIC holds its groups for its first. Nobody chose those of 0.6.0's."""
+    is_chosen = server.other_groups is not None or NO_OTHER_GROUP in server.security_groups
+    held = first_groups(server) if is_chosen and not server.has_nic else {}
+    return held or {DEFAULT_GROUP: DEFAULT_GROUP}
 
 
 def groups_of(port: Port) -> Groups:
