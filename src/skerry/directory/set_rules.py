@@ -29,7 +29,7 @@ def as_stored(reader: Reader, caller: Caller | None, wanted: ServerSet, sequence
     if before and (before.deleted or before.project_id != wanted.project_id):
         raise Invalid("A server set cannot come back, or go to another project.")
     if wanted.deleted:
-        return replace(wanted, sites=(), template=Template(), changed=sequence)
+        return replace(wanted, sites=(), template=Template(), former_keys=(), changed=sequence)
     # With a trust, that is the trustor, whose role the token carries.
     changer = caller and (caller.project_id, caller.claims.user_id)
     if changer != (wanted.project_id, wanted.user_id):

@@ -125,6 +125,7 @@ def _over_quota(asked: Size, taken: Size, limit: Size, reserves: list[str]) -> R
         "Delete or shrink a server, or ask an admin to raise the limit.",
         units=[unit for unit, _ in short],
         reserves=reserves,
+        free=astuple(limit - taken),
     )
 
 

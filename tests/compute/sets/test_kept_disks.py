@@ -73,6 +73,40 @@ def test_only_its_owner_changes_a_sets_key_under_the_same_name(site, has_pair):
     assert not web.whole().ids() & before
 
 
+@pytest.mark.parametrize("has_pair", [True, False])
+@pytest.mark.parametrize("between", [[{}], [{}, {"key_name": "deploy", "tags": ["later"]}]])
+def test_a_colleague_who_goes_back_to_a_template_goes_back_to_its_key(site, has_pair, between):
+    new_pair(site.tenant)
+    new_pair(colleague := colleague_of(site))
+    web = OwnedSet(site.tenant, server=template(key_name="deploy"), min_ready_s=600).whole()
+    before, first = web.ids(), web.show()["server"]
+    web.change(server=template(key_name="deploy", tags=["next"]))
+    site.world.run_for(5)
+    (left,) = web.ids() & before
+    web.client = colleague
+    for fields in between:
+        web.change(server=template(**fields))
+    if not has_pair:
+        colleague.delete(f"{COMPUTE}/os-keypairs/deploy").expect(202, 204)
+    web.change(server=first, min_ready_s=0)
+    assert left in web.whole().ids()
+
+
+@pytest.mark.parametrize("is_away", [True, False])
+def test_going_back_does_not_revive_a_key_that_its_owner_replaced(site, is_away):
+    new_pair(site.tenant)
+    web = OwnedSet(site.tenant, server=template(key_name="deploy"), min_ready_s=0).whole()
+    before, first = web.ids(), web.show()["server"]
+    web.change(server=template(key_name="deploy", tags=["next"]), min_ready_s=600)
+    if is_away:
+        web.change(server=template())
+    new_pair(site.tenant)
+    web.change(server=template(key_name="deploy", tags=["last"]))
+    web.client = colleague_of(site)
+    web.change(server=first, min_ready_s=0)
+    assert not web.whole().ids() & before
+
+
 def test_another_key_is_refused_if_nobody_knows_whose_the_set_has(site, monkeypatch):
     new_pair(site.tenant)
     new_pair(colleague := colleague_of(site))

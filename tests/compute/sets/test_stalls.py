@@ -3,11 +3,12 @@
 import pytest
 
 from simulation.fleet.sets import begin_set_change, template
-from skerry.compute.sets.planning import is_active
+from skerry.compute.sets import members
+from skerry.compute.sets.planning import SetAtSite, is_active
 from tests.api.identity.test_trusts import deputy_of, new_trust
 from tests.compute.sets.owner import OwnedSet
 from tests.compute.sets.test_keeping import crash
-from tests.compute.sites import HOST_1, HOST_2, HOST_3
+from tests.compute.sites import HOST_1, HOST_2, HOST_3, new_flavor
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up
 from tests.monitoring.test_doctor import examine
@@ -26,6 +27,52 @@ def test_a_roll_to_more_and_smaller_servers_needs_no_more_quota(site, most):
     web.change(server=template(2), per_site=4)
     assert min(sum(map(is_active, seen)) for seen in web.watch(30)) >= 2 - most
     assert [server.flavor.id for server in web.members()] == ["c2"] * 4
+
+
+@pytest.mark.parametrize("lack", ["cores", "ram", "room"])
+def test_a_roll_goes_first_if_its_old_servers_are_larger_in_what_is_lacking(make_site, lack):
+    site = make_site(hosts=3)
+    room = site.host(HOST_1).capacity
+    old, new, limits = {
+        "cores": ((4, 512, 1), (2, 1024, 2), {"cores": 8}),
+        "ram": ((1, 1024, 1), (2, 512, 2), {"ram": 2048}),
+        "room": ((1, 512, room.disk_gb), (2, 512, room.disk_gb // 2), {}),
+    }[lack]
+    tenant, count = site.fleet.new_tenant("exact", **limits), 2 if limits else 3
+    old, new = new_flavor(site.fleet, "old", *old), new_flavor(site.fleet, "new", *new)
+    web = OwnedSet(tenant, server=template(flavorRef=old), per_site=count, min_ready_s=0).whole()
+    web.change(server=template(flavorRef=new), per_site=2 * count)
+    assert min(sum(map(is_active, seen)) for seen in web.watch(40)) == count - 1
+    assert [server.flavor.id for server in web.members()] == [new] * 2 * count
+
+
+def test_a_short_set_keeps_a_server_whose_successor_would_not_fit(site):
+    tenant = site.fleet.new_tenant("short", cores=4, ram=4096)
+    old, new = new_flavor(site.fleet, "old", 4, 512), new_flavor(site.fleet, "new", 2, 8192)
+    web = OwnedSet(tenant, server=template(flavorRef=old), min_ready_s=0)
+    site.world.run_for(10)
+    (only,) = web.active()
+    web.change(server=template(flavorRef=new))
+    site.world.run_for(40)
+    assert web.active() == {only}
+
+
+@pytest.mark.parametrize(("cores", "flavors"), [(8, ["c2"] * 4), (4, ["c4"] * 2)])
+def test_a_roll_that_stalled_under_0_7_0_goes_on_if_it_can(site, monkeypatch, cores, flavors):
+    tenant = site.fleet.new_tenant("exact", cores=8)
+    with monkeypatch.context() as as_before:
+        as_before.setattr(members, "note_filled", lambda *_: None)
+        as_before.setattr(SetAtSite, "plan", without_recounts(SetAtSite.plan))
+        web = OwnedSet(tenant, server=template(4), min_ready_s=0).whole()
+        site.admin.set_limits(tenant.project_id, cores=cores, force=True).expect(200)
+        site.world.run_for(5)
+        web.change(server=template(2), per_site=4)
+    assert min(sum(map(is_active, seen)) for seen in web.watch(30)) >= 1
+    assert [server.flavor.id for server in web.members()] == flavors
+
+
+def without_recounts(plan):
+    return lambda *arguments: plan(*arguments)._replace(recounts=False)
 
 
 def test_a_server_that_was_moving_to_a_dead_host_gets_a_stand_in(make_site):

@@ -52,7 +52,7 @@ class SetChanges:
         if plan.launches and found.wish:
             self._launch(tx, found.wish, min(plan.launches, MAX_LIGHT_COUNT), plan.place)
         if plan.has_work:
-            members.note_filled(tx, advance.set_id, found.filled, found.wanted)
+            members.note_filled(tx, advance.set_id, plan.filled or found.filled, found.wanted)
 
     def _launch(self, tx: Transaction, wish: ServerSet, most: int, place: str) -> None:
         """As many as its quota and the site's room allow."""

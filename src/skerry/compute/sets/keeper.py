@@ -17,6 +17,7 @@ from skerry.mapper import Homes, RecordChange
 from skerry.mapper.large_tables import resumable
 from skerry.models.server_sets import ServerSet, SetMember
 from skerry.models.servers import Server
+from skerry.models.size import Size
 from skerry.runtime.errors import NoCapacity, OverQuota, SkerryError
 
 # A change to a set or a member wakes its task. This is for hosts, images and access.
@@ -64,6 +65,7 @@ class _Memory:
     after_refusal: _Pause = field(default_factory=lambda: _Pause(LONGEST_REFUSAL_PAUSE_S))
     refusal: str | None = None
     lacks_room: bool = False
+    free_quota: Size | None = None
     changed: int = 0
     amiss_at: float = -math.inf
     confirmation_s: float = FIRST_CONFIRMATION_S
@@ -77,6 +79,7 @@ class _Memory:
             self.silent.lasting(silent, LOST_AFTER_S, now),
             now >= self.after_repair.until,
             self.refusal is not None and self.lacks_room,
+            self.free_quota,
         )
 
     def wait_s(self, found: SetAtSite, now: float) -> float:
@@ -205,6 +208,7 @@ class SetKeeper:
         except SkerryError as error:
             memory.refusal = as_reason(error.message)
             memory.lacks_room = isinstance(error, (OverQuota, NoCapacity))
+            memory.free_quota = Size(*free) if (free := error.details.get("free")) else None
             memory.after_refusal.begin(self._now(), jitter)
         else:
             memory.refusal = None

@@ -1,34 +1,65 @@
 """Which public key a template means. It gives only a name, which each user may have a pair of."""
 
+from itertools import accumulate
+
 from skerry.mapper import Reader, replace
 from skerry.models.formats import V0_8, fleet_uses
-from skerry.models.server_sets import ServerSet
+from skerry.models.server_sets import ServerSet, Template, UsedKey
 from skerry.runtime.errors import Conflict, Invalid
+
+MAX_TEMPLATES_OF_A_KEY, MAX_FORMER_KEYS, MAX_FORMER_BYTES = 64, 16, 32 << 10
 
 
 def settled(reader: Reader, sender: str, new: ServerSet, old: ServerSet | None) -> ServerSet:
     """`new` has the template that was sent, with the sender's own key of that name, if any.
 
-    No reply shows the key, and another one would replace every server. So while its name stays,
-    only the user whose pair it is can change it.
+    No reply shows the key, and another one would replace every server. So while its name stays, or
+    in a template that the set has had, only the user whose pair it is can change it.
     """
-    sent, owner = new.template, sender if fleet_uses(reader, V0_8) else None
+    used = _used_by(old) if old else []
+    public_key, owner = _meant(new.template, sender, used, old.template.key_name if old else None)
+    new = replace(new, template=replace(new.template, public_key=public_key))
+    if not fleet_uses(reader, V0_8):
+        return new
+    # A key that its owner has replaced must not come back.
+    replaced = new.template.key_name, owner
+    kept = [k for k in used if (k.name, k.owner) != replaced or k.public_key == public_key]
+    sizes = accumulate(len(key.public_key) for key in kept[:MAX_FORMER_KEYS])
+    former = (key for key, size in zip(kept, sizes, strict=False) if size <= MAX_FORMER_BYTES)
+    return replace(new, key_owner=owner, former_keys=tuple(former))
+
+
+def _used_by(wish: ServerSet) -> list[UsedKey]:
+    """The latest first, beginning with its present one."""
+    name, public_key = wish.template.key_name, wish.template.public_key
+    if not (name and public_key):
+        return list(wish.former_keys)
+    others = [k for k in wish.former_keys if (k.name, k.public_key) != (name, public_key)]
+    earlier = [each for key in wish.former_keys if key not in others for each in key.templates]
+    templates = tuple(dict.fromkeys([wish.template.meaning(), *earlier]))
+    owner = wish.key_owner or (wish.user_id if wish.updated_at == wish.created_at else None)
+    return [UsedKey(name, public_key, owner, templates[:MAX_TEMPLATES_OF_A_KEY]), *others]
+
+
+def _meant(
+    sent: Template, sender: str, used: list[UsedKey], present_name: str | None
+) -> tuple[str | None, str | None]:
+    """The public key, and its owner if that is known."""
     if not sent.key_name:
-        return replace(new, key_owner=None)
-    if old is None or old.template.key_name != sent.key_name:
+        return sent.public_key, None
+    had = [k for k in used if replace(sent, public_key=k.public_key).meaning() in k.templates]
+    held = next(iter(had or (used if sent.key_name == present_name else ())), None)
+    if held is None:
         if sent.public_key is None:
             raise Invalid(f"Key pair {sent.key_name} could not be found. Nothing was done.")
-        return replace(new, key_owner=owner)
-    if sent.public_key == old.template.public_key:
-        return replace(new, key_owner=old.key_owner or owner)
-    known = old.key_owner or (old.user_id if old.updated_at == old.created_at else None)
-    if sent.public_key and known == sender:
-        return replace(new, key_owner=owner)
-    if sent.public_key and known is None:
-        if replace(sent, public_key=old.template.public_key).meaning() != old.template.meaning():
-            return replace(new, key_owner=owner)  # It is a new template with either key.
+        return sent.public_key, sender
+    if sent.public_key == held.public_key:
+        return held.public_key, held.owner or sender
+    if sent.public_key is None or held.owner not in (sender, None):
+        return held.public_key, held.owner
+    if held.owner is None and had:
         raise Conflict(
             f"Your key pair {sent.key_name!r} is not the one that the set has, and would replace "
             "all its servers. Nothing was done. Leave `server` out, or give the pair another name."
         )
-    return replace(new, template=replace(sent, public_key=old.template.public_key))
+    return sent.public_key, sender

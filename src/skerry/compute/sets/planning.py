@@ -17,8 +17,10 @@ After a restore, that includes one of which a fenced host may have a later recor
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from skerry.compute.claims import claim_on, claims_of, host_named, is_declared_off
+from skerry.compute.launching import demands
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members, stand_ins, templates
@@ -31,7 +33,8 @@ from skerry.models.directory import Flavor
 from skerry.models.hosts import Host
 from skerry.models.operations import CREATE, HARD_REBOOT, REBOOT, SNAPSHOT, START, STOP
 from skerry.models.server_sets import ServerSet, Template
-from skerry.models.servers import Server
+from skerry.models.servers import Server, ServerFlavor
+from skerry.models.size import Size
 
 _SET_THE_POWER = ("create", "start", "stop", "reboot")
 _AT_REST = ("SHUTOFF", "PAUSED", "SUSPENDED")
@@ -45,6 +48,7 @@ _ALTERED = (
     "Server {} was resized or rebuilt, and differs from the template. Change it back, or delete it "
     "to have it replaced."
 )
+_ROLLING = "It is replacing servers of an older template."
 _UNCONFIRMED = "The site waits for the set's region to confirm its latest change."
 
 
@@ -58,6 +62,8 @@ class Timing(Struct, frozen=True, array_like=True):
     may_repair: bool = False
     # Its last launch was refused for want of quota or room.
     lacks_room: bool = False
+    # What the project had left, if it was for want of quota.
+    free_quota: Size | None = None
 
 
 class Plan(NamedTuple):
@@ -75,6 +81,8 @@ class Plan(NamedTuple):
     marks: tuple[Server, ...] = ()
     # `SetMember.filled` is out of date. Any other work sees to that too.
     recounts: bool = False
+    # What to note as that, if the members have no count and the plan does not take it to be full.
+    filled: int = 0
 
     @property
     def has_work(self) -> bool:
@@ -83,6 +91,10 @@ class Plan(NamedTuple):
 
 def is_active(server: Server) -> bool:
     return server.status == "ACTIVE" and server.task != DELETING and not server.silent_host
+
+
+def _is_larger(old: ServerFlavor, new: ServerFlavor) -> bool:
+    return old.shape.covers(new.shape) and old.size != new.size
 
 
 class SetAtSite:
@@ -127,8 +139,8 @@ class SetAtSite:
         counted = [s for s in self.members if not (s.id in timing.lost and self._is_away(s))]
         missing = min(self.wanted - len(counted), 2 * self.wanted - len(self.members))
         may_roll = self.is_confirmed and (missing <= 0 or timing.lacks_room)
-        if may_roll and (outdated := self._next_to_roll(wish, timing, counted, free)):
-            return Plan("It is replacing servers of an older template.", deletes=outdated)
+        if may_roll and (roll := self._roll(wish, timing, counted, free)).deletes:
+            return roll
         if missing > 0:
             return self._launching(missing, {s.id for s in self.members} - {s.id for s in counted})
         recounts = self.filled > 0 and any(self._noted[s.id] != self.filled for s in self.members)
@@ -160,37 +172,52 @@ class SetAtSite:
         first += [s for s in reversed(heard) if s.id in spare and self._is_unlocked(s)]
         return (*first, *(s for s in free if s not in first))[:count]
 
-    def _next_to_roll(
+    def _roll(
         self, wish: ServerSet, timing: Timing, counted: list[Server], free: list[Server]
-    ) -> tuple[Server, ...]:
+    ) -> Plan:
         """Only once every server of the new template is ready, so one failure stops the roll."""
         new = list(filter(self._is_current, counted))
         if any(s.task == DELETING for s in counted):
-            return ()
+            return Plan()
         if not all(is_active(s) and s.id in timing.ready for s in new):
-            return ()
+            return Plan()
         old = [s for s in free if not self._is_current(s)]
-        larger = [s for s in old if self._is_larger(s, wish.template)]
 
-        def within(places: int, old: list[Server]) -> tuple[Server, ...]:
+        def within(places: int, old: list[Server]) -> Plan:
             down = places - sum(map(self._is_serving, counted))
             # Those that are down already go first, and cost nothing more.
             room = wish.max_unavailable - down + sum(not self._is_serving(s) for s in old)
-            return tuple(old[: max(0, room)])
+            return Plan(_ROLLING, deletes=tuple(old[: max(0, room)]))
 
-        if len(self.members) >= self.wanted:
+        stored = self._reader.get(Flavor, wish.template.flavor_id)
+        if (count := len(self.members)) >= self.wanted or stored is None:
             return within(self.wanted, old)
         # A launch does not fit. Places that were never filled must not keep a larger server from
         # making room. No other goes while a successor is missing, as its own would not fit either.
-        others = old if len(self.members) >= self.filled else []
-        return within(self.filled, larger) or within(self.wanted, others)
+        flavor = demands.promised(stored)
+        in_the_way = [s for s in old if self._is_in_the_way(s, flavor, timing)]
+        larger = [s for s in old if s in in_the_way or _is_larger(s.flavor, flavor)]
+        others = old if count >= self.filled else []
+        plans = [within(self.filled, larger), within(self.wanted, others)]
+        if not any(self._noted.values()):
+            # 0.7.0 kept no count. If these places were filled once, only this can fill them again.
+            plans.append(within(count, in_the_way)._replace(filled=count))
+        return next((plan for plan in plans if plan.deletes), Plan())
 
-    def _is_larger(self, server: Server, template: Template) -> bool:
-        old, new = server.flavor, self._reader.get(Flavor, template.flavor_id)
-        if new is None:
+    def _is_in_the_way(self, server: Server, new: ServerFlavor, timing: Timing) -> bool:
+        """Its successor would fit in its place, and leave more of all that is lacking."""
+        if timing.free_quota is not None:
+            amounts = map(astuple, (timing.free_quota, server.flavor.size, new.size))
+        elif host := self._reader.get(Host, server.host or ""):
+            amounts = map(astuple, (host.free, server.flavor.shape, new.shape))
+        else:
             return False
-        spare = old.vcpus - new.vcpus, old.ram_mb - new.ram_mb, old.disk_gb - new.disk_gb
-        return min(spare) >= 0 and max(spare[:2]) > 0
+        gains = [
+            held > needed and free + held >= needed
+            for free, held, needed in zip(*amounts, strict=True)
+            if free < needed
+        ]
+        return bool(gains) and all(gains)
 
     def _waiting(self, wish: ServerSet, counted: list[Server]) -> Plan:
         odd = [s for s in self.members if not self._is_serving(s)]
