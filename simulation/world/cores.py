@@ -5,11 +5,14 @@ whatever arrives meanwhile waits for its next turn. Turns that overlap share the
 under Linux. So a long step stalls its process, and too much work makes every timer late.
 """
 
+import gc
+import re
 import sys
 from asyncio import events
 from collections import deque
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import _lru_cache_wrapper
 from random import Random
 from typing import TYPE_CHECKING
 
@@ -44,26 +47,42 @@ class CallMeter(Meter):
     """Counts Python calls, so a step costs more the more it does, whatever the machine.
 
     Its looks come at random gaps. A fixed stride can keep in step with a request, and miss it.
+
+    What the interpreter ran earlier must not change the count. So caches begin empty, and garbage
+    is collected only between callbacks, as the finalizers of earlier worlds are calls too.
     """
 
     def __init__(self, call_s: float, chance: Random) -> None:
         super().__init__()
         self._call_s, self._chance, self._sample_at = call_s, chance, 0.0
+        _empty_caches()
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        previous = sys.gettrace()
+        previous, collects = sys.gettrace(), gc.isenabled()
+        gc.disable()
         sys.settrace(self._count)
         try:
             yield
         finally:
             sys.settrace(previous)
+            if collects:
+                gc.enable()
 
     def _count(self, *_: object) -> None:
         self.spent_s += self._call_s
         if self.spent_s >= self._sample_at:
             self._sample_at = self.spent_s + SAMPLE_EVERY_S * self._chance.uniform(0.5, 1.5)
             self.sample()
+
+
+def _empty_caches() -> None:
+    re.purge()
+    for name, module in list(sys.modules.items()):
+        if name.startswith(("skerry.", "urllib.")):
+            for value in vars(module).values():
+                if isinstance(value, _lru_cache_wrapper):
+                    value.cache_clear()
 
 
 class Core:

@@ -64,10 +64,3 @@ def test_nobody_is_refused(make_fleet, seed, call_s):
     world.run_for(10)
     assert 0.6 < busy < 0.97
     assert all(call.result().status < 300 for call in launches + reads + deletes)
-
-
-@pytest.fixture(autouse=True)
-def open_case(request):
-    if request.node.name == "test_nobody_is_refused[1-9.5e-06]":
-        reason = "journal/bugs/core-too-full-after-a-leaders-death.md"
-        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))

@@ -1,8 +1,12 @@
 """On a core, work takes simulated time, so the simulator can find a step that stalls a node."""
 
+import weakref
+from random import Random
+
 import pytest
 
 from simulation.world.cores import CallMeter, Core, Meter
+from skerry.api.compute.server_view import in_json
 from skerry.net.topology import Identity
 
 CALL_S = 20e-6
@@ -34,3 +38,17 @@ def test_processes_that_are_busy_at_once_share_their_core_equally(world):
     world.run_for(2)
     for process in processes:
         assert process.loop.core_time == pytest.approx((0.5, 1.5), rel=0.02)
+
+
+def test_a_count_of_calls_does_not_depend_on_what_ran_before():
+    def cost():
+        with (meter := CallMeter(CALL_S, Random(1))).running():
+            in_json("a text that is cached")
+            assert [[] for _ in range(200_000)]  # Enough to set off the collector.
+        return meter.read()
+
+    first, litter = cost(), Meter()
+    litter.itself = litter
+    weakref.finalize(litter, lambda: None)
+    del litter
+    assert cost() == first

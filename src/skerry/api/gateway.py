@@ -190,6 +190,10 @@ class Gateway:
         try:
             self._tokens.check(caller.token)
             response = answer()
+        except Unavailable:
+            # The usual way can wait, as for the hosts of a site that has just come back.
+            ticket.reset(previous)
+            return self.usual_way(request, visit.respond, visit.began_at)
         except Exception as error:
             response = self._response_to(error, request)
         self._finish(visit, response)

@@ -94,8 +94,6 @@ def glance(call: Call) -> Callable[[], Response] | None:
     caller, server_id = request.caller, request.params["id"]
     if request.query or caller.is_admin or not compute.may_read_here(server_id):
         return None
-    if compute.expects_its_hosts():
-        return None
 
     homes = call.services.homes
 

@@ -158,8 +158,9 @@ class Feed:
             claim = (after := change.after) or change.before
             assert claim is not None
             self._boots.note_change(change, claim)
-            if after and after.is_removal and keepsakes.is_kept(after):
-                self.safekeeping.expect(after.host, after.server_id)
+            is_kept = after is not None and keepsakes.is_kept(after)
+            if is_kept and claim.is_removal:
+                self.safekeeping.expect(claim.host, claim.server_id)
             elif after and change.before and after.guest == change.before.guest:
                 self.safekeeping.note_touched(after)
             if session := self._of_host.get(claim.host):
@@ -168,7 +169,7 @@ class Feed:
                 else:
                     session.changed[claim.host, claim.server_id] = claim
                     self._due[session.number] = session
-                    if session.run and keepsakes.is_kept(claim):
+                    if session.run and is_kept:
                         session.unkept[claim.host, claim.server_id] = None
         if not self._is_pacing:
             self._release_due()

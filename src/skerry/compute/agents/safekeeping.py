@@ -65,6 +65,8 @@ class Safekeeping:
         self._now, self._loop = homes.runtime.clock.monotonic, asyncio.get_running_loop()
         # By the id of a server, port or floating address. A later note replaces an earlier one.
         self._owed: dict[str, _Owed] = {}
+        # Servers with an edit that may be owed, and that their own host's keepsake settles.
+        self._large_edits = set[str]()
         self._timer: asyncio.TimerHandle | None = None
         # The revision of the latest change that may have needed a note.
         self._latest = 0
@@ -107,7 +109,7 @@ class Safekeeping:
         """Its agent has had all that it was sent."""
         session.has_unsaved = has_unsaved
         for saved in () if has_unsaved else session.unconfirmed:
-            if saved.body and self._owed:
+            if saved.body and saved.server_id in self._large_edits:
                 self._settle_edit(saved)
             if (note := saved.deleted) is None or (owed := self._owed.get(note.server_id)) is None:
                 continue
@@ -139,6 +141,7 @@ class Safekeeping:
         owed.turn = row.revision // REVISIONS_A_TURN
         if isinstance(row, Server) and len(note.port) > MAX_SPARE_EDIT_BYTES:
             owed.host, owed.due_at = row.host or "", self._now() + PATIENCE_S
+            self._large_edits.add(row.id)
 
     def _spread_soon(self, note: Deleted) -> _Owed:
         self._latest = max(self._latest, note.revision)
@@ -201,6 +204,9 @@ class Safekeeping:
             if owed.due_at <= now:
                 self._hand_out(note_id, owed, listeners)
         self._timer = None
+        self._large_edits = {
+            id for id in self._large_edits if free_ports.id_of_edit(id) in self._owed
+        }
         if not self._homes.is_leader:
             self._owed.clear()
         elif self._owed:

@@ -326,7 +326,7 @@ class Scheduler:
                 if is_bound or not standing.is_lost(host.name):
                     fails = host.failed_boots and standing.handicap(host, 0, may_try)[0]
                     among = failing if fails else spared if host.name in self._spared else sound
-                    among.append(opened(host))
+                    among.append(opened(host) if host.kept else host)
             yield sound
         yield spared
         if failing and not is_bound and self._spares_failing_hosts(reader, need):

@@ -89,7 +89,7 @@ def finish_marking(homes: Homes) -> None:
 def mark_of(reader: Reader, server: Server) -> str | None:
     if (host := reader.get(Host, server.host) if server.host else None) is None:
         return None
-    holder = holder_of_later_record(reader, server)
+    holder = holder_of_later_record(reader, server) if reader.restored_at else None
     # A site of 0.7.0 would take it for no mark at all.
     if holder and _is_passed_over(claims.host_named(reader, holder)) and fleet_uses(reader, V0_8):
         return UNHEARD_HOST

@@ -43,12 +43,12 @@ class Receipts:
         held, self._held = self._held, []
         for series, is_admin in zip(RECEIPTS, (True, False), strict=True):
             if own := [self._entry(*each) for each in held if each[2].asker.is_admin == is_admin]:
-                self._trail.append(series, own, partial(self._is_new, series))
+                self._trail.append(series, own, partial(self._shelved_up_to, series))
 
-    def _is_new(self, series: Series, entry: Entry) -> bool:
+    def _shelved_up_to(self, series: Series) -> int:
         if series not in self._found:
             self._found[series] = _last_revision(self._trail.shelf, series)
-        return entry.revision > self._found[series]
+        return self._found[series]
 
     async def secure(self) -> None:
         self.shelve()

@@ -76,12 +76,16 @@ class Trail:
         await self._scribe.drain()
 
     def append(
-        self, series: Series, entries: list[Entry], is_new: Callable[[Entry], bool] | None = None
+        self, series: Series, entries: list[Entry], after: Callable[[], int] | None = None
     ) -> None:
-        """`is_new` is called where the entries are written, so it may read the shelf."""
+        """Only those past the revision `after`, which is called where it may read the shelf."""
 
         def write() -> None:
-            if new := list(filter(is_new, entries)):
+            new = entries
+            if after:
+                revision = after()
+                new = [entry for entry in entries if entry.revision > revision]
+            if new:
                 self.shelf.append(series, _encode(new))
 
         self._appends[series] += 1
