@@ -1,11 +1,14 @@
-# A page names a site, but shows its servers as current
+# A page named a site, but showed its servers as current
 
-**Open.** A model found it with `verification/record --split-index`, and another saw it again in a second run.
+**Found by** a model, with `verification/record --split-index`. Another saw it again in a second run.
 
-**How it shows.** Just after a site returns, an admin's page of every project names it as unavailable. Some of its servers have their true status and a small age, where they should be `UNKNOWN`.
+**How it showed.** Just after a site returned, an admin's page of every project named it as unavailable. Some of its servers had their true status, where they should be `UNKNOWN`.
 
-**Cause.** The index's three parts hear from the site at different times. `of_parts` in `listing/endpoint/merge.py` names a site if any part does, but marks each row by its own part alone.
+**Cause.** The index's three parts hear from the site at different times. `of_parts` in `listing/endpoint/merge.py` named a site if any part did, but marked each row by its own part alone.
 
-**What could mend it.** Nothing was tried. A list could mark every row of a named site. A poll needs more care, as a part that has already reported the site's return may not report those rows again, and the poller would keep `UNKNOWN`.
+**Fix.** A list marks every row of a named site. A poll cannot, as a part that has reported the site's return would not list those rows again, and the poller would keep `UNKNOWN`.
+So a poll that has such a row is made again until the parts agree.
 
-**Test.** `tests/listing/test_open_parts.py` is expected to fail.
+**Cost.** An admin's poll of every project can wait as a site comes or goes. It gets 503 if it has a row of a site that only some parts hear for all of its time.
+
+**Test.** `tests/listing/test_parts_that_disagree.py`.

@@ -43,9 +43,9 @@ A node first took itself to be at fault if most keepers were silent. That refuse
 **Cost.** A poll that is about to get 400 can wait 8 s for a silent index node. A poller whose notices are lost while a keeper is dead gets 503 for two minutes before its 400.
 A node with no copy of a silent site answers no poll for as long, if a peer is silent too.
 
-**Open.** After every index node has restarted at once, an earlier poll gets 400 if any site was ever retired, or if one has had 10,000 deletions since. Only the index's memory had the retirement's time and those deletions.
+**Open.** After every index node has restarted at once, an earlier poll gets 400 if a site has had 10,000 deletions since. Only the index's memory had those deletions.
 A split index also loses its notices then. Six more keepers for each part were meant to mend that, but raised a region node's traffic at 5,000 sites from 5,870 to 6,740 bytes a second, which failed `verification.scale`.
-Each of the three has a test that is expected to fail.
+Each of the two has a test that is expected to fail.
 
 **Tests.** `tests/listing/test_doubted_polls.py`.
 
@@ -53,3 +53,8 @@ Each of the three has a test that is expected to fail.
 
 A later change of timing failed one of these tests, and showed a seventh cause. A woken index node received a site's old graves late, and dropped the surplus itself.
 It doubted only the losses of graves that it had never held, so it asked no peer and gave 400. It now doubts both kinds.
+
+## An old retirement
+
+After every index node had restarted, each dated all past retirements by its own start, and refused every earlier poll. A node now saves, by the fleet's time, when it first knew of each.
+An old disk only lacks that time. We did not put it in the fleet map, as nobody checks the operator's clock, and indexes drop the rows later than that anyway.

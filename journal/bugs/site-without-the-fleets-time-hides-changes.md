@@ -1,11 +1,15 @@
-# A cut site that never learnt the fleet's time can hide changes from a poller
-
-**Open.** No fix has been tried yet.
+# A cut site that never learnt the fleet's time hid changes from a poller
 
 **Found by** a model, reviewing the manual's limits and the journal's open cases.
 
-**How it shows.** Such a site's clocks are all fast. A client that polls from the `Date` of its listing misses changes.
+**How it showed.** Such a site's clocks were all fast, and a client that polled from the `Date` of its listing missed changes.
+With slow clocks, a poller that came from another site missed changes too.
 
-**Cause,** by reading. With no time from the fleet, the `Date` is checked only against another node of the same site.
+**Cause.** With no time from the fleet, the `Date` was checked only against one other clock, which could be at the same site. A poll's time was placed by the site's own clocks.
 
-**Test.** `test_a_fast_cut_site_that_never_learnt_the_time_hides_no_change` in `tests/listing/test_open_cut_answers.py` is expected to fail. It keeps the site from learning the time before its cut.
+**Fix.** Such a site dates its listings at the first day of 2000, and answers a poll with the whole zone. That replaces the comparison with another clock.
+We did not choose a 503, as a cut site must list its servers, and most clients never read the `Date`.
+
+**Cost.** A listing in a new site's first seconds has that date, so the poll after it lists everything, or gets 400 if any site was ever restored or retired.
+
+**Test.** `tests/listing/test_site_without_the_time.py`.

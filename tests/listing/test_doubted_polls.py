@@ -158,7 +158,6 @@ def test_a_busy_sites_deletions_outlast_a_restart_of_every_index_node(fleet, mon
     poller.poll().expect(200)
 
 
-@pytest.mark.xfail(strict=True, reason="Only the index nodes remember when a site was retired.")
 def test_an_old_retirement_refuses_no_poll_after_a_restart_of_every_index_node(fleet):
     before = Poller(fleet, fleet.tenant.at("site-007"))
     retired = replace(fleet.groups[SITE], retired=True)

@@ -2,10 +2,8 @@
 
 import pytest
 
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/one-index-clock-stops-listings.md")
 
-
-@pytest.mark.parametrize("fault", [pytest.param("a day ahead", marks=OPEN), "dead"])
+@pytest.mark.parametrize("fault", ["a day ahead", "dead"])
 def test_the_other_index_node_answers(make_fleet, fault):
     fleet = make_fleet(sites=4)
     fleet.tenant.boot(1, "site-002")

@@ -7,10 +7,9 @@ import pytest
 from simulation.fleet.client import COMPUTE
 
 HOME = "site-004"
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/poll-lacks-a-server-and-its-deletion.md")
 
 
-@pytest.mark.parametrize("lists_at_home", [pytest.param(True, marks=OPEN), False])
+@pytest.mark.parametrize("lists_at_home", [True, False])
 def test_a_poll_has_every_server_while_the_index_pulls_its_site(make_fleet, lists_at_home):
     fleet = make_fleet(sites=4, hosts=8)
     tenant, world, nodes = fleet.tenant, fleet.world, fleet.nodes(HOME)

@@ -201,7 +201,7 @@ class Indexes:
         sites = int.from_bytes(answer.ages.held)
         if isinstance(request, PageRequest) and sites >> request.without_site & 1:
             sites ^= 1 << request.without_site
-        copy = Copy(servers, answer.is_all, sites, answer.ages, best.asked_at, wall=answer.wall)
+        copy = Copy(servers, answer.is_all, sites, answer.ages, best.asked_at)
         return Answered(answer, copy, size)
 
     async def _best(self, inquiry: _Inquiry) -> Asked | None:

@@ -20,6 +20,7 @@ from skerry.listing.query import BOUND_MS, Freshness, ListQuery, Rendered
 from skerry.mapper.ages import Age, AgedPage, at_most_ms
 from skerry.models.servers import Server
 from skerry.net.topology import Topology
+from skerry.runtime.errors import Unavailable
 
 # A forwarded call is answered within this long, which bounds the age of what it returned.
 LONGEST_CALL_S = 10.0
@@ -34,6 +35,10 @@ EXACT_FOR_S = 0.06
 
 MixedPage = AgedPage[Server | Rendered]
 _site_digits = itemgetter(slice(19, 23))
+
+
+class FellSilent(Unavailable):
+    """The same listing is answered if it is made again."""
 
 
 @dataclasses.dataclass(slots=True, frozen=True)
@@ -55,8 +60,6 @@ class Copy:
     is_outdated: bool = False
     # Of a poll: the sites that it may name.
     left_out: int = 0
-    # Its index's wall clock, at no earlier than `asked_at`.
-    wall: float = math.inf
     # It is taken to have a note's change if it is at most this much older than the note.
     slack_s: float = LONGEST_CALL_S
 
@@ -170,8 +173,12 @@ def after_empty(empty: MixedPage, page: MixedPage) -> MixedPage:
     return replace(page, freshness=freshness, is_blind=is_blind, wall=empty.wall)
 
 
-def of_parts(query: ListQuery, pages: Sequence[MixedPage], now: float) -> MixedPage:
-    """From each part's page, the rows of that part's projects."""
+def of_parts(
+    query: ListQuery, pages: Sequence[MixedPage], topology: Topology, now: float
+) -> MixedPage:
+    """From each part's page, the rows of that part's projects. Any part can name a site for all."""
+    named = dict.fromkeys(name for page in pages for name in page.freshness.unavailable_sites)
+    silent = {topology.group(name).number for name in named}
     ages_s = [now - page.freshness.dated_at for page in pages]
     sources = {
         row.id: (row, part)
@@ -186,12 +193,17 @@ def of_parts(query: ListQuery, pages: Sequence[MixedPage], now: float) -> MixedP
 
     def age_of(server_id: str) -> tuple[int, bool]:
         age_ms, is_unavailable = pages[part := sources[server_id][1]].age_of(server_id)
-        return aged(age_ms, part), is_unavailable
+        return aged(age_ms, part), is_unavailable or site_in(server_id) in silent
 
     ends = [query.position_at(page.cursor) for page in pages if page.cursor]
     servers, cursor = query.cut([row for row, _ in sources.values()], ends)
     age_ms = max(aged(page.freshness.age_ms, part) for part, page in enumerate(pages))
-    named = dict.fromkeys(name for page in pages for name in page.freshness.unavailable_sites)
+    for row in servers if silent and query.updated_at__gte is not None else ():
+        server, part = sources[row.id]
+        is_unknown = site_in(row.id) in silent and server.status != "DELETED"
+        if is_unknown and not pages[part].age_of(row.id)[1]:
+            # That part would not list it again, so its poller would keep it as UNKNOWN.
+            raise FellSilent("The index's parts disagree about a site. Ask again.")
     wall = min((page.wall for page in pages if page.wall is not None), default=None)
     freshness = Freshness(age_ms, BOUND_MS, tuple(named), now)
     is_blind = any(page.is_blind for page in pages)

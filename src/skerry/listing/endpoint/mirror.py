@@ -49,8 +49,8 @@ class Mirror:
         self._is_loaded = False
         # By project and key, the latest changes that are not on the shelves yet.
         self._waiting: defaultdict[str, dict[bytes, StoredChange]] = defaultdict(dict)
-        # How far the feed has been read. An index may pull the copy at any moment, so the copy's
-        # own revision moves only when every project's changes are shelved, with their graves.
+        # How far the feed has been read. The copy's own revision moves only when every project's
+        # changes are shelved, with their graves, and only then may it be pushed or pulled.
         self._followed = 0
         # A worker publishes nothing, so it may have one project's graves before another's.
         commons = homes.runtime.commons

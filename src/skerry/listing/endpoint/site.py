@@ -18,10 +18,17 @@ from skerry.listing.copies.search import Sought
 from skerry.listing.endpoint.asking import Indexes
 from skerry.listing.endpoint.forwarded import ANY_PROJECT, LAST_REVISION, Forwarded
 from skerry.listing.endpoint.markers import Markers, Start, after_moved_marker, with_end
-from skerry.listing.endpoint.merge import UNKNOWN_AGE_S, MixedPage, after_empty, of_parts, site_in
+from skerry.listing.endpoint.merge import (
+    UNKNOWN_AGE_S,
+    FellSilent,
+    MixedPage,
+    after_empty,
+    of_parts,
+    site_in,
+)
 from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.plans import Route, plan_of, route_of
-from skerry.listing.endpoint.sources import FellSilent, Sources, Wanted
+from skerry.listing.endpoint.sources import Sources, Wanted
 from skerry.listing.protocol import (
     SITE_PAGE,
     SUMMARIES,
@@ -90,8 +97,8 @@ class SiteListing:
         self._own = homes.topology.group(homes.site)
         self._number, self._replica = self._own.number, homes.replica
         self._codec = Codec()
-        self._mirror = Mirror(homes, self._number)
-        self._publisher = Publisher(homes.rpc, self._mirror.index, self._codec)
+        self._mirror = mirror = Mirror(homes, self._number)
+        self._publisher = Publisher(homes.rpc, mirror.index, self._codec, mirror.catch_up)
         self._indexes = Indexes(homes.rpc, self._codec)
         self.forwarded = Forwarded(self._clock)
         self._sources = Sources(
@@ -298,7 +305,7 @@ class SiteListing:
         if len(wanted) == 1:
             return await self._from_part(wanted[0], with_own_rows)
         pages = await asyncio.gather(*(self._from_part(each, with_own_rows) for each in wanted))
-        return of_parts(wanted[0].sought.query, pages, self._clock.monotonic())
+        return of_parts(wanted[0].sought.query, pages, self._topology, self._clock.monotonic())
 
     async def _from_part(self, wanted: Wanted, with_own_rows: bool) -> MixedPage:
         sources, query = self._sources, wanted.sought.query

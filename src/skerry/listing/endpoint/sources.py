@@ -30,7 +30,7 @@ from skerry.listing.endpoint.asking import (
 )
 from skerry.listing.endpoint.forwarded import Forwarded, Note
 from skerry.listing.endpoint.kept import Kept
-from skerry.listing.endpoint.merge import Copy, MixedPage, exact_copy, merge, site_in
+from skerry.listing.endpoint.merge import Copy, FellSilent, MixedPage, exact_copy, merge, site_in
 from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.own_changes import OwnChanges
 from skerry.listing.endpoint.reuse import Reuse
@@ -68,10 +68,8 @@ AGED_AFTER_S = 1.0
 SPARE_ROWS = 3
 # How far this node's clock may be ahead of the fleet's time, and still date a page.
 MAX_LEAD_S = 0.5
-
-
-class FellSilent(Unavailable):
-    """The same listing is answered if it is made again."""
+# The first day of 2000, which dates a page at a site that has never learnt the fleet's time.
+LONG_AGO = 946_684_800.0
 
 
 class Wanted(NamedTuple):
@@ -150,12 +148,12 @@ class Sources:
 
     def _date(self, wanted: Wanted, copies: list[Copy]) -> float | None:
         """A client polls on from it, so it must not be ahead. None is this node's clock."""
-        now, polled = self._now(), None if wanted.since is None else wanted.wall_at(self._now())
+        polled = None if wanted.since is None else wanted.wall_at(self._now())
         if polled is not None and any(copy.sites != copy.exact for copy in copies):
             return polled  # An index answered, and so has checked it.
-        others = (copy.wall + now - copy.asked_at for copy in copies)
+        # Without it no clock can be trusted, as all that are in reach may be wrong together.
         fleets = self.fleet_time.now()
-        wall = fleets.earliest if fleets else min(others, default=math.inf)
+        wall = fleets.earliest if fleets else LONG_AGO
         return wall if wall < (polled or self._homes.runtime.clock.wall()) - MAX_LEAD_S else polled
 
     async def look_up(self, caller: Caller, server_id: str, with_deleted: bool) -> Listed | None:
@@ -209,7 +207,6 @@ class Sources:
             reply = await call(site.name, SITE_PAGE, request, SITE_TIMEOUT_S, HEDGE_AFTER_S)
         except NO_ANSWER:
             return None
-        clock = reply.wall, self._now()
         await self._indexes.turns.take(expanded_bytes(reply.servers))
         servers = [
             server
@@ -217,9 +214,7 @@ class Sources:
             if site_number_of(server.id) == site.number
             and query.project_id in (None, server.project_id)
         ]
-        return self.merge(
-            wanted, [_dated(exact_copy(site.number, servers, reply.is_all), *clock)], []
-        )
+        return self.merge(wanted, [exact_copy(site.number, servers, reply.is_all)], [])
 
     async def with_own_rows(self, wanted: Wanted) -> MixedPage | None:
         """With this site exact. None if it has no quorum, or has forgotten what a poll needs."""
@@ -229,9 +224,8 @@ class Sources:
         may_patch &= query.project_id is not None and wanted.sites != self._own
         indexed = await self._ask(wanted, NO_SITE if may_patch else self._number)
         asked_at = indexed.answered.copy.asked_at if indexed.answered else self._now()
-        clock = math.inf, self._now()
-        if not indexed.answered and not await self.fleet_time.recall() and wanted.since is None:
-            clock = await self._dates.neighbours_wall()
+        if not indexed.answered:
+            await self.fleet_time.recall()
         if await self._mirror.sync(began_at) is None:
             return None
         if self._has_aged(wanted, indexed, asked_at):
@@ -256,7 +250,7 @@ class Sources:
             if indexed.answered is None:
                 raise
             return None
-        return self.merge(wanted, [_dated(own, *clock), *indexed.copies], indexed.notes)
+        return self.merge(wanted, [own, *indexed.copies], indexed.notes)
 
     async def from_index_alone(self, wanted: Wanted) -> MixedPage | None:
         """For when a site cannot answer for itself. None if nothing stands in for it."""
@@ -454,10 +448,6 @@ class Sources:
             Note(server.id, self._number, server.project_id, server, server.revision, now)
             for server in map(rows.unpack, own)
         ]
-
-
-def _dated(copy: Copy, wall: float, at: float) -> Copy:
-    return copy if wall == math.inf else replace(copy, wall=wall, asked_at=at)
 
 
 def _hides_a_site(copy: Copy, known: int) -> bool:

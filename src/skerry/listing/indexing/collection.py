@@ -18,6 +18,7 @@ from skerry.listing.indexing.archive import Archive
 from skerry.listing.indexing.lateness import LAGGING_S, PATIENCE_S
 from skerry.listing.indexing.second_opinions import SecondOpinions
 from skerry.listing.indexing.tenancies import Tenancies
+from skerry.listing.polling import retirements
 from skerry.listing.polling.arrivals import Revisions
 from skerry.listing.polling.last_release import ask_witnesses_the_time
 from skerry.listing.polling.notices import Notices, Notifier
@@ -85,6 +86,7 @@ class Collection:
         self._hedges = Budget(self._clock, HEDGES_PER_S, MAX_HEDGES_AT_ONCE)
         # Since when this node has run without a stall.
         self._awake_since = self._clock.monotonic()
+        self._disk, self._keeps_retirements = disk, False
         self._read_fleet_map()
         rpc.topology.watch(self._note_map_change)
         rpc.serve(SUBSCRIBE, self._serve_subscribe, index_nodes(rpc.topology))
@@ -106,6 +108,10 @@ class Collection:
             if group.kind == "site" and group.retired:
                 self.polls.note_retired(group.number)
                 self._index.drop(group.number)
+        if self._disk and not self._keeps_retirements and self.polls.retired_s():
+            runtime, self._keeps_retirements = self._rpc.runtime, True
+            arguments = runtime, self._disk, self.polls, self.time
+            runtime.keep("save when sites were retired", retirements.keep, *arguments)
         if self._index.part is None and (part := topology.index_part_at(name)) is not None:
             self._narrow_to(part)
         self._peers = {

@@ -6,7 +6,7 @@ from functools import partial
 from hashlib import blake2b
 from typing import NamedTuple
 
-from skerry.directory import Tokens
+from skerry.directory import Caller, Tokens
 from skerry.listing import rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.copies import use
@@ -21,7 +21,7 @@ from skerry.listing.indexing.provisions import Provisions
 from skerry.listing.indexing.readers import Readers
 from skerry.listing.parts import is_in, part_of_row
 from skerry.listing.polling.arrivals import Revisions
-from skerry.listing.polling.consensus import Span
+from skerry.listing.polling.consensus import MAX_AHEAD_S, Span
 from skerry.listing.polling.doubts import Doubts
 from skerry.listing.polling.fleet_time import FLEET_TIME
 from skerry.listing.polling.notices import WAKE_S
@@ -55,7 +55,7 @@ from skerry.net.rpc import any_node, nodes_and_operators
 from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.budget import Budget
 from skerry.runtime.disk import Disk
-from skerry.runtime.errors import Elsewhere, Invalid, Unavailable
+from skerry.runtime.errors import Elsewhere, Invalid, Unauthenticated, Unavailable
 
 # A larger page is left for the asker to render: with JSON's escapes it might not fit in a message.
 MAX_BYTES_TO_RENDER = 768 << 10
@@ -204,8 +204,20 @@ class RegionListing:
 
     async def _admit(self, request: PageRequest) -> None:
         self._require_ready()
-        require_reader(await self._tokens.authenticate(request.token), request.query.project_id)
+        require_reader(await self._authenticate(request.token), request.query.project_id)
         self._require_part(request.part, request.query.project_id)
+
+    async def _authenticate(self, token: str) -> Caller:
+        """A refusal ends the call to the whole region, so only a node with the right time may."""
+        try:
+            return await self._tokens.authenticate(token)
+        except Unauthenticated:
+            span, wall = self._time.now(), self._clock.wall()
+            if span and span.earliest - MAX_AHEAD_S <= wall <= span.latest + MAX_AHEAD_S:
+                raise
+            raise Unavailable(
+                f"{self._rpc.name} refuses the token, but its clock may be wrong."
+            ) from None
 
     def _require_part(self, part: IndexPart, project_id: str | None = None) -> None:
         """One project's rows are the same whether or not the asker knows of the split."""
@@ -302,7 +314,7 @@ class RegionListing:
     async def _serve_look_up(self, peer: Identity, request: LookUp) -> Answer:
         arrived_at = self._clock.monotonic()
         self._require_ready()
-        caller = await self._tokens.authenticate(request.token)
+        caller = await self._authenticate(request.token)
         site = site_number_of(request.server_id)
         if site is None:
             raise Invalid(f"{request.server_id[:100]!r} is not a server's id.")
@@ -318,7 +330,7 @@ class RegionListing:
     async def _serve_use(self, peer: Identity, request: tuple[str, str]) -> Answer:
         arrived_at, (token, project_id) = self._clock.monotonic(), request
         self._require_ready()
-        require_reader(await self._tokens.authenticate(token), project_id)
+        require_reader(await self._authenticate(token), project_id)
         await self._readers.turn(project_id)
         self._require_part(None, project_id)
         standing = self._standing(peer, project := project_id.encode(), [])
@@ -356,7 +368,7 @@ class RegionListing:
     async def _serve_summaries(self, peer: Identity, token: str) -> list[SiteSummary]:
         self._require_ready()
         if peer.role != "operator":
-            (await self._tokens.authenticate(token)).require("admin")
+            (await self._authenticate(token)).require("admin")
         now, summaries = self._clock.monotonic(), []
         for number, name in self._lateness.live_sites.items():
             copy = self.index.copies.get(number)

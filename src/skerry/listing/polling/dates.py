@@ -21,18 +21,15 @@ from skerry.listing.polling.consensus import MAX_AHEAD_S, MAX_BEHIND_S
 from skerry.listing.polling.fleet_time import FleetTime
 from skerry.listing.rounds import BOUND_S
 from skerry.listing.routes import index_nodes
-from skerry.listing.spare_time import NEIGHBOUR_SHARE, spare_s
 from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT
-from skerry.net.rpc import HEDGE_AFTER_S, Method
+from skerry.net.rpc import Method
 from skerry.net.topology import Identity
 from skerry.runtime.disk import Disk
 from skerry.runtime.errors import Invalid, SkerryError, Unavailable
 
 WAIT_S = BOUND_S - 2 * MAX_AHEAD_S
 FILE = "listing-losses"
-# How long a neighbour's wall clock is reckoned forward by this node's monotonic one.
-COMPARED_FOR_S = 10.0
 # For how long a node may have failed to save the time before it stopped.
 UNSAVED_S = 110.0
 
@@ -75,6 +72,7 @@ class _Asked(NamedTuple):
 FLOOR = Method[_Asked, _Dated]("listing.floor", _Asked, _Dated)
 # From an index node, with a time: a revision that the site had reached well before it.
 REACHED_BY = Method[float, int]("listing.reached_by", float, int)
+# Only 0.7.0 and older ask it.
 WALL = Method[None, float]("listing.wall", None, float)
 
 
@@ -86,8 +84,6 @@ class Dates:
         self._by_wall, self._latest_wall = Arrivals(), -math.inf
         self._set_back_from = -math.inf
         self._saved = _Loss(0, math.inf)
-        # A neighbour's wall clock, and when it was asked.
-        self._compared = math.inf, -math.inf
         if not homes.is_worker:
             homes.rpc.serve(WALL, self._serve_wall, homes.rpc.own_group)
             homes.rpc.serve(FLOOR, self._serve_floor, homes.rpc.own_group)
@@ -128,27 +124,14 @@ class Dates:
         # A saved time may be by a clock that nobody checked, so most must agree with it.
         saved = sorted(floors, reverse=True)[len(voters) // 2]
         # The clocks may have come back wrong from a restart, and then cannot place an older time.
-        is_placed = latest > -math.inf or time > given_before + UNSAVED_S
+        # A site that never learnt the fleet's time can place none.
+        is_placed = latest > -math.inf or (fleets is not None and time > given_before + UNSAVED_S)
         floor = max(saved, *(each.floor for each in dated)) if is_placed else saved
         return Floors(floor, floor)
 
     async def floor_if_set_back(self, time: float, since: float) -> int | None:
         dated = await self._ask(self._rpc.name, time, since)
         return dated.floor if dated and dated.was_set_back else None
-
-    async def neighbours_wall(self) -> tuple[float, float]:
-        """Another node's wall clock, or infinity, and when it read that, by the monotonic one."""
-        rpc, now = self._rpc, self._clock.monotonic()
-        if now - self._compared[1] > COMPARED_FOR_S:
-            others, wall = [n for n in rpc.topology.names_in(rpc.group) if n != rpc.name], math.inf
-            with suppress(SkerryError):
-                if others:
-                    wait_s = min(2 * HEDGE_AFTER_S, spare_s(self._clock, NEIGHBOUR_SHARE))
-                    timing = wait_s, wait_s / 4
-                    wall = await rpc.call_group(rpc.group, WALL, None, *timing, others)
-            # From its answer, which errs towards an earlier date.
-            self._compared = wall, self._clock.monotonic()
-        return self._compared
 
     async def _serve_reached_by(self, _index: Identity, time: float) -> int:
         since = self._clock.monotonic() - self._clock.wall() + time

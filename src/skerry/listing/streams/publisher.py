@@ -10,7 +10,7 @@ processor is too slow is skipped until it has caught up, and then gets what it m
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -22,6 +22,8 @@ from skerry.listing.protocol import (
     PULL,
     PUSH,
     Codec,
+    Part,
+    Pull,
     Push,
     Subscribe,
     Subscribed,
@@ -55,7 +57,15 @@ class _Lease:
 
 
 class Publisher:
-    def __init__(self, rpc: Rpc, index: Index, codec: Codec) -> None:
+    def __init__(
+        self,
+        rpc: Rpc,
+        index: Index,
+        codec: Codec,
+        catch_up: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        """With `catch_up`, a copy is the state at its revision only just after that returns."""
+        self._catch_up = catch_up
         self._rpc, self._clock, self._index, self._codec = rpc, rpc.runtime.clock, index, codec
         self._counts = rpc.runtime.counts
         self.run = int.from_bytes(rpc.runtime.secret_bytes(6))
@@ -65,7 +75,13 @@ class Publisher:
         self._transfers = Transfers(rpc, index, codec, self.run)
         # Any node of a region may try a pull from an index: see `second_opinions.py`.
         allow = regions if rpc.identity.role == "region" else index_nodes(rpc.topology)
-        rpc.serve(PULL, self._transfers.serve, allow)
+        rpc.serve(PULL, self._serve_pull, allow)
+
+    async def _serve_pull(self, peer: Identity, pull: Pull) -> Part:
+        # A listing takes its project's deleted rows out of a site's copy before their graves come.
+        if self._catch_up and not pull.transfer and pull.site in self._index.copies:
+            await self._catch_up()
+        return await self._transfers.serve(peer, pull)
 
     def subscribe(self, peer: Identity, request: Subscribe) -> Subscribed:
         """A node that has missed the split hears no site, as it is no longer given all notices."""
