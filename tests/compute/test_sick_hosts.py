@@ -1,13 +1,14 @@
 """Launches go around hosts that are dead, broken or slow, with no operator."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 
 from simulation.fleet.racks import add_rack
 from skerry.agent.driver import GuestFailure
 from skerry.agent.fake import Faults
-from skerry.compute.site.standing import LONGEST_REST_S, MOST_BOOTS
+from skerry.compute.site.standing import FIRST_REST_S, LONGEST_REST_S, MOST_BOOTS
 from skerry.compute.steps.books import MAX_TRIES
 from skerry.models.hosts import FAILING_AT, Claim, Host
 from skerry.models.servers import Server
@@ -87,6 +88,28 @@ def test_a_site_whose_hosts_have_all_failed_still_takes_launches(site):
     assert site.host(HOST_1).is_failing and site.host(HOST_2).is_failing
     site.misbehave()
     site.tenant.boot()
+
+
+def test_a_burst_of_failures_earns_only_the_first_rest(site):
+    site.misbehave(boot_fails_on=("*",))
+    site.tenant.launch(min_count=12).expect(202)
+    site.world.run_for(1)
+    assert min(site.host(name).failed_boots for name in (HOST_1, HOST_2)) >= 2 * FAILING_AT
+    site.misbehave()
+    site.tenant.boot()
+    site.world.run_for(FIRST_REST_S)
+    assert {site.host_of(site.tenant.boot()) for _ in range(3)} == {HOST_1, HOST_2}
+
+
+def test_each_failed_trial_doubles_the_rest(site):
+    site.misbehave(boot_fails_on=(HOST_1,))
+    trials, began_at = {}, site.world.now
+    while site.world.now < began_at + 8 * FIRST_REST_S:
+        site.tenant.destroy(site.tenant.boot()).expect(204)
+        trials.setdefault(site.host(HOST_1).failed_boots, site.world.now)
+        site.world.run_for(2)
+    times = [at for count, at in trials.items() if count >= FAILING_AT]
+    assert [round((b - a) / FIRST_REST_S) for a, b in pairwise(times)] == [1, 2, 4]
 
 
 def test_a_drain_passes_over_broken_hosts(breaking):

@@ -41,7 +41,8 @@ class Standing:
         self._now = now
         self._contacts: dict[str, Contact] = {}
         self._not_yet_heard = Contact(math.inf, is_attached=True)
-        self._failed_at: dict[str, float] = {}
+        # For each failing host, when its rest ends and how long that is.
+        self._rests: dict[str, tuple[float, float]] = {}
         # How far past its cap a proposed host may be, while even the best host is past it.
         self._excused, self._excused_until = 0, -math.inf
         # By host, the servers whose guests it has been told to make or fetch.
@@ -52,7 +53,7 @@ class Standing:
 
     def end_term(self) -> None:
         self._contacts.clear()
-        self._failed_at.clear()
+        self._rests.clear()
         self.booting.clear()
         self._not_yet_heard = Contact(math.inf)
 
@@ -98,7 +99,7 @@ class Standing:
 
     def note_boot(self, tx: Transaction, host: Host, error: str | None) -> None:
         if error is not None:
-            self._failed_at[host.name] = self._now()
+            self._rest(host)
             tx.put(host, failed_boots=host.failed_boots + 1, boot_error=error)
         elif host.failed_boots:
             tx.put(host, failed_boots=0, boot_error=None)
@@ -109,5 +110,13 @@ class Standing:
             return False
         if self.booting.get(host.name):
             return True
-        rest_s = min(FIRST_REST_S * 2.0 ** min(host.failed_boots - FAILING_AT, 16), LONGEST_REST_S)
-        return self._now() < self._failed_at.get(host.name, -math.inf) + rest_s
+        return host.name in self._rests and self._now() < self._rests[host.name][0]
+
+    def _rest(self, host: Host) -> None:
+        """Only a trial doubles it. While every host fails, many boots can fail in a moment."""
+        ends_at, rest_s = self._rests.get(host.name, (math.inf, FIRST_REST_S))
+        if host.failed_boots < FAILING_AT:
+            rest_s = FIRST_REST_S
+        elif self._now() >= ends_at:
+            rest_s = min(2 * rest_s, LONGEST_REST_S)
+        self._rests[host.name] = self._now() + rest_s, rest_s
