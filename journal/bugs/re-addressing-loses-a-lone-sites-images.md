@@ -12,6 +12,6 @@ Most of the images were left with no copy, and the doctor found no problem. The 
 A new machine with under 4 GiB free never copies them, however long the operator waits.
 
 **Cost.** Both commands have the site's images read twice, and refuse if the other nodes have no room. A node of 0.7.0 cannot read a file back, so its seal counts.
-A node that is stopped first cannot be asked, so there only `group status` guards its files. The doctor still does not read `image_files_lacking`.
+A node that is stopped first cannot be asked, so there only `group status` guards its files.
 
 **Test.** `test_replacing_a_lone_sites_nodes_in_turn_keeps_its_images` in `tests/operations/test_gaps_in_repairs.py`.

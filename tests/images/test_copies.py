@@ -1,10 +1,15 @@
 """Where an image's file is kept, through cuts, lost disks and rot."""
 
+import gc
+
+import pytest
+
 from simulation.fleet import PASSWORD
 from simulation.fleet.images import IMAGES, staging_url
 from skerry.images import keeper
 from tests.images.owner import (
     DATA,
+    MB,
     all_files,
     download,
     files_on,
@@ -15,6 +20,7 @@ from tests.images.owner import (
     settled,
     uploaded,
 )
+from tests.monitoring.test_doctor import examine
 from tests.quota.test_repair import back_up, restore, retire
 
 
@@ -88,6 +94,38 @@ def test_a_deleted_image_leaves_every_disk_even_one_that_was_away(fleet):
     fleet.world.run_until(lambda: all_files(fleet) == files_on(away))
     away.start()
     fleet.world.run_until(lambda: not all_files(fleet))
+
+
+@pytest.mark.parametrize("count", [1, 6])
+def test_the_doctor_names_an_image_that_its_keepers_cannot_copy(fleet, count):
+    settled(fleet, image_id := uploaded(fleet.tenant))
+    sites = sorted(holding_sites(fleet, image_id))
+    for node in (losers := holders(fleet, image_id)[:count]):
+        node.kill()
+        for name in files_on(node):
+            del node.drive.files[name]
+    for node in losers:
+        node.start()
+    fleet.world.run_for(40)
+    found = [(each.severity, each.kind, each.subject) for each in examine(fleet).troubles]
+    lost = [("critical", "image_copy", f"{site}: {image_id}") for site in sites]
+    assert found == (lost if count == 6 else [])
+    fleet.tenant.delete(f"{IMAGES}/{image_id}").expect(204)
+    fleet.world.run_for(5)
+    assert examine(fleet).troubles == []
+
+
+@pytest.mark.filterwarnings("error::pytest.PytestUnraisableExceptionWarning")
+def test_an_endpoint_that_dies_during_a_download_leaves_no_error(fleet):
+    other = settled(fleet, image_id := uploaded(fleet.tenant))
+    node = fleet.nodes(other)[0]
+    pending = fleet.tenant.at(node).begin("GET", f"{IMAGES}/{image_id}/file")
+    fleet.world.run_until(lambda: node.program.homes.runtime.counts["image_bytes_fetched"] > MB)
+    node.kill()
+    del pending
+    fleet.world.run_for(5)
+    gc.collect()
+    assert download(fleet.tenant, image_id).body == DATA
 
 
 def test_a_cut_site_that_restarts_erases_nothing(fleet):

@@ -48,6 +48,8 @@ AFTER_WRONG_SUM_S = 600.0
 # Every file is read again this often, so that damage is mended while other copies are sound.
 CHECK_EVERY_S = 86_400.0
 COPIES_AT_ONCE = 2
+# A new file may be missing everywhere else at its site for a moment.
+STUCK_AFTER_S = 10.0
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +67,8 @@ class Keeper:
         self._holds: dict[str, asyncio.Task[SkerryError | None]] = {}
         self._ours = LocalIndex(homes, Image, lambda image: self._concerns_us(image) or None)
         self._copies: dict[str, asyncio.Task[None]] = {}
+        # For each file that it fails to copy, since when, and why it last did.
+        self._failures: dict[str, tuple[float, str]] = {}
         self._turns = asyncio.Semaphore(COPIES_AT_ONCE)
         self._has_news = asyncio.Event()
         shelf.on_change = self._has_news.set
@@ -73,7 +77,19 @@ class Keeper:
         homes.rpc.serve(HOLD, self._hold, site_nodes)
         homes.while_leading(self._note_leadership)
         self._runtime.gauges["image_files_lacking"] = self._count_lacking
+        self._runtime.gauges["image_files_stuck"] = lambda: len(self.stuck())
         self._runtime.keep("keep images", self._run)
+
+    def stuck(self) -> dict[str, str]:
+        """Why it cannot copy each image of which its site is a keeper."""
+        homes, long_ago = self._homes, self._runtime.clock.monotonic() - STUCK_AFTER_S
+        return {
+            image.id: cause
+            for name, (since, cause) in self._failures.items()
+            if since <= long_ago
+            and (image := homes.local.get(Image, image_id_of(name)))
+            and homes.site in image.keepers
+        }
 
     def _count_lacking(self) -> int:
         return sum(not self._shelf.is_whole(name) for name in self._copies)
@@ -112,6 +128,7 @@ class Keeper:
         for name, task in list(self._copies.items()):
             if task.done() or name not in wanted:
                 self._copies.pop(name).cancel()
+                self._failures.pop(name, None)
         self._holds = {n: t for n, t in self._holds.items() if self._uploader(n) or not t.done()}
         for name, file in wanted.items():
             is_sound = shelf.is_whole(name) and shelf.files[name] == file
@@ -207,13 +224,21 @@ class Keeper:
             try:
                 async with self._turns:
                     if await self._complete(file) == file.sha256:
-                        return await self._shelf.seal(file)
+                        await self._shelf.seal(file)
+                        self._failures.pop(file.name, None)
+                        return
+                self._note_failure(file, "Its copy had a wrong SHA-256.")
                 log.warning("the copy of %s has a wrong SHA-256, so it is made again", file.name)
                 await self._shelf.remove(file.name)
                 await asyncio.sleep(AFTER_WRONG_SUM_S)
             except SkerryError as error:
                 log.debug("cannot copy %s yet: %s", file.name, error)
+                self._note_failure(file, error.message)
                 await backoff.pause()
+
+    def _note_failure(self, file: ImageFile, cause: str) -> None:
+        since, _ = self._failures.get(file.name, (self._runtime.clock.monotonic(), ""))
+        self._failures[file.name] = since, cause
 
     async def _complete(self, file: ImageFile) -> str:
         """Fetch every block that is missing or bad. Returns the SHA-256 of the whole."""
@@ -230,6 +255,7 @@ class Keeper:
                 except Unavailable:
                     self._sources.note_failed_write()
                     raise
+                self._failures.pop(file.name, None)
             await self._runtime.offload(total.update, data)
             first += blocks_in(len(data))
         return total.hexdigest()

@@ -60,11 +60,12 @@ class ImageData:
         """An API worker has no shelf."""
         self._homes, self._copy, self._images = homes, tokens.copy, directory.images
         self._directory, self._editor = directory, Editor(homes, tokens.copy)
+        self._tokens = tokens
         self._transfers, self._servers_asked = Counter[str](), set[str]()
         if shelf is not None:
             Intake(homes, tokens.copy, shelf)
-            Keeper(homes, tokens.copy, shelf, Sources(homes, tokens.copy, shelf))
-            serve_stock(homes, shelf)
+            keeper = Keeper(homes, tokens.copy, shelf, Sources(homes, tokens.copy, shelf))
+            serve_stock(homes, shelf, keeper.stuck)
 
     async def current(self, caller: Caller, image_id: str) -> Image:
         return await current_image(self._homes, self._copy, self._directory, caller, image_id)
@@ -160,6 +161,7 @@ class ImageData:
                 size += len(data)
                 if size >= file.size and total.hexdigest() != file.sha256:
                     raise Unavailable("A node gave other data than the image's. Try again.")
+                self._tokens.require_not_ended(caller)
                 yield data
 
     async def stage(self, caller: Caller, image_id: str, site: str) -> Image:

@@ -1,5 +1,6 @@
 """What an operator asks before it retires a site: which images name it, and who else has them."""
 
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -38,6 +39,8 @@ class Stock(msgspec.Struct, frozen=True, array_like=True):
     room_bytes: float
     # Its whole files of images that are `saving` at its site. No record names them yet.
     unfinished: tuple[ImageFile, ...] = ()
+    # For some of the images that its site keeps and it cannot copy, why not.
+    stuck: dict[str, str] = {}
 
 
 # Takes a site and a cursor. Any group answers, from its own copy of the directory.
@@ -54,7 +57,7 @@ def serve_catalog(homes: Homes) -> None:
     homes.serve_read(KEPT_AT, partial(_kept_at, homes.rpc.identity.role == "region"), operators)
 
 
-def serve_stock(homes: Homes, shelf: Shelf) -> None:
+def serve_stock(homes: Homes, shelf: Shelf, stuck: Callable[[], dict[str, str]]) -> None:
     def is_unfinished(file: ImageFile) -> bool:
         image = homes.local.get(Image, image_id_of(file.name))
         return image is not None and _upload_at(homes.site, image) == stem_of(file.name)
@@ -64,7 +67,9 @@ def serve_stock(homes: Homes, shelf: Shelf) -> None:
         others = [file for file in shelf.files.values() if file and is_unfinished(file)]
         unfinished = tuple([file for file in others if await shelf.still_has(file.name)])
         whole = {name for name in names if await shelf.still_has(name)}
-        return Stock(whole | {file.name for file in unfinished}, shelf.room_bytes(), unfinished)
+        whole |= {file.name for file in unfinished}
+        causes = dict(sorted(stuck().items())[:IMAGES_A_PAGE])
+        return Stock(whole, shelf.room_bytes(), unfinished, causes)
 
     async def read_back(_: Identity, wanted: Range) -> int | None:
         now, file, first = homes.runtime.clock.monotonic, wanted.file, wanted.first

@@ -15,6 +15,7 @@ from skerry.mapper import Homes, replace
 from skerry.models.quota import NOTHING
 from skerry.monitoring.books import INSPECT, Inspection, Stranded
 from skerry.monitoring.homes import home_troubles
+from skerry.monitoring.image_copies import image_troubles
 from skerry.monitoring.overspending import find_overspending
 from skerry.monitoring.reports import Ask, ask_group
 from skerry.monitoring.troubles import Trouble, group_troubles, is_stale, stale_listing
@@ -149,6 +150,7 @@ class _Examination:
         self._hosts += report.room.hosts if report.room else 0
         if not report.has_leader:
             self._silent.add(name)
+        self._troubles.extend(await image_troubles(self._homes.rpc, name, report, TIMEOUT_S))
 
     async def _read_index(self, wanted: set[str], region: Group) -> None:
         """Every index node, as a feed can lag on one path alone, but not one that is itself cut."""

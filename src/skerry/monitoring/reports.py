@@ -30,6 +30,8 @@ class NodeReport(Struct, frozen=True, omit_defaults=True):
     # The sites whose pages it has lately refused, as its link to them was full.
     full_links: tuple[str, ...] = ()
     failed_jobs: tuple[str, ...] = ()
+    # How many of the images that its site keeps it cannot copy.
+    stuck_images: int = 0
 
 
 class Room(Struct, frozen=True):
@@ -140,6 +142,7 @@ class Reporter:
             runtime.strain.trouble(runtime.clock.monotonic()),
             tuple(self._rpc.sites_behind_full_links()),
             failed_jobs=runtime.failed_jobs.messages(),
+            stuck_images=int(gauges.get("image_files_stuck", int)()),
         )
 
     async def _group_report(self, peer: Identity, ask: Ask) -> GroupReport:

@@ -33,6 +33,8 @@ ADVICE = {
     "short_of_cpu": "See what else runs on its machine, and whether it swaps. Give it more cores.",
     "failed_job": "Report it as a bug, with that node's log. If it has stopped, restart the node.",
     "full_link": "Check whether either site is on a backup link. Clients can ask for fewer rows.",
+    "image_copy": "Make room, or bring back a site that has it. If every keeper has lost its "
+    "disks, the data is gone: delete the image, and upload a new one.",
     "certificate": "Renew `api.certificate`: `skerry rotate status` says how.",
     "token_key": "Once it answers, run `skerry rotate token-keys` for its group.",
     "directory_feed": "It may not know of new users and revocations. Check its link to the region.",

@@ -2,8 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import AsyncGenerator, AsyncIterator
-from contextlib import aclosing
+from collections.abc import AsyncIterator
 from functools import partial
 from typing import Annotated
 
@@ -67,13 +66,7 @@ class DataRoutes:
         if (file := image.file) is None:
             return Response(204)
 
-        async def read() -> AsyncGenerator[bytes, None]:
-            async with aclosing(self._data.download(request.caller, file)) as stored:
-                async for piece in stored:
-                    self._tokens.require_not_ended(request.caller)
-                    yield piece
-
-        pieces = read()
+        pieces = self._data.download(request.caller, file)
         # As in Glance, this is hexadecimal.
         headers = {"Content-MD5": file.md5}
         return Outflow(200, await anext(pieces), headers, BYTES, length=file.size, rest=pieces)
