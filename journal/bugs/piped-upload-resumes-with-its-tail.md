@@ -20,15 +20,19 @@ A digest of the beginning alone was rejected: a raw disk often begins with zeros
 
 **Cost.** A stock client's pipe takes one more write at the region. A program that sends another file in chunks, or again one that begins with zeros, must state its size. Tries are remembered only once the whole fleet runs 0.8.0.
 
-**What is left.** A tail still becomes active if the region never heard of the first try. A second model showed two such cases on real processes, each with exit 0:
+**A try that the region never heard of.** A second model showed two such cases on real processes, each with exit 0:
 
-- A proxy answers the first try with its own 503. The client repeats with no setting.
 - The first try reaches an endpoint whose site is cut, and its connection breaks before the client reads the refusal. With `OS_CONNECT_RETRIES`, the repeat comes after the cut.
+- A proxy answers the first try with its own 503. The client repeats with no setting.
 
-No node can recognise the first. Take a pipe that holds H and T, whose first connection lost H, and a pipe that holds only T. Behind a proxy that opens a connection for each request,
-every node sees the same in both. That argument does not cover the second, where an endpoint saw both tries.
+The first is fixed. The site stores a note of a stock client's try before it asks the region anything (`images/unheard_tries.py`), and refuses a second while the region knows of none.
+That costs such an upload two writes at its site. A note in the endpoint's memory would miss a repeat that reaches another process.
 
-Two partial remedies were not built. An endpoint could remember a try that it could not record, but the repeat may reach another process. Or it could take a pipe only on the connection
-that made its image, as a repeat after a break needs a new one. That would refuse every pipe behind such a proxy.
+**What is left.** No node can recognise the second. Take a pipe that holds H and T, whose first connection lost H, and a pipe that holds only T. Behind a proxy that opens a connection for each request,
+every node sees the same in both. So do the nodes in reach if the repeat goes to another site while the first is still cut, or if the first try met a node that died or could store nothing.
+A repeat at another site after the heal is not caught either, as the note stays at its site.
 
-**Tests.** `tests/images/test_repeated_pipes.py`, where both open cases are expected to fail.
+Two remedies would refuse honest uploads. Taking a pipe only on the connection that made its image refuses every pipe behind such a proxy. Refusing every `raw` upload of no stated size
+leaves Ansible with openstacksdk 4.13 no way to upload one.
+
+**Tests.** `tests/images/test_repeated_pipes.py`, where the proxy's case is expected to fail.

@@ -6,6 +6,7 @@ from simulation.fleet.images import IMAGES
 from skerry.api.errors import HttpRefusal
 from skerry.api.messages import Request
 from skerry.api.streams import Inflow
+from skerry.models.images import UnheardTry
 from tests.images.owner import DATA, MB, new_image, set_limit, show
 from tests.images.test_ended_transfers import NODE, revoke_the_token
 from tests.images.test_second_site import give_room
@@ -111,18 +112,37 @@ def test_an_image_with_a_location_takes_only_an_empty_pipe(fleet, data, status):
 
 
 @pytest.mark.xfail(raises=TookATail, strict=True, reason=OPEN)
-@pytest.mark.parametrize("is_seen", [False, True], ids=["lost in a proxy", "seen during a cut"])
-def test_a_first_try_that_the_region_never_heard_of_leaves_no_tail(fleet, is_seen):
-    image_id = as_create_image_makes(fleet)
-    if is_seen:
-        fleet.world.run_for(5)
-        fleet.cut("site-001")
-        assert Pipe(fleet, image_id, SDK).send(DATA[:MB], BROKEN) == 303
-        fleet.world.run_for(60)
-        fleet.heal()
-        fleet.world.run_for(30)
-    if Pipe(fleet, image_id, SDK).send(DATA[MB:]) == 204:
+def test_a_first_try_that_was_lost_in_a_proxy_leaves_no_tail(fleet):
+    if Pipe(fleet, as_create_image_makes(fleet), SDK).send(DATA[MB:]) == 204:
         raise TookATail
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("length", [{}, {"content-length": str(len(DATA) - MB)}])
+def test_a_first_try_during_a_cut_leaves_no_tail(fleet, length, restarts):
+    image_id = as_create_image_makes(fleet)
+    fleet.world.run_for(5)
+    fleet.cut("site-001")
+    assert Pipe(fleet, image_id, SDK | length).send(DATA[:MB], BROKEN) == 303
+    if restarts:
+        fleet[NODE].kill()
+        fleet[NODE].start()
+    fleet.world.run_for(60)
+    fleet.heal()
+    fleet.world.run_for(30)
+    assert Pipe(fleet, image_id, SDK | length).send(DATA[MB:]) == 409
+    assert Pipe(fleet, image_id, SDK | {"x-openstack-image-size": "4"}).send(b"data") == 204
+    assert Pipe(fleet, as_create_image_makes(fleet), SDK).send(b"data") == 204
+    assert fleet.leader("site-001").program.homes.local.query(UnheardTry).all() == []
+
+
+def test_a_stock_client_may_send_a_file_again_after_a_plain_refusal_or_from_its_start(fleet):
+    image_id, headers = as_create_image_makes(fleet), SDK | {"content-length": str(len(DATA))}
+    set_limit(fleet, 0)
+    assert Pipe(fleet, image_id, headers).send(DATA) == 413
+    set_limit(fleet, -1)
+    assert Pipe(fleet, image_id, headers).send(DATA[:MB], BROKEN) == 400
+    assert Pipe(fleet, image_id, headers).send(DATA) == 204
 
 
 def test_create_image_gets_a_plain_refusal_unless_it_might_answer_with_a_tail(fleet):

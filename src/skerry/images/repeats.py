@@ -23,9 +23,13 @@ def tried(image: Image, head: bytes) -> Image:
     is_pattern = head[: len(head) // 2] in head[1:]
     mark = _UNKNOWN if is_pattern else hashlib.sha256(head).hexdigest()
     if image.first_try and (is_pattern or mark != image.first_try):
-        raise Conflict(
-            "Another upload to this image was begun, and this one may be only the rest of its "
-            "file. Nothing was stored. Upload the whole file to a new image, or state its size in "
-            "X-OpenStack-Image-Size."
-        )
+        raise second_try()
     return replace(image, first_try=mark)
+
+
+def second_try() -> Conflict:
+    return Conflict(
+        "Another upload to this image was begun, and this one may be only the rest of its "
+        "file. Nothing was stored. Upload the whole file to a new image, or state its size in "
+        "X-OpenStack-Image-Size."
+    )

@@ -22,6 +22,7 @@ from skerry.images.shelf import Shelf
 from skerry.images.sources import Sources
 from skerry.images.spares import await_spare
 from skerry.images.stock import serve_stock
+from skerry.images.unheard_tries import serve_tries
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
 from skerry.models.formats import V0_8, fleet_uses
@@ -66,6 +67,7 @@ class ImageData:
             Intake(homes, tokens.copy, shelf)
             keeper = Keeper(homes, tokens.copy, shelf, Sources(homes, tokens.copy, shelf))
             serve_stock(homes, shelf, keeper.stuck)
+            serve_tries(homes)
 
     async def current(self, caller: Caller, image_id: str) -> Image:
         return await current_image(self._homes, self._copy, self._directory, caller, image_id)

@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from skerry.mapper import Record, model
+
 DEFAULT_LIMIT_MB = 100 << 10
 MAX_IMAGE_BYTES = 1 << 40
 # Each change to an image is copied to every site, with all of these names.
@@ -34,6 +36,14 @@ class ImageFile(Struct, frozen=True, array_like=True):
     md5: Md5
     # Of the disk that a guest sees.
     virtual_size: Annotated[int, Meta(ge=0)] = 0
+
+
+@model("unheard_try", home="site", key=("owner", "image_id"))
+class UnheardTry(Record, kw_only=True, frozen=True):
+    """An upload of no stated size was begun through this site. See `images/unheard_tries.py`."""
+
+    owner: str
+    image_id: str
 
 
 def stem_of(file_name: str) -> str:

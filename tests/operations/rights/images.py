@@ -7,6 +7,8 @@ RIGHTS = {
     "images.read": PEER | OWN_AGENT,
     "images.progress": PEER,
     "images.find_spare": PEER,
+    "images.note_try": PEER,
+    "images.forget_try": PEER,
     # Any site may have to boot any image.
     "images.read_own": PEER | SITES,
     "images.has_block": PEER | SITES,

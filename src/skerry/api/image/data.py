@@ -16,6 +16,7 @@ from skerry.api.services import Services
 from skerry.api.streams import Outflow, Unhurried
 from skerry.directory import image_rules
 from skerry.directory.rules import MAX_IMAGES_PER_PROJECT
+from skerry.images import unheard_tries
 from skerry.images.formats import HEAD_BYTES
 from skerry.images.settling import require_upgraded
 from skerry.mapper import replace
@@ -72,10 +73,19 @@ class DataRoutes:
         return Outflow(200, await anext(pieces), headers, BYTES, length=file.size, rest=pieces)
 
     async def _upload(self, request: Request) -> Response:
-        image = await self._fetch(request)
+        request.take_only()
+        image, take = await self._images.get(request.caller, request.params["id"]), self._take_data
         request.is_status_read = _MADE_BY_CREATE_IMAGE in image.properties
         request.caller.require("member", image.owner)
-        return Unhurried(204, finish=partial(self._take_data, request, image))
+        # Before anything that needs the region.
+        if request.may_be_a_tail and request.never_rewinds and not (image.file or image.location):
+            await unheard_tries.note(self._homes, image)
+            take = self._take_noted_data
+        return Unhurried(204, finish=partial(take, request, await self._fetch(request)))
+
+    async def _take_noted_data(self, request: Request, image: Image) -> Response:
+        async with unheard_tries.noted(self._homes, image):
+            return await self._take_data(request, image)
 
     async def _take_data(self, request: Request, image: Image) -> Response:
         caller, image_id, head = request.caller, request.params["id"], request.body
