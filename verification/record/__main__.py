@@ -15,12 +15,14 @@ from verification.record.checks.judge import judge
 from verification.record.checks.record import Record
 from verification.record.checks.report import report, violations
 from verification.record.doctor.examine import examine
+from verification.record.faults.clocks import CLOCK_PROFILES
 from verification.record.faults.disks import DISK_PROFILES
 from verification.record.faults.profiles import PROFILES
 from verification.record.faults.wan import enter_own_network
 from verification.record.lab import CouldNotRun
 from verification.record.run import Settings, record_run
 
+_PROFILES = PROFILES | DISK_PROFILES | CLOCK_PROFILES
 _folder_argument = click.argument("folder", type=Path)
 _seed_option = click.option("--seed", type=int, default=lambda: random.randrange(10**6))
 _show_option = click.option("--show", default=3, help="Cases to print of each kind of finding.")
@@ -62,11 +64,12 @@ def main() -> None:
 @_folder_argument
 @_seed_option
 @_show_option
-@_setting("profile", f"{', '.join(PROFILES | DISK_PROFILES)}, or kinds of fault joined by commas.")
+@_setting("profile", f"{', '.join(_PROFILES)}, or kinds of fault joined by commas.")
 @_setting("seconds", "How long faults go on.")
 @_setting("sites", "Sites in the lab.")
 @_setting("regions", "Regions in the lab.")
 @_setting("replicas", "Replicas of each group.")
+@_setting("hosts", "Hosts of each site: 3, or 6 to give it witnesses.")
 @_setting("overlap", "Faults that may be in force at once.")
 @_setting("gap", "The mean pause before each fault, in seconds.")
 @_setting("pace", "The clients' speed.")

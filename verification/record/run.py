@@ -17,6 +17,7 @@ from verification.record.clients.setup import (
 )
 from verification.record.clients.things import ThingClient
 from verification.record.faults.base import Faults
+from verification.record.faults.clocks import CLOCK_PROFILES, inflict_on_clocks
 from verification.record.faults.disks import DISK_PROFILES, inflict_on_disks, preload
 from verification.record.faults.grey import GREY, inflict_grey
 from verification.record.faults.profiles import PROFILES, inflict, nemesis
@@ -24,7 +25,7 @@ from verification.record.faults.repairs import remove_strays
 from verification.record.faults.wan import WanLab
 from verification.record.lab import Lab, need, request
 from verification.record.split_index import is_about_unbuilt, keepers_of_parts, split_index
-from verification.record.workload import HOST_SIZE, HOSTS, now
+from verification.record.workload import HOSTS, host_size, now
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,7 @@ class Settings:
     loss: float = 0.0
     boot_ms: int = 0
     replicas: int = 3
+    hosts: int = HOSTS
     hot: int = 0
     parts: str = "nets,directory,sets,usage"
     new_region: int = 0
@@ -47,7 +49,7 @@ class Settings:
 
     @property
     def kinds(self) -> list[str]:
-        return {**PROFILES, "grey": GREY, **DISK_PROFILES}.get(
+        return {**PROFILES, "grey": GREY, **DISK_PROFILES, **CLOCK_PROFILES}.get(
             self.profile, self.profile.split(",")
         )
 
@@ -55,6 +57,7 @@ class Settings:
 async def inflict_all(faults: Faults, settings: Settings) -> None:
     """Returns once the faults are over, and the fleet has had its time to mend."""
     special = {"grey": inflict_grey} | dict.fromkeys(DISK_PROFILES, inflict_on_disks)
+    special |= dict.fromkeys(CLOCK_PROFILES, inflict_on_clocks)
     strike = special.get(settings.profile, inflict)
     end = now() + settings.seconds
     work = [
@@ -111,8 +114,8 @@ def start_lab(lab: Lab, settings: Settings) -> None:
     flags = {
         "--sites": settings.sites,
         "--regions": settings.regions,
-        "--hosts": HOSTS,
-        "--host-size": ",".join(map(str, HOST_SIZE)),
+        "--hosts": settings.hosts,
+        "--host-size": ",".join(map(str, host_size(settings.hosts))),
         "--seed": settings.seed,
     }
     if settings.profile == "grey":
@@ -125,6 +128,8 @@ def start_lab(lab: Lab, settings: Settings) -> None:
         }
     if settings.profile in DISK_PROFILES:
         preload("failing_disk", lab.dir.parent)
+    if settings.profile in CLOCK_PROFILES:
+        preload("wrong_clock", lab.dir.parent)
     lab.start(*(word for flag in flags.items() for word in flag))
     for _ in range(settings.new_region):
         lab.do("grow", "--sites", 1, "--new-region")
@@ -150,9 +155,10 @@ def write_record(lab: Lab, path: Path, settings: Settings) -> None:
 
 def record_run(skerry: Path, folder: Path, settings: Settings) -> None:
     need(skerry.exists(), "run this in a checkout after `make setup`, or set SKERRY")
-    if settings.profile not in ("grey", *DISK_PROFILES):
+    if settings.profile not in ("grey", *DISK_PROFILES, *CLOCK_PROFILES):
         unknown = set(settings.kinds).difference(*PROFILES.values())
         need(not unknown, f"there is no profile or fault named {', '.join(sorted(unknown))}")
+    need(settings.hosts in (HOSTS, 2 * HOSTS), f"a site has {HOSTS} hosts or {2 * HOSTS}")
     folder.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="record-", ignore_cleanup_errors=True) as scratch:
         lab = (WanLab if settings.profile == "grey" else Lab)(skerry, Path(scratch))

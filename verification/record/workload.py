@@ -57,6 +57,12 @@ UNSURE, GOOD = (NO_ANSWER, 504), (200, 201, 202, 204)
 ID, NAME, STATUS, TASK, FLAVOR, TEXT, SITE, AGE, ADDRESS, HOST = range(10)
 
 
+def host_size(hosts: int) -> tuple[int, int, int]:
+    """A site has the same room on 3 hosts or on 6."""
+    vcpus, ram, disk = (amount * HOSTS // hosts for amount in HOST_SIZE)
+    return vcpus, ram, disk
+
+
 def row_of(server: dict):
     address = next((a[0]["addr"] for a in server.get("addresses", {}).values()), None)
     return [

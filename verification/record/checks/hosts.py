@@ -9,7 +9,6 @@ from verification.record.workload import (
     AGE,
     FAT_PER_SITE,
     HOST,
-    HOST_SIZE,
     ID,
     SITE,
     STATUS,
@@ -103,7 +102,7 @@ def check_guests(record: Record) -> None:
                 x > top
                 for x, top in zip(
                     add(*(o["shape"] for o in site.values() if o["host"] == guest["host"])),
-                    HOST_SIZE,
+                    record.host_size,
                     strict=False,
                 )
             ):

@@ -5,10 +5,11 @@ import re
 from collections import Counter, defaultdict
 from zlib import crc32
 
-from verification.record.workload import UNSURE, Line
+from verification.record.workload import HOSTS, UNSURE, Line, host_size
 
 INF = math.inf
 HEAL_S = 6
+CLOCK_S = 0.1  # A process takes so long to see that its clock was set.
 
 
 def site_of(call: Line):
@@ -44,6 +45,8 @@ class Record:
         }
         self.more = next(iter(self.by["more"]), None)
         self.is_split = any(line["args"].get("split_index") == "True" for line in self.by["args"])
+        hosts = next((line["args"].get("hosts", HOSTS) for line in self.by["args"]), HOSTS)
+        self.host_size = host_size(int(hosts))
         self._keeper_of = {
             who: line["keepers"][crc32(project.encode()) % len(line["keepers"])]
             for line in self.by["parts"]
@@ -86,6 +89,16 @@ class Record:
 
     def is_cut(self, site: str, t0: float, t1: float):
         return self.is_out(site, t0, t1, ("cut",))
+
+    def had_wrong_clock(self, name: str, t0: float, t1: float):
+        """That node did, or any node of that group."""
+        return any(
+            f["kind"] == "clock"
+            and f["t0"] <= t1
+            and f["t1"] + CLOCK_S >= t0
+            and any(name in (node, node.split("/")[0]) for node in f["nodes"])
+            for f in self.faults
+        )
 
     def is_lost(self, node: str, t0: float, t1: float):
         return self.is_out(node, t0, t1) or (
@@ -175,11 +188,23 @@ class Record:
         )
 
     def heard_to(self, site: str, moment: float):
-        """A site shows the directory as of 5 s ago, or as of 5 s before it was cut."""
+        """A site shows the directory as of 5 s ago, or as of 5 s before it was cut.
+
+        If it had no majority when the cut began, it has heard nothing since it lost that.
+        """
+        is_cut = False
         for fault in reversed(self.faults):
             if fault["t0"] < moment < fault["t1"] + HEAL_S and (
                 (fault["kind"] == "cut" and site in fault["targets"])
                 or (fault["kind"] == "restore" and fault["group"] == site)
+            ):
+                moment, is_cut = fault["t0"], is_cut or fault["kind"] == "cut"
+            elif (
+                is_cut
+                and fault["t0"] < moment < fault["t1"]
+                and self.is_headless(site, moment, moment)
+                and self.is_headless(site, fault["t0"], fault["t0"])
+                and set(fault["targets"]) & set(self.groups[site])
             ):
                 moment = fault["t0"]
         return moment - 5

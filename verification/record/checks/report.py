@@ -41,8 +41,9 @@ def report(record: Record, show: int) -> None:
         ]:
             t0, t1 = call.get("t0", 0), call.get("t1", 0)
             near = [
-                f"{f['kind']} {','.join(f['targets'])} "
+                f"{f['kind']} {','.join(f.get('nodes', f['targets']))} "
                 f"{f['t0'] - record.zero:.1f}-{f['t1'] - record.zero:.1f}"
+                + (f" by {f['error_s']} s" if "error_s" in f else "")
                 for f in record.faults
                 if f["t0"] < t1 and f["t1"] > t0 - 12 and f["kind"] != "mending"
             ]

@@ -134,6 +134,7 @@ def check_service(record: Record) -> None:
                 or record.index_out(t0, t1, call)
                 or (anyone and "complete" in call.get("query", {}))
             )
+            ok = ok or (op == "poll" and record.had_wrong_clock(call["node"], call["t0"], t1))
             if not ok and not home and anyone:
                 record.flag(
                     f"note: {op} got {status} while another site was away: {plain(msg)}", call

@@ -33,7 +33,10 @@ def check_usage(record: Record) -> None:
             )
         if call["unavailable"] and "complete" in call["query"]:
             record.flag("U2 a complete report lacks a site", call)
-        if not call["unavailable"] and end < call["t0"] - 1:
+        # Usage goes by its site's clocks, so a wrong one can put it in any period.
+        misdated = {s for s in record.sites if record.had_wrong_clock(s, -INF, call["t1"])}
+        is_dated = zone not in misdated if zone else not misdated
+        if is_dated and not call["unavailable"] and end < call["t0"] - 1:
             record.checked["U3 reports of a period that had ended"] += 1
             first = closed.setdefault((call["who"], call["start"], zone), call)
             if any(
@@ -67,6 +70,7 @@ def check_usage(record: Record) -> None:
                 or zone not in (None, server["site"])
                 or server["site"] in call.get("named", ())
                 or server["spoilt"]
+                or record.had_wrong_clock(server["site"], server["t0"], call["t1"])
             ):
                 continue
             record.checked["U4 servers in reports"] += 1

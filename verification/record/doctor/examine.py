@@ -10,7 +10,7 @@ from pathlib import Path
 from verification.record import checks
 from verification.record.checks.judge import SERVER_STEPS, THING_STEPS, judge
 from verification.record.checks.report import violations
-from verification.record.doctor import servers, things  # noqa: F401 (they register the spoilers)
+from verification.record.doctor import excuses, servers, things  # noqa: F401 (they add spoilers)
 from verification.record.doctor.sample import SPOILERS, Sample, Spoiler, read_sample
 
 Place = tuple[str, int]

@@ -1,0 +1,56 @@
+"""Spoilers that show how little a wrong clock, or an outage before a cut, excuses."""
+
+from verification.record.checks.record import site_of
+from verification.record.doctor.sample import Sample, middle, shows
+from verification.record.doctor.things import lost_usage, past_usage_changes
+
+
+def set_region_clocks_wrong(sample: Sample) -> None:
+    nodes = [node for region in sample.meta["regions"].values() for node in region]
+    sample.add_fault("clock", [], sample.zero, sample.zero + 900, nodes=nodes, error_s=30)
+
+
+@shows("T3/X8 poll")
+def poll_refused_for_other_nodes_clocks(sample: Sample) -> None:
+    call = middle(sample.pick("poll", 200))
+    others = [node for node in sample.stands if node != call["node"]]
+    sample.add_fault("clock", [], call["t0"] - 1, call["t1"] + 1, nodes=others, error_s=30)
+    refusal = {k: v for k, v in call.items() if k != "rows"} | dict(status=503, msg="")
+    sample.lines.append(refusal)
+
+
+@shows("U3")
+def past_usage_changes_with_a_regions_clock(sample: Sample) -> None:
+    set_region_clocks_wrong(sample)
+    past_usage_changes(sample)
+
+
+@shows("U4")
+def usage_lost_with_a_regions_clock(sample: Sample) -> None:
+    set_region_clocks_wrong(sample)
+    lost_usage(sample)
+
+
+def use_ended_access_in_a_cut(sample: Sample, nodes_down: int, back_before_cut_s: float) -> None:
+    """Nodes of its site die before the access ends, and the site is cut long after that."""
+    ends = {c["key"]: c for c in sample.pick("x", 204, kind="access", verb="end")}
+    call = next(
+        c
+        for c in sample.pick_things("access", "use", 401)
+        if c["key"] in ends and ends[c["key"]]["node"] != c["node"]
+    )
+    site, ended_at = site_of(call), ends[call["key"]]["t0"]
+    cut_at, nodes = ended_at + 500, sample.groups[site][:nodes_down]
+    sample.add_fault("kill", nodes, ended_at - 1, cut_at - back_before_cut_s)
+    sample.add_fault("cut", [site], cut_at, cut_at + 20)
+    sample.lines.append(call | dict(status=200, t0=cut_at + 10, t1=cut_at + 10.1))
+
+
+@shows("I8")
+def ended_access_works_though_most_nodes_ran(sample: Sample) -> None:
+    use_ended_access_in_a_cut(sample, nodes_down=1, back_before_cut_s=-1)
+
+
+@shows("I8")
+def ended_access_works_though_the_site_was_back(sample: Sample) -> None:
+    use_ended_access_in_a_cut(sample, nodes_down=3, back_before_cut_s=1)
