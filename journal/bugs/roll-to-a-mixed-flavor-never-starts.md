@@ -1,10 +1,15 @@
-# A roll to fewer cores and more disk never starts
+# A roll to more servers of another shape never starts
 
-Open. Found by a model, testing [the fix for smaller servers](roll-to-smaller-servers-never-starts.md) on real processes.
+**Found by** a model, reading [the fix for smaller servers](roll-to-smaller-servers-never-starts.md). Another showed it on real processes.
 
-With a quota of 8 cores, one `PUT` took two servers of 4 cores and 10 GB to four of 2 cores and 20 GB. After 75 s none had been replaced, and the reason
-named the quota. More memory in place of more disk did the same, though memory had no limit. With neither, the roll ended.
+**How it showed.** With a quota of 8 cores, two 4-core servers never became four with 2 cores and more memory. Nor did a roll go on that had stalled under 0.7.0, or one that lacked only disk space.
 
-**Cause.** `_is_larger` in `compute/sets/planning.py` lets an old server make room only if it is no smaller than its successor in cores, memory and disk, whichever of them is short.
+**Cause.** `compute/sets/planning.py` let a server go first only if it was at least as large in everything. It also took a set with no `SetMember.filled` to have been full.
 
-**Test.** `test_a_roll_to_fewer_cores_needs_no_more_of_them` in `tests/compute/sets/test_open_parts.py` is expected to fail.
+**Fix.** A server also goes first if its successor would fit in its place and leave more of all that is lacking. A quota's refusal now says what is free. With no count, only such a server goes.
+
+Letting any server go that is larger in something was rejected: a short set would lose its last one to a successor that cannot fit.
+
+**Cost.** A set that was once full under 0.7.0, and is short at the upgrade, looks the same. Its missing servers do not count towards `max_unavailable` in such a roll.
+
+**Test.** `test_a_roll_goes_first_if_its_old_servers_are_larger_in_what_is_lacking` and the next two in `tests/compute/sets/test_stalls.py`.

@@ -107,6 +107,18 @@ def test_going_back_does_not_revive_a_key_that_its_owner_replaced(site, is_away)
     assert not web.whole().ids() & before
 
 
+@pytest.mark.parametrize("ending", ["", "\n", " me@laptop\r\n"])
+def test_the_same_key_from_another_file_replaces_nothing(site, ending):
+    new_pair(site.tenant)
+    web = OwnedSet(site.tenant, server=template(key_name="deploy"), min_ready_s=0).whole()
+    before, pairs = web.ids(), f"{COMPUTE}/os-keypairs"
+    text = site.tenant.get(f"{pairs}/deploy").json["keypair"]["public_key"] + ending
+    site.tenant.delete(f"{pairs}/deploy").expect(202, 204)
+    site.tenant.post(pairs, {"keypair": {"name": "deploy", "public_key": text}}).expect(201)
+    web.change(server=web.show()["server"])
+    assert web.whole().ids() == before
+
+
 def test_another_key_is_refused_if_nobody_knows_whose_the_set_has(site, monkeypatch):
     new_pair(site.tenant)
     new_pair(colleague := colleague_of(site))

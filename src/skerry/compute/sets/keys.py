@@ -17,7 +17,8 @@ def settled(reader: Reader, sender: str, new: ServerSet, old: ServerSet | None) 
     in a template that the set has had, only the user whose pair it is can change it.
     """
     used = _used_by(old) if old else []
-    public_key, owner = _meant(new.template, sender, used, old.template.key_name if old else None)
+    sent = _respelt(new.template, used)
+    public_key, owner = _meant(sent, sender, used, old.template.key_name if old else None)
     new = replace(new, template=replace(new.template, public_key=public_key))
     if not fleet_uses(reader, V0_8):
         return new
@@ -39,6 +40,18 @@ def _used_by(wish: ServerSet) -> list[UsedKey]:
     templates = tuple(dict.fromkeys([wish.template.meaning(), *earlier]))
     owner = wish.key_owner or (wish.user_id if wish.updated_at == wish.created_at else None)
     return [UsedKey(name, public_key, owner, templates[:MAX_TEMPLATES_OF_A_KEY]), *others]
+
+
+def _respelt(sent: Template, used: list[UsedKey]) -> Template:
+    """The same key may come from another file, with other line endings or another comment."""
+
+    def essence(text: str) -> object:
+        if text.lstrip().startswith("-----"):  # A certificate.
+            return "".join(text.split())
+        return [words[:2] for line in text.splitlines() if (words := line.split())]
+
+    same = (k.public_key for k in used if essence(k.public_key) == essence(sent.public_key or ""))
+    return replace(sent, public_key=next(same, sent.public_key))
 
 
 def _meant(
