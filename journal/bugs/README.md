@@ -8,14 +8,16 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A backup of a revert that had lost its former disk could not be restored](restore-of-a-half-lost-revert.md)
 - [A batch made 4 servers where 72 fitted](batch-in-a-cut.md)
 - [A begun move and its giver's recovery waited for each other](move-and-recovery-waited-for-each-other.md)
+- [A burst of failed boots rests a host for ten minutes](burst-of-failed-boots-rests-a-host-for-ten-minutes.md)
 - [A burst of large listings froze its node](listing-burst-froze-its-node.md)
 - [A busy node's listing waited past its deadline for a shared answer](shared-answer-outlasted-a-page.md)
 - [A busy site refused the launches that an election had held up](election-backlog-taken-for-overload.md)
-- [A busy site's core is too full in the test of a leader's death](core-too-full-after-a-leaders-death.md)
+- [A busy site's core was too full in the test of a leader's death](core-too-full-after-a-leaders-death.md)
 - [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
 - [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
 - [A clean restart counted as a power cut](clean-restart-counted-as-a-blackout.md)
+- [A colleague who goes back to a template replaces the servers that have it](going-back-took-a-colleagues-key.md)
 - [A colleague's unchanged template replaces a set's servers](colleagues-put-rolls-a-set.md)
 - [A confirmation erased the only copy of an ephemeral disk](lost-ephemeral-disk-passed-for-none.md)
 - [A connected site honoured a revoked token while the home and its keepers were down](revocation-died-with-its-keepers.md)
@@ -33,7 +35,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A cut site drops a project's plan with its last server](cut-site-dropped-its-plan-with-its-last-server.md)
 - [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
 - [A cut site refused its own servers' groups and networks](cut-site-refused-its-own-servers-groups.md)
-- [A cut site that never learnt the fleet's time can hide changes from a poller](site-without-the-fleets-time-hides-changes.md)
+- [A cut site that never learnt the fleet's time hid changes from a poller](site-without-the-fleets-time-hides-changes.md)
 - [A cut site whose agents are all down takes no write](cut-site-without-agents-takes-no-write.md)
 - [A dead region made a group's members name healthy sites](dead-region-named-healthy-sites.md)
 - [A dead region's repair blocks revocations that another region would spread](dead-regions-repair-blocks-revocations.md)
@@ -96,6 +98,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A keyed launch with `near` does not go on to its reserve](keyed-near-launch-403-beside-its-reserve.md)
 - [A keyed repeat got 409 once its affinity group had moved](keyed-repeat-after-group-moved.md)
 - [A keyed repeat was refused under a leader of 0.5.0](repeat-refused-under-old-leader.md)
+- [A killed download warns in the simulator](killed-download-warns-in-the-simulator.md)
 - [A large page hid every other site](large-page-hides-sites.md)
 - [A large unconfirmed deletion hides a confirmed record](large-cascade-hides-a-record.md)
 - [A launch stops at the first site that its network hints](launch-409-though-second-hinted-site-has-room.md)
@@ -135,13 +138,14 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A new port can wait 7 s and blame a healthy site](new-port-blames-a-healthy-site.md)
 - [A new port got its network's settings from before a confirmed edit](new-port-misses-a-confirmed-edit.md)
 - [A new server on an overdue host lacked that host's mark](new-server-lacked-its-hosts-mark.md)
+- [A new site takes the quota that a roll has freed](new-site-stalls-a-roll.md)
 - [A node could sign a token that was too long to read](longest-token-was-malformed.md)
 - [A node that could hear but not send swallowed quota notes](mute-node-swallowed-notes.md)
 - [A node that is replaced while its region is down gives out tokens that its site refuses](replaced-nodes-tokens-fail-while-region-is-down.md)
 - [A node that missed an upgrade came to lead](old-release-came-to-lead.md)
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
-- [A page names a site, but shows its servers as current](named-site-has-current-rows.md)
+- [A page named a site, but showed its servers as current](named-site-has-current-rows.md)
 - [A page of a deposit that just missed its time was sent again and again](deposit-page-missed-its-time-for-ever.md)
 - [A page's ages left out the time that it took to render](ages-left-out-the-rendering.md)
 - [A paused node's refusal lost its request id](redirected-refusal-lost-its-request-id.md)
@@ -149,7 +153,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A plan of networks was lost together with its deposits](plan-lost-with-its-deposits.md)
 - [A planted bug did not always strike](planted-deadline-bug-missed.md)
 - [A poll began again after it had waited for a silent region](poll-began-again-after-a-silent-region.md)
-- [A poll can lack both a server and its deletion](poll-lacks-a-server-and-its-deletion.md)
+- [A poll could lack both a server and its deletion](poll-lacks-a-server-and-its-deletion.md)
 - [A poll lost a change for good](polls-lose-changes.md)
 - [A port passed for a member that had its address on another network](port-passed-for-a-member-with-its-address.md)
 - [A port ties a launch to its site, and a refused launch moves it](port-ties-a-launch-to-its-site.md)
@@ -171,6 +175,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A refused agent kept some of its hosts up](refused-agent-keeps-hosts-up.md)
 - [A refused first port leaves its site joined to the project](refused-port-leaves-its-site-joined.md)
 - [A refused first port left a note behind](refused-port-left-a-note.md)
+- [A refused import leaves a queued image](refused-import-leaves-a-queued-image.md)
 - [A refused launch left its key's route or its group's pin behind](refused-launch-binds.md)
 - [A region of an older release looked leaderless to its own sites](old-region-looks-leaderless.md)
 - [A region split its vote five times in a row](region-split-its-vote.md)
@@ -186,6 +191,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A removed directory of images killed its node](lost-image-directory-killed-its-node.md)
 - [A removed host brought a deleted port back](removed-host-brought-a-deleted-port-back.md)
 - [A removed host came back with guests that had been deleted](removed-host-returns.md)
+- [A renamed network or group makes a restore undo a server's edits](relabelling-undoes-later-edits.md)
 - [A repeated launch is refused once its hinted network is gone](keyed-repeat-refused-once-hinted-network-is-gone.md)
 - [A repeated launch with `near` gets 409 while its server runs](keyed-near-repeat-409-through-other-site.md)
 - [A repeated upload from a pipe becomes active with only its tail](piped-upload-resumes-with-its-tail.md)
@@ -253,7 +259,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A revoked or retired site stayed in tenants' networks](retired-site-stayed-in-tenant-networks.md)
 - [A revoked token could be exchanged for one that was good everywhere](exchange-outlives-revocation.md)
 - [A revoked token worked at other sites if its region failed just afterwards](revocation-stayed-at-its-homes-sites.md)
+- [A roll to fewer cores and more disk never starts](roll-to-a-mixed-flavor-never-starts.md)
 - [A roll to more and smaller servers never starts](roll-to-smaller-servers-never-starts.md)
+- [A roll to more servers of another shape never starts](roll-to-another-shape-never-starts.md)
 - [A rotation of the authority gave up on an agent that it had itself cut off](rotation-gave-up-on-an-agent.md)
 - [A rotation of token keys gave a revoked node its key back](rotation-unrevokes-tokens.md)
 - [A router does not reach a port that has moved to another site](moved-port-is-unreachable-through-router.md)
@@ -271,6 +279,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
 - [A server that loses its disk does not return to a copy that was set aside](server-does-not-return-to-a-copy-set-aside.md)
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
+- [A server's first NIC drops its security groups](first-nic-drops-a-servers-groups.md)
 - [A set erased an added server in place of a stand-in](added-server-was-erased-as-a-stand-in.md)
 - [A set never restarts a crashed server that has a long history](set-never-restarts-a-server-with-a-long-history.md)
 - [A set reads as whole with a server of another flavor](resized-member-reads-as-up-to-date.md)
@@ -319,6 +328,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A token could not be revoked while its user's slot was stuck in a move](revocation-refused-in-a-stuck-move.md)
 - [A token that a lost change had ended was good again after the take-back](regiven-role-revived-a-token.md)
 - [A transfer went on after its token's key was withdrawn](transfers-outlasted-a-withdrawn-key.md)
+- [A trust is deleted for a deletion that a restore could undo](unconfirmed-deletion-cost-a-trust.md)
 - [A trustee cannot exchange a token for an admin's trust](trustee-cannot-use-admins-trust-with-a-token.md)
 - [A trustee's change pauses a set](trustees-put-pauses-a-set.md)
 - [A walk by id markers skipped servers once a marker's old place was lost](second-listing-moves-a-page-end.md)
@@ -388,6 +398,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Faults showed tenants their host's paths](faults-showed-host-paths.md)
 - [Four commands acted on a state that had passed](commands-go-by-an-earlier-state.md)
 - [Four refusals of a launch were wrong](wrong-refusals-of-launches.md)
+- [Going back to a set's former template replaces its servers](going-back-takes-another-key.md)
 - [Guards were checked by the command, and not where its change was made](guards-checked-too-early.md)
 - [Guests with shared CPUs overfill one NUMA node](numa-guests-overfill-one-nodes-cpus.md)
 - [Healthy index nodes refused polls while most sites were out](polls-refused-while-most-sites-are-out.md)
@@ -406,7 +417,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [One change froze a node whose disk hung](hung-disk-freezes-its-node.md)
 - [One full node keeps an image from its whole site](one-full-node-speaks-for-its-site.md)
 - [One host could stop its site for good](false-witness.md)
-- [One index node with a wrong date makes sites list as if they were cut](one-index-clock-stops-listings.md)
+- [One index node with a wrong date made sites list as if they were cut](one-index-clock-stops-listings.md)
 - [One project's many networks stalled another's filters](many-networks-stalled-a-hosts-filters.md)
 - [One project's requests for console URLs filled a leader's core](console-urls-filled-a-leaders-core.md)
 - [One project's rules stopped its region, and never reached a far site](whole-plans-choked-a-region.md)
@@ -454,12 +465,14 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The doctor advised a vouch that a held-up site refuses](held-up-sites-remedy-was-refused.md)
 - [The doctor found no problem while a region could not store its feed](doctor-missed-a-stuck-feed.md)
 - [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
+- [The doctor says nothing of an image whose keepers have lost it](doctor-misses-a-lost-image.md)
 - [The edits of deleted servers filled hosts' disks](edits-of-deleted-servers-filled-hosts.md)
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
 - [The manual contradicted itself or the brief in 31 places](manual-contradicted-itself.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
 - [The outside check failed while regions failed](untraced-violations-in-region-faults.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)
+- [The same public key from another file replaces a set's servers](same-key-rolls-a-set.md)
 - [The same template, spelt another way, replaced every server of a set](reordered-tags-rolled-a-set.md)
 - [The simulator outgrew its machine, and then hung](simulator-outgrew-its-machine.md)
 - [The slowest host to boot after a power cut was switched off](slow-host-switched-off.md)

@@ -2,8 +2,12 @@
 
 Only what nobody uses can go. But a launch may have named a group just as that went, and a restore
 brings back ports that had been deleted, whose addresses may since have gone to another site.
+
+None of this is an edit. A restored site may do it to the backup's record, and a later account from
+a host must still outrank that. Such an account is compared with the plan in its turn.
 """
 
+from skerry.compute import claims
 from skerry.compute.attachments.ports import rows
 from skerry.compute.attachments.ports.memberships import (
     first_groups,
@@ -11,9 +15,10 @@ from skerry.compute.attachments.ports.memberships import (
     port_in,
     put_first_port_in,
 )
+from skerry.compute.site.settings import SERVERS, holder_of_later_record
 from skerry.mapper import Transaction, replace
 from skerry.models.plans import ChangedItem, Plan, Use
-from skerry.models.ports import FloatingRow, PortRow
+from skerry.models.ports import FloatingRow, Port, PortRow
 from skerry.models.servers import Fault, Server, site_number_of
 from skerry.networks import edits, moves, shares
 from skerry.networks.blocks.holding import covers
@@ -31,7 +36,7 @@ def relabel(site_number: int, tx: Transaction, changed: ChangedItem, plan: Plan)
         row = tx.get(PortRow, use.holder_id)
         server = tx.get(Server, row.server_id if row else use.holder_id)
         if row and not (covers(share, row.port) and _can_be_found(site_number, plan, row.id)):
-            rows.change_port(tx, row, None)
+            _change_port(tx, row, None)
         elif not is_gone:
             _rename(tx, row or server, key, plan)
         elif row and key not in row.port.groups:
@@ -60,26 +65,43 @@ def _rename(tx: Transaction, holder: PortRow | Server | None, key: str, plan: Pl
     if key not in names or names[key] == (name := plan.items[key].name):
         return
     if isinstance(holder, PortRow):
-        rows.change_port(tx, holder, replace(holder.port, names=names | {key: name}))
+        _change_port(tx, holder, replace(holder.port, names=names | {key: name}))
     elif holder:
-        rows.save_server(tx, put_first_port_in(tx, holder, names | {key: name}))
+        _save(tx, put_first_port_in(tx, holder, names | {key: name}))
 
 
 def _lose_place(tx: Transaction, row: PortRow, key: str) -> None:
     floating = row.port.floating
     if floating and key in floating.needs and (bound := tx.get(FloatingRow, floating.id)):
-        rows.unbind(tx, bound)
+        tx.put(bound, port_id="")
+        _change_port(tx, row, replace(row.port, floating=None))
     else:
-        rows.change_port(tx, row, None)
+        _change_port(tx, row, None)
 
 
 def _lose_group(tx: Transaction, row: PortRow | None, server: Server | None, key: str) -> None:
-    if server and not (server.task or server.move or server.fault):
+    # A record from the backup may have a group that the server left before it was deleted.
+    is_current = not (SERVERS.is_pending(tx) or holder_of_later_record(tx, server))
+    if server and is_current and not (server.task or server.move or server.fault):
         fault = Fault(400, f"Its security group {key} has been deleted.", tx.now_ms)
         server = tx.put(server, status="ERROR", fault=fault)
     held = groups_of(row.port) if row else first_groups(server) if server else {}
     left = {each: name for each, name in held.items() if each != key}
     if row:
-        rows.change_port(tx, row, port_in(row.port, left))
+        _change_port(tx, row, port_in(row.port, left))
     elif server:
-        rows.save_server(tx, put_first_port_in(tx, server, left))
+        _save(tx, put_first_port_in(tx, server, left))
+
+
+def _change_port(tx: Transaction, row: PortRow, port: Port | None) -> None:
+    if port is None:
+        rows.delete_port(tx, row)
+    else:
+        rows.put_port(tx, row.project_id, port, row.server_id)
+    if server := rows.server_with(tx, row, port):
+        _save(tx, server)
+
+
+def _save(tx: Transaction, server: Server) -> None:
+    claims.touch(tx, server)
+    tx.put(server.stamped(tx.now_ms))
