@@ -1,6 +1,6 @@
-# A leader's clock that was ahead for a second goes on failing writes
+# A leader's clock that was ahead for a second went on failing writes
 
-**Open.** Nothing is lost or done twice. `tests/store/test_mended_clock.py` is expected to fail.
+Nothing was lost or done twice.
 
 **Found by** a model, testing the core.
 
@@ -13,9 +13,20 @@
 
 That breaks "Losing a minority gives no client error at the other nodes".
 
-**Cause,** by reading. `Outcomes` in `store/outcomes.py` raises its floor to the highest stamp, and snapshots keep that, so stamps stay ahead until the true time has caught up.
+**Cause.** `Outcomes` in `store/outcomes.py` raises its floor to the highest stamp, and snapshots keep that, so stamps stay ahead until the true time has caught up.
 Meanwhile a stamp may be only 3 s past the highest. Each writer's stamps move on with its clock, so every write after 3 s of quiet is refused once.
 If an earlier attempt may have landed, `_write_here` in `store/routing.py` turns that refusal into an unknown outcome, and the write gets no new stamp.
-Audit receipts are dated by these stamps too, so they should be as far ahead. That was not run.
+Audit receipts are dated by these stamps too, so they were as far ahead.
 
-**A possible fix.** Let the upper limit move on from the highest stamp by the monotonic clock, and date receipts by the leader's wall clock.
+**Fix.** Stamps that are ahead of the clock move on at a tenth of the pace, alike at the home and at each writer, so they stay timely and the true time catches up.
+A replica takes that stamp from its own log, and needs no refusal. A receipt carries the leader's time if its stamp is over 3 s from that.
+
+| Option | Why not |
+|---|---|
+| Let the limit move on at the full pace | Stamps would stay ahead for ever. |
+| Remember the forgotten stamps as ranges, so that true ones pass again | It changes snapshots, and the rule by which a request runs once. |
+| Run a request with a low stamp if it is within its deadline | That rule would then rest on clocks. |
+
+**What remains.** Until the true time has caught up, a process with no replica of the group is refused once, which costs a round trip. If the leader fails during that very write, it gets 504, as with any wrong clock.
+
+**Test.** `tests/store/test_mended_clock.py`.

@@ -78,4 +78,5 @@ class Machine:
             if effect.outcome is not None:
                 self.outcomes.record(effect.request_id, effect.stamp_ms, effect.outcome, now)
                 if effect.receipt and self.receipts is not None:
-                    self.receipts.take(revision, effect.stamp_ms, effect.receipt, effect.outcome)
+                    at_ms = effect.receipt.at_ms or effect.stamp_ms
+                    self.receipts.take(revision, at_ms, effect.receipt, effect.outcome)

@@ -3,10 +3,13 @@
 Every committed request is either remembered or stamped at or below `floor_ms`, and a request
 stamped that low never runs. A stamp is the caller's wall clock, but it serves only as an ordered
 label: a wrong clock costs its owner one round trip, in which the home says what stamp to use.
+
+A leader's fast clock leaves the floor ahead of every right one. Stamps then move on from the
+highest at a slow pace, the same at the home and at each writer, until the true time has caught up.
 """
 
 import math
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -19,6 +22,20 @@ GENERATION_BYTES = 32 << 20
 OUTCOME_OVERHEAD_BYTES = 200
 # Without this limit, one fast clock would raise the floor above everybody else's stamps.
 MAX_STAMP_AHEAD_MS = 3000
+SLOW_MS_PER_S = 100
+
+
+class Told(NamedTuple):
+    """What a writer has kept of a home's refusal of its stamp."""
+
+    # Of the home's wall clock from the writer's.
+    offset_ms: int
+    stamp_ms: int
+    # By the writer's monotonic clock.
+    at: float
+
+    def present_ms(self, wall_ms: int, now: float) -> int:
+        return max(wall_ms + self.offset_ms, self.stamp_ms + int((now - self.at) * SLOW_MS_PER_S))
 
 
 class Outcome(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -40,7 +57,7 @@ class TimedOutcome(Outcome, frozen=True, gc=False):
     """See `Machine.unbroken_s`. A refusal says nothing of an attempt from before that."""
 
 
-class Receipt(msgspec.Struct, array_like=True, frozen=True, gc=False):
+class Receipt(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
     """The API request behind a write. It is in the log, but in no table or snapshot."""
 
     request_id: str
@@ -48,6 +65,12 @@ class Receipt(msgspec.Struct, array_like=True, frozen=True, gc=False):
     # The node that took the request.
     peer: str
     procedure: str
+    # The leader's wall clock, if the request's stamp was too far from that to date it.
+    at_ms: int = 0
+
+    def dated(self, stamp_ms: int, wall_ms: int) -> "Receipt":
+        is_far = abs(stamp_ms - wall_ms) > MAX_STAMP_AHEAD_MS
+        return msgspec.structs.replace(self, at_ms=wall_ms) if is_far else self
 
 
 class ReceiptKeeper(Protocol):
@@ -77,6 +100,8 @@ class Outcomes:
         self._forgotten: dict[bytes, Outcome] = {}
         self._current_bytes = 0
         self._current_since = now
+        # The highest that any recorded stamp would be by the slow pace, less the pace since zero.
+        self._slow_from_ms = floor_ms - int(now * SLOW_MS_PER_S)
 
     def __len__(self) -> int:
         return len(self._current) + len(self._older)
@@ -84,15 +109,22 @@ class Outcomes:
     def find(self, request_id: bytes) -> Outcome | None:
         return self._current.get(request_id) or self._older.get(request_id)
 
-    def is_timely(self, stamp_ms: int, wall_ms: int) -> bool:
-        return self.floor_ms < stamp_ms <= max(wall_ms, self.highest_ms + 1) + MAX_STAMP_AHEAD_MS
+    def present_ms(self, wall_ms: int, now: float) -> int:
+        """A stamp that is timely here, and at any leader that has applied about as much."""
+        return max(wall_ms, self._slow_from_ms + int(now * SLOW_MS_PER_S) + 1)
 
-    def check_stamp(self, stamp_ms: int, wall_ms: int) -> None:
-        if not self.is_timely(stamp_ms, wall_ms):
+    def is_timely(self, stamp_ms: int, wall_ms: int, now: float) -> bool:
+        return self.floor_ms < stamp_ms and (
+            stamp_ms <= wall_ms or stamp_ms <= self.present_ms(wall_ms, now) + MAX_STAMP_AHEAD_MS
+        )
+
+    def check_stamp(self, stamp_ms: int, wall_ms: int, now: float) -> None:
+        if not self.is_timely(stamp_ms, wall_ms, now):
             raise Overloaded(
                 "The request is too old for its home to run, or the two clocks disagree."
                 " It was not run this time.",
-                stamp_ms=max(wall_ms, self.highest_ms + 1),
+                stamp_ms=self.present_ms(wall_ms, now),
+                wall_ms=wall_ms,
             )
 
     def record(self, request_id: bytes, stamp_ms: int, outcome: Outcome, now: float) -> None:
@@ -107,3 +139,4 @@ class Outcomes:
         self._current_bytes += len(outcome.result) + OUTCOME_OVERHEAD_BYTES
         if stamp_ms > self.highest_ms:
             self.highest_ms = stamp_ms
+            self._slow_from_ms = max(self._slow_from_ms, stamp_ms - int(now * SLOW_MS_PER_S))

@@ -34,7 +34,7 @@ from skerry.runtime.errors import (
 from skerry.runtime.timing import spent
 from skerry.store.forwarding import Forwarder
 from skerry.store.interface import Allow, Finish, Hold, Lagging, Prepare, View, Writes
-from skerry.store.outcomes import Outcome, Receipt, TimedOutcome
+from skerry.store.outcomes import Outcome, Receipt, TimedOutcome, Told
 from skerry.store.replica import Replica
 from skerry.store.requests import (
     FORWARD,
@@ -104,8 +104,8 @@ class RoutingStore:
         self._holds: dict[str, Hold] = {}
         self._preparers: dict[str, Prepare] = {}
         self._finishers: dict[str, Finish] = {}
-        # Only for homes whose clock disagrees with ours.
-        self._stamp_offsets_ms: dict[str, int] = {}
+        # Only for homes that have refused a stamp.
+        self._told: dict[str, Told] = {}
         self._pauses: dict[asyncio.Future[None], None] = {}
         if replica:
             self._forwarder = Forwarder(runtime, rpc, replica.deadlines, self._preparers)
@@ -137,11 +137,11 @@ class RoutingStore:
     ) -> bytes:
         runtime, rpc, replica, task = self._runtime, self._rpc, self.replica, errand.get()
         deadline = deadline_within(self._clock, min(timeout_s, MAX_TIMEOUT_S))
-        for _ in range(MAX_STAMPS):
+        for refusals in range(MAX_STAMPS):
             sent_at = self._now()
             if (left_s := deadline - sent_at) <= 0:
                 raise Unavailable(f"No time was left to ask {group}. Nothing was done.")
-            stamp_ms = int(runtime.clock.wall() * 1000) + self._stamp_offsets_ms.get(group, 0)
+            stamp_ms = self._stamp_for(group, sent_at, was_refused=refusals > 0)
             request_id = runtime.secret_bytes(REQUEST_ID_BYTES)
             request = WriteRequest(
                 name, argument, left_s, request_id, stamp_ms, task.request_id, task.asker
@@ -161,7 +161,11 @@ class RoutingStore:
             except Overloaded as error:
                 if not isinstance(present_ms := error.details.get("stamp_ms"), int):
                     raise
-                self._stamp_offsets_ms[group] = present_ms - int(runtime.clock.wall() * 1000)
+                # A home of 0.7.0 gives only the stamp.
+                wall_ms = error.details.get("wall_ms")
+                wall_ms = wall_ms if isinstance(wall_ms, int) else present_ms
+                offset_ms = wall_ms - int(runtime.clock.wall() * 1000)
+                self._told[group] = Told(offset_ms, present_ms, self._now())
             else:
                 assert isinstance(outcome, TimedOutcome)
                 if times := spent.get():
@@ -173,6 +177,15 @@ class RoutingStore:
                     )
                 return outcome.unwrap()
         raise Unavailable(f"The clock at {group} keeps jumping. Nothing was done; try again.")
+
+    def _stamp_for(self, group: str, now: float, was_refused: bool) -> int:
+        """A refusal cannot be mended once an attempt may have landed, so a replica avoids one."""
+        wall_ms, told = int(self._clock.wall() * 1000), self._told.get(group)
+        if self.replica and group == self._rpc.group and not was_refused:
+            # It needs no offset to keep above the floor, and the leader's clock may be mended.
+            wall_ms += min(told.offset_ms, 0) if told else 0
+            return self.replica.machine.outcomes.present_ms(wall_ms, now)
+        return told.present_ms(wall_ms, now) if told else wall_ms
 
     async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         rpc, replica = self._rpc, self.replica

@@ -163,8 +163,8 @@ class Transactions:
             if len(request.waiters) >= MAX_WAITERS_PER_REQUEST:
                 request.waiters = [waiter for waiter in request.waiters if not waiter.done()]
             return request.wait()
-        outcomes.check_stamp(stamp_ms, int(self._wall() * 1000))
-        request = self._request(self._now(), body, deadline, request_id, stamp_ms, receipt)
+        outcomes.check_stamp(stamp_ms, int(self._wall() * 1000), now := self._now())
+        request = self._request(now, body, deadline, request_id, stamp_ms, receipt)
         return self.start(request, self._pace_s())
 
     def submit_batch(self, batch: list[Submitted | None]) -> asyncio.Future[Answers]:
@@ -181,7 +181,7 @@ class Transactions:
                 taken.append(self._as_heard(outcome, now))
             elif request_id in by_id:
                 taken.append(by_id[request_id])
-            elif room > 0 and outcomes.is_timely(stamp_ms, wall_ms):
+            elif room > 0 and outcomes.is_timely(stamp_ms, wall_ms, now):
                 by_id[request_id] = request = self._request(now, *each)
                 riders.append(request)
                 taken.append(request)
@@ -424,7 +424,8 @@ class Transactions:
             effect = Effect(tx.writes)
         else:
             outcome = Outcome(b"", PackedError.of(error)) if error else Outcome(result)
-            effect = Effect(tx.writes, request.id, request.stamp_ms, outcome, request.receipt)
+            receipt = request.receipt and request.receipt.dated(request.stamp_ms, tx.now_ms)
+            effect = Effect(tx.writes, request.id, request.stamp_ms, outcome, receipt)
         size = len(data := encode_effect(effect))
         if size > MAX_TRANSACTION_BYTES:
             tx.abort()
