@@ -1,6 +1,6 @@
-# A large unconfirmed deletion hides a confirmed record
+# A large unconfirmed deletion hid a confirmed record
 
-**Open.** Known in 0.7.0, and taken for fixed until its test failed again in CI. It has been seen only in the simulator.
+Known in 0.7.0, and taken for fixed until its test failed again in CI. It has been seen only in the simulator.
 
 A site was cut while a user made a key pair, which got 201. The user's deletion then got 504. After the heal that site listed no key pair,
 though it must go on showing one [until the deletion is confirmed](../design/shown-once-confirmed.md).
@@ -10,13 +10,21 @@ though it must go on showing one [until the deletion is confirmed](../design/sho
 **Why it seemed fixed.** Sites now [pass batches on](../design/keepers-pass-changes-on.md). When another site answered before the home, the healed site got
 the key pair from it. We took the expected failure off without asking why it passed, and an unrelated change of timing reversed that race.
 
-**Options.** None was built.
+**Options.** None of these was built.
 
 | Option | Why not |
 |---|---|
 | Keep every replaced entry | A user's credentials can pass a transaction's 8 MiB, and that user could then not be deleted or disabled. |
 | Leave what does not fit to [the later steps](../design/cascades-in-steps.md) | A deleted user's key pairs would show meanwhile, and a disabling must erase its credentials at once. |
-| Copy the entries in transactions ahead of the change | The one to try. It needs a rule for dropping the copies if the change never comes. |
+| Copy the entries in transactions ahead of the change | It needs a rule for dropping the copies if the change never comes. |
 
-**Test.** The small case of `test_an_unconfirmed_cascade_hides_no_confirmed_record`, in `tests/operations/test_confirmed_changes_show.py`, is expected to fail.
-It now stops the other site, so the home alone answers.
+**Fix.** For an entry that does not fit, the home keeps only the record's keys, and sends those in its place. Only a site that missed the entry gets them.
+It answers 503 to a read that meets that record, until the cascade is confirmed. A site of 0.7.0 ignores them, as it does any unknown kind of entry.
+
+**A preview did the same.** A small unconfirmed edit could overtake a large confirmed one, which was then dropped as superseded when its turn came.
+The site now takes it for the version that the unconfirmed edit has replaced.
+
+**Cost.** Those 503s, and a few dozen bytes for each record past a cascade's first 2 MiB.
+
+**Tests.** `test_an_unconfirmed_cascade_hides_no_confirmed_record` and `test_a_preview_of_an_unconfirmed_edit_hides_no_larger_one_before_it`, in `tests/operations/test_confirmed_changes_show.py`.
+The first one's small case used to ask for the key pair, and now asks for that 503, and for another user's key pairs to be listed.

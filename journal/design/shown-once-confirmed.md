@@ -78,6 +78,6 @@ for the count, since the holders that could prove it may be gone. So a stolen si
 
 - A login goes by the newest state, or a cut at the wrong moment would refuse both the old password and the new. So a login confirms nothing.
 - Whatever a restore has found counts as confirmed at once. That region has just heard most of its sites, which copy it next.
-- A transaction keeps replaced entries only for its first 2 MiB, so that a large cascade still fits. And a preview can carry a tenant's small unconfirmed edit without the
-  large one before it. In both cases a site that missed the earlier edit shows the version before that, until the later one is confirmed.
+- A transaction keeps replaced entries only for its first 2 MiB, so that a large cascade still fits. A site that missed one of the rest
+  [refuses to show that record](../bugs/large-cascade-hides-a-record.md) until the cascade is confirmed.
 - Nothing is held back until the upgrade from 0.6.0 has ended.

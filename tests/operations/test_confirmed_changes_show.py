@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from simulation.fleet import COMPUTE
-from skerry.directory import copied, unconfirmed
+from simulation.fleet.images import IMAGES
+from skerry.directory import copied, log, unconfirmed
 from skerry.directory.copy import Copy
 from skerry.directory.feed import FeedSource
 from skerry.models.directory import Former, Project, ReplacedEntry
 from skerry.runtime.batches import BATCH_BYTES
 from skerry.runtime.errors import Unavailable
+from tests.directory.test_missed_changes import PATCH
 from tests.operations.simulated import by_restore
 from tests.operations.test_confirmed_changes import KEY_PAIRS, OTHER, THIRD, bring_back, store_of
 from tests.operations.test_going_back import PLAIN, PROJECTS, REGION, SITE, USERS
@@ -156,15 +158,15 @@ def test_word_of_a_later_edit_confirms_nothing_that_a_restore_undid(make_office,
     assert shown.description == "kept"
 
 
-still_open = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/large-cascade-hides-a-record.md"
-)
-
-
-@pytest.mark.parametrize("room_bytes", [BATCH_BYTES, pytest.param(100, marks=still_open)])
-def test_an_unconfirmed_cascade_hides_no_confirmed_record(make_office, monkeypatch, room_bytes):
+@pytest.mark.parametrize("batch_entries", [500, 1], ids=["at once", "one by one"])
+@pytest.mark.parametrize("room_bytes", [BATCH_BYTES, 100])
+def test_an_unconfirmed_cascade_hides_no_confirmed_record(
+    make_office, monkeypatch, room_bytes, batch_entries
+):
+    """If the home had no room to keep the record, a site that missed it refuses."""
     office = make_office(sites=4)
     admin, tenant = office.fleet.admin, office.fleet.new_tenant("web")
+    bystander = office.fleet.new_tenant("other")
     office.world.run_for(3)
     office.fleet.cut(PLAIN)
     tenant.post(KEY_PAIRS, {"keypair": {"name": "laptop"}}).expect(201)
@@ -172,8 +174,52 @@ def test_an_unconfirmed_cascade_hides_no_confirmed_record(make_office, monkeypat
     monkeypatch.setattr("skerry.runtime.batches.BATCH_BYTES", room_bytes)
     admin.delete(f"{USERS}/{tenant.user_id}").expect(504)
     monkeypatch.undo()
+    monkeypatch.setattr("skerry.directory.log.MAX_BATCH_ENTRIES", batch_entries)
     office.stop(SITE)  # Or it may pass on its batch with the key pair before the home answers.
     office.fleet.heal()
     office.world.run_for(5)
     listed = admin.at(PLAIN).get(f"{KEY_PAIRS}?user_id={tenant.user_id}")
-    assert b"laptop" in listed.expect(200).body
+    if room_bytes == BATCH_BYTES:
+        assert b"laptop" in listed.expect(200).body
+    else:
+        assert b"missed a change" in listed.expect(503).body
+    admin.at(PLAIN).get(f"{KEY_PAIRS}?user_id={bystander.user_id}").expect(200)
+    bring_back(office, OTHER, SITE)
+    office.world.run_for(5)
+    assert not store_of(office, PLAIN).query(Former).all()
+    admin.at(PLAIN).get(f"{USERS}/{tenant.user_id}").expect(404)
+
+
+@pytest.mark.parametrize("missed", ["its making", "an edit"])
+def test_a_preview_of_an_unconfirmed_edit_hides_no_larger_one_before_it(
+    make_office, monkeypatch, missed
+):
+    office = make_office(sites=4)
+    owner = office.fleet.new_tenant("web").at(SITE)
+
+    def change(op, path, value="x" * 255):
+        return owner.request("PATCH", url, [{"op": op, "path": path, "value": value}], PATCH)
+
+    if missed == "its making":
+        office.world.run_for(3)
+        office.fleet.cut(PLAIN)
+    url = f"{IMAGES}/{owner.post(IMAGES, {'name': 'old'}).expect(201).json['id']}"
+    office.world.run_for(3)
+    office.fleet.cut(PLAIN)
+    office.fleet.new_tenant("backlog")
+    change("add", "/bulk").expect(200)
+    office.world.run_for(3)
+    office.stop(OTHER, THIRD)
+    change("remove", "/bulk").expect(504)
+    monkeypatch.setattr("skerry.directory.log.MAX_BATCH_ENTRIES", 2)
+    monkeypatch.setattr(log, "_take_share", lambda _, e, _size: b"bulk" not in (e.body or b""))
+    office.stop(SITE)
+    office.fleet.heal()
+    office.world.run_for(8)
+    owner = owner.at(PLAIN)
+    assert "bulk" in owner.get(url).expect(200).json
+    (listed,) = owner.get(f"{IMAGES}?visibility=shared").expect(200).json["images"]
+    assert "bulk" in listed
+    bring_back(office, OTHER, SITE)
+    office.world.run_for(5)
+    assert "bulk" not in owner.get(url).expect(200).json

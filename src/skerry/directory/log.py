@@ -9,7 +9,8 @@ without it. A slower source still has it there, behind the reader. So a copy set
 source that is settled as far as any of its earlier sources had got, which is its horizon.
 
 A site shows only confirmed changes. So a home goes on sending an entry until the change that has
-replaced it is confirmed, or a site that missed both would show neither.
+replaced it is confirmed, or a site that missed both would show neither. If a large cascade has
+no room to keep it, the home sends word of it, and such a site refuses to show that record.
 
 Old deletions are trimmed. A copy that may have missed some is not settled past them until it has
 been told which records survive, and has dropped every other that is as old (`sweeping.py`).
@@ -55,6 +56,8 @@ PREVIEW_BYTES_A_TENANT, PREVIEW_BYTES_ALL_TENANTS = 2 << 10, 8 << 10
 """Besides the urgent entries, which that delays by an eighth of a second on the worst link."""
 PURGE = "purge"
 """The kind of an entry that ends a restore. What that undid counts as a trimmed deletion."""
+UNKEPT = "unkept"
+"""The kind of an entry that is sent in place of a replaced one that there was no room to keep."""
 
 TERM_BITS = 52
 """A sequence is a time, below the term of the latest move that gave its region slots."""
@@ -324,12 +327,37 @@ def append(
         body = encode_record(replace(record, sequence=sequence, revision=0))
         if old_row := tx.row(kind, *key):
             body = carried_over(body, old_row)
-    old = tx.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key)) if tx.has_room else None
+    old = tx.get(LogEntry, kind.schema.name, msgspec.msgpack.encode(key))
+    has_room = tx.has_room
     _store(tx, kind, key, body)
     _log(tx, origin, sequence, kind.schema.name, key, body)
     if old and old.origin == origin and old.kind not in _NOT_READ_BY_CLIENTS:
-        _keep_replaced(tx, old, sequence)
+        _keep_replaced(tx, old if has_room else _word_of(old, sequence), sequence)
     return body
+
+
+def _word_of(old: LogEntry, replaced_at: int) -> LogEntry:
+    if old.body is None:
+        return old
+    keys = unconfirmed.keys_of(decode_record(KINDS[old.kind], old.body))
+    key = str(replaced_at), old.kind, *entry_key(old)
+    encode = msgspec.msgpack.encode
+    return replace(old, kind=UNKEPT, key=encode(key), body=encode(keys))
+
+
+def _note_missed(tx: Transaction, batch: LogBatch, entry: LogEntry, confirmed: int) -> None:
+    """At a site, for an entry that it will not store: the version to show may be that one."""
+    if entry.kind == UNKEPT and entry.body:
+        replaced_at, name, *key = entry_key(entry)
+        if int(replaced_at) > confirmed and name in KINDS:
+            keys = msgspec.msgpack.decode(entry.body, type=list[bytes])
+            held = tx.get(KINDS[name], *key)
+            unconfirmed.note_unknown(tx, entry.origin, int(replaced_at), held, keys)
+    elif (kind := KINDS.get(entry.kind)) and (early := tx.get(EarlyEntry, entry.kind, entry.key)):
+        # A source that knows less might send one that a confirmed change has since replaced.
+        is_known = batch.horizon >= early.sequence and batch.confirmed >= confirmed
+        if is_known and entry.sequence < early.sequence:
+            unconfirmed.slip_in(tx, entry, kind, entry_key(entry), confirmed)
 
 
 def _keep_replaced(tx: Transaction, old: LogEntry, replaced_at: int) -> None:
@@ -544,10 +572,12 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
         return
     confirmed = END if is_own else max(held.confirmed, batch.confirmed)
     if not keep_log:
-        if held.unconfirmed_after is not None:
-            confirmed = unconfirmed.release(tx, batch.origin, confirmed)
+        confirmed = unconfirmed.release(tx, batch.origin, confirmed)
         batch = _within_room(tx, batch, confirmed)
     fresh = _lacked(tx, batch, is_own)
+    for missed in () if keep_log else fresh:
+        if missed.kind == UNKEPT or held.previewed > held.sequence:
+            _note_missed(tx, batch, missed, confirmed)
     for entry in news(tx, batch, is_own):
         # A kind from a later version is passed on to others, but not stored as a record.
         if kind := KINDS.get(entry.kind):
@@ -557,7 +587,7 @@ def apply(tx: Transaction, batch: LogBatch, keep_log: bool, is_own: bool = False
         if isinstance(entry, EarlyEntry):
             tx.put(entry)
     for entry in fresh if keep_log else ():
-        if not is_outdated(tx, entry):
+        if entry.kind != UNKEPT and not is_outdated(tx, entry):
             tx.put(entry)
     # The log may end in a deletion that was trimmed.
     ends = (fresh[-1].sequence if fresh else 0, batch.settled or 0, batch.floor * bool(batch.span))

@@ -16,7 +16,8 @@ from typing import TypeVar
 from skerry.mapper import Homes, Reader, Transaction, View, decode_record
 from skerry.mapper.keys import pack, range_end
 from skerry.mapper.large_tables import resumable
-from skerry.models.directory import DirectoryRecord, Former
+from skerry.models.directory import DirectoryRecord, Former, LogEntry
+from skerry.runtime.errors import Unavailable
 
 R = TypeVar("R", bound=DirectoryRecord)
 
@@ -63,14 +64,62 @@ def keep_former(
     new: DirectoryRecord | None,
 ) -> None:
     """Before `new` takes the place of `old`."""
-    if (either := old or new) is None:
+    _keep(tx, origin, sequence, _differences(_row_of(tx, old), old, new))
+
+
+def slip_in(
+    tx: Transaction,
+    entry: LogEntry,
+    kind: type[DirectoryRecord],
+    key: tuple[str, ...],
+    confirmed_to: int,
+) -> None:
+    """A change comes in its turn, after a preview has brought a later one that is unconfirmed."""
+    stored_at = kind.schema.primary.prefix + pack(key)
+    later = tx.query(Former).where(key=stored_at, sequence__gt=entry.sequence).first()
+    if later is None or later.origin != entry.origin:
         return
-    schema, key = either.schema, either.schema.key_of(either)
-    before, after = _index_entries(old), _index_entries(new)
-    values = {key: tx.row(type(either), *schema.primary.values(either))}
-    values |= {entry: key if entry in before else None for entry in sorted(before ^ after)}
-    for each, value in values.items():
-        tx.put(Former(key=each, sequence=sequence, origin=origin, value=value))
+    old, new = (decode_record(kind, row) if row else None for row in (later.value, entry.body))
+    if old and old.sequence >= entry.sequence:
+        return
+    if entry.sequence > confirmed_to:
+        _keep(tx, entry.origin, entry.sequence, _differences(later.value, old, new))
+    _keep(tx, entry.origin, later.sequence, _differences(entry.body, new, old))
+
+
+def keys_of(record: DirectoryRecord) -> list[bytes]:
+    """Its own key in the store, and then its entries in indexes."""
+    return [record.schema.key_of(record), *sorted(_index_entries(record))]
+
+
+def note_unknown(
+    tx: Transaction, origin: int, sequence: int, held: DirectoryRecord | None, keys: list[bytes]
+) -> None:
+    """Until that change is confirmed, the version to show is one that this site never had."""
+    values = _differences(_row_of(tx, held), held, None)
+    for key in keys:
+        former = Former(key=key, sequence=sequence, origin=origin, value=values.get(key))
+        tx.put(tx.get(Former, key, sequence) or former, is_unknown=True)
+
+
+def _row_of(reader: Reader, held: DirectoryRecord | None) -> bytes | None:
+    return reader.row(type(held), *held.schema.primary.values(held)) if held else None
+
+
+def _differences(
+    row: bytes | None, old: DirectoryRecord | None, new: DirectoryRecord | None
+) -> dict[bytes, bytes | None]:
+    """What the store holds for `old`, whose row that is, at each key at which `new` differs."""
+    if (either := old or new) is None:
+        return {}
+    key, before, after = either.schema.key_of(either), _index_entries(old), _index_entries(new)
+    return {key: row} | {each: key if each in before else None for each in sorted(before ^ after)}
+
+
+def _keep(tx: Transaction, origin: int, sequence: int, values: dict[bytes, bytes | None]) -> None:
+    for key, value in values.items():
+        former = Former(key=key, sequence=sequence, origin=origin, value=value)
+        tx.put(tx.get(Former, key, sequence) or former, value=value)
 
 
 def release(tx: Transaction, origin: int, through: int) -> int:
@@ -111,6 +160,11 @@ class _Confirmed:
 
     def get(self, key: bytes, /) -> bytes | None:
         former = self._formers.where(key=key).first() if self._differs() else None
+        if former and former.is_unknown:
+            raise Unavailable(
+                "This site missed a change of a record, and the next change is not confirmed yet. "
+                "Try again later, or at another site."
+            )
         return former.value if former else self._newest.get(key)
 
     def scan(

@@ -405,6 +405,8 @@ class Former(Record, kw_only=True, frozen=True):
     sequence: int
     origin: int
     value: bytes | None
+    is_unknown: bool = False
+    """The site missed a change before that one, which the home could not keep."""
 
 
 @model("directory_early", home="any", key=("kind", "key"), indexes=[("origin", "sequence")])

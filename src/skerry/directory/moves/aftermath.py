@@ -12,7 +12,7 @@ from skerry.directory.procedures import COPY_NOW
 from skerry.directory.taking_back import GROUPS_AT_ONCE, RETRY_S
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.mapper.large_tables import resumable
-from skerry.models.directory import ApplicationCredential, Grant, LogPosition
+from skerry.models.directory import ApplicationCredential, Former, Grant, LogPosition
 from skerry.models.moves import Handover, Uncounted
 from skerry.recovery import Resource, Taking, tenure
 from skerry.recovery.deposits.estate import Estate
@@ -97,7 +97,10 @@ def tidy_copy(homes: Homes) -> None:
     local, is_site = homes.local, homes.rpc.identity.role == "site"
 
     def is_unfinished(held: LogPosition) -> bool:
-        return held.unconfirmed_after is not None or held.origin in log.unswept(local)
+        is_in_doubt = held.unconfirmed_after is not None or (
+            is_site and local.query(Former).where(origin=held.origin).first() is not None
+        )
+        return is_in_doubt or held.origin in log.unswept(local)
 
     def finish(origin: int, tx: Transaction) -> None:
         confirmed = unconfirmed.release(tx, origin, log.END) if is_site else log.END
