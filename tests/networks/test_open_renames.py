@@ -1,0 +1,53 @@
+"""Open bugs of the names by which a server shows its networks and groups."""
+
+import pytest
+
+from tests.networks.neutron import on
+
+FAR = "site-004"
+still_open = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/server-shows-a-former-name.md"
+)
+
+
+@pytest.fixture
+def network(neutron):
+    return neutron.network(name="0")
+
+
+@pytest.fixture
+def shown(fleet, network):
+    """The name of that network, by a read of a server at another site."""
+    server_id = fleet.tenant.boot(1, FAR, **on(network))
+    fleet.world.run_for(5)
+
+    def shown():
+        reply = fleet.tenant.get(f"/compute/v2.1/servers/{server_id}").expect(200)
+        (name,) = reply.json["server"]["addresses"]
+        return int(name)
+
+    return shown
+
+
+def test_a_server_follows_one_rename_within_5_s(fleet, neutron, network, shown):
+    neutron.put("network", network, name="1").expect(200)
+    fleet.world.run_for(5)
+    assert shown() == 1
+
+
+@still_open
+def test_the_endpoint_that_took_a_rename_shows_it_on_a_server(fleet, neutron, network, shown):
+    """A brief cut stands for a site that hears of the rename later than the endpoint does."""
+    fleet.cut(FAR)
+    neutron.put("network", network, name="1").expect(200)
+    fleet.heal()
+    assert shown() == 1
+
+
+@still_open
+def test_a_server_follows_within_5_s_while_renames_go_on(fleet, neutron, network, shown):
+    confirmed_at = {}
+    for number in range(1, 60):
+        neutron.put("network", network, name=str(number)).expect(200)
+        confirmed_at[number] = fleet.world.now
+    assert shown() >= max(n for n, at in confirmed_at.items() if at < fleet.world.now - 5)
