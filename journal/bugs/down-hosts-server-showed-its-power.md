@@ -67,3 +67,10 @@ These are single runs in the simulator. The site was answering reads before each
 | It is killed every 3 s, six times | 20.6 |
 
 `tests/compute/test_silent_hosts.py` has an expected failure for the first moments after a break.
+These ways to close them were weighed, and none was built.
+
+| Option | What stands against it |
+|---|---|
+| Mark every server as the break ends | Two writes of each server after each break, and reads can still come before the first. |
+| Each replica hides power for 4 s after its own break | It cannot tell its own restart from its site's, and its listings would name a healthy site for those 4 s. |
+| The leader's first entry notes every host as unheard, and reads go by that | The one to try. Listings have no host records, so they would wait: for 3.5 s if a host is dead. |

@@ -29,4 +29,4 @@ A replica takes that stamp from its own log, and needs no refusal. A receipt car
 
 **What remains.** Until the true time has caught up, a process with no replica of the group is refused once, which costs a round trip. If the leader fails during that very write, it gets 504, as with any wrong clock.
 
-**Test.** `tests/store/test_mended_clock.py`.
+**Test.** `tests/store/test_mended_clock.py`, where that last case is expected to fail.

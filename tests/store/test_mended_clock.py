@@ -6,6 +6,7 @@ from simulation.fleet.client import COMPUTE
 from skerry.monitoring.audit.receipts import Receipts
 
 SITE, BODY = "site-001", {"server": {"name": "renamed"}}
+OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/mended-clock-costs-every-later-write.md")
 
 
 def write_with_a_fast_clock(fleet, ahead_s):
@@ -23,6 +24,8 @@ def write_with_a_fast_clock(fleet, ahead_s):
         (6 * 3600, "follower", 10),
         (6 * 3600, "follower", 0),
         (6 * 3600, "another site", 10),
+        (0, "another site", 0),
+        pytest.param(6 * 3600, "another site", 0, marks=OPEN),
     ],
 )
 def test_a_write_rides_out_a_frozen_leader_after_a_clock_was_mended(
