@@ -5,7 +5,9 @@ import pytest
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.racks import RackHost
 from skerry.agent.deletes import DeleteLog
-from skerry.compute.site.settings import settings_of
+from skerry.agent.fake import Faults
+from skerry.compute.servers.history import MAX_ACTIONS, NOT_DONE
+from skerry.models.servers import History
 from tests.compute.sites import HOST_1
 from tests.compute.test_adoption import go_back
 from tests.compute.test_recalled_deletes import boot, delete
@@ -13,11 +15,6 @@ from tests.compute.test_restore import back_up, restore
 from tests.compute.test_restored_guests import do
 
 LARGE = {f"key-{number}": "x" * 255 for number in range(100)}
-still_open = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/restore-undoes-what-no-host-was-told.md",
-)
 
 
 def test_a_new_leader_hands_out_a_delete_that_has_ended(site):
@@ -76,20 +73,31 @@ def test_hosts_keep_no_large_record_of_a_deleted_server(site, monkeypatch):
     assert max(sizes) < 2000
 
 
-@still_open
-def test_a_restore_keeps_a_servers_actions(site):
-    server_id, backup = boot(site), back_up(site)
-    do(site, server_id, "os-stop", status="SHUTOFF")
+def actions_of(site, server_id):
     path = f"{COMPUTE}/servers/{server_id}/os-instance-actions"
-    before = site.admin.get(path).json
-    go_back(site, backup)
-    assert site.admin.get(path).json == before
+    return site.admin.get(path).json["instanceActions"]
 
 
-@still_open
-def test_a_restore_keeps_a_sites_settings(site):
-    backup = back_up(site)
-    site.configure(confirm_resize_after_s=600)
-    site.world.run_for(5)
+@pytest.mark.parametrize("rounds", [1, MAX_ACTIONS])
+def test_a_restore_keeps_a_servers_actions(site, rounds):
+    do(site, old := boot(site), "os-stop", status="SHUTOFF")
+    backup, new = back_up(site), boot(site)
+    do(site, old, "os-start")
+    for each in (old, new) * rounds:
+        do(site, each, "os-stop", status="SHUTOFF")
+        do(site, each, "os-start")
+    before = [actions_of(site, each) for each in (old, new)]
+    for _ in range(2):
+        go_back(site, backup)
+        assert [actions_of(site, each) for each in (old, new)] == before
+
+
+def test_an_action_that_its_host_kept_but_never_did_shows_as_failed(site):
+    server_id, backup = boot(site), back_up(site)
+    site.hypervisor.faults = Faults(change_ms=60_000)
+    site.admin.act(server_id, "os-stop").expect(202)
+    site.world.run_for(1)
     go_back(site, backup)
-    assert settings_of(site.store, site.name).confirm_timer_s == 600
+    assert site.admin.show(server_id).server["status"] == "ACTIVE"
+    latest = site.store.get(History, server_id).actions[-1]
+    assert (latest.action, latest.error) == ("stop", NOT_DONE)

@@ -18,6 +18,7 @@ from skerry.images.settling import end_upload
 from skerry.images.spares import Spares
 from skerry.mapper import Homes, Transaction, replace
 from skerry.models.directory import Image
+from skerry.models.hosts import Claim
 from skerry.models.images import ImageFile
 from skerry.models.operations import SNAPSHOT
 from skerry.models.servers import History, Server
@@ -122,3 +123,6 @@ def _note(server_id: str, image_id: str, cause: str, tx: Transaction) -> None:
         )
         if actions != history.actions:
             tx.put(replace(history, actions=actions))
+            server = tx.get(Server, server_id)
+            if claim := server and tx.get(Claim, server.host or "", server_id):
+                tx.put(claim)  # So that its host is sent the history again, for a restore.

@@ -1,6 +1,7 @@
 """What a site remembers of deleted servers, for clients that poll for changes."""
 
 from skerry.mapper import Record, model
+from skerry.models.fencing import Bmc
 
 
 @model("deletion", home="site", key=("number",))
@@ -43,16 +44,19 @@ class GonePort(Record, kw_only=True, frozen=True):
     id: str
 
 
-@model("admin_change", home="site", key=("host", "aggregate"))
+@model("admin_change", home="site", key=("topic", "name"))
 class AdminChange(Record, kw_only=True, frozen=True):
-    """An operator's latest change to one host, or else to one aggregate. It outlasts either."""
+    """An operator's latest change to one thing. It outlasts a host or an aggregate."""
 
-    host: str = ""
-    aggregate: int = 0
+    # "disabled", "fenced" or "bmc" with a host's name, "aggregate" with an id, or "setting".
+    topic: str
+    name: str
     # The revision that first made it.
     changed_at: int
-    disabled: bool = False
+    is_set: bool = False
     reason: str | None = None
+    value: float = 0.0
+    bmc: Bmc | None = None
 
 
 @model("notes_saved", home="site", key=("site",))

@@ -36,3 +36,5 @@ class Bmc(Record, kw_only=True, frozen=True):
     is_counted: bool = False
     # Too many of its site's hosts were silent lately, or may have been.
     awaits_calm: bool = False
+    # The password together with the BMC that it is for, encrypted likewise. Hosts keep only this.
+    sealed_order: dict[bytes, bytes] | None = None

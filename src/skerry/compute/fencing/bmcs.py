@@ -1,14 +1,17 @@
 """An operator's word of a host's BMC, and the check that the site could fence that host."""
 
+from contextlib import suppress
 from functools import partial
 
 import msgspec
+from cryptography.exceptions import InvalidTag
 
 from skerry.compute.agents.sessions import require_leader
 from skerry.compute.fencing import neighbours, outside
+from skerry.compute.restores import admin_changes
 from skerry.compute.site import hosts
 from skerry.directory import Tokens
-from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.fencing import Bmc
 from skerry.models.hosts import Host
 from skerry.net.rpc import Method, operators
@@ -48,8 +51,9 @@ def serve_bmcs(homes: Homes, tokens: Tokens) -> None:
             agent=order.agent,
             options=order.options,
             probe=neighbours.checked(order.probe),
-            sealed_password=tokens.seal(password),
+            sealed_password={},
         )
+        bmc = sealed(tokens, bmc, password)
         _host_for(await homes.sync(), bmc)
         if fault := await fault_of(homes, bmc, password):
             raise Conflict(f"{fault.rstrip('.')}. Nothing was changed.")
@@ -57,6 +61,30 @@ def serve_bmcs(homes: Homes, tokens: Tokens) -> None:
 
     homes.rpc.serve(SET, set_bmc, operators)
     homes.serve_write(FORGET, _forget, operators)
+
+
+def sealed(tokens: Tokens, bmc: Bmc, password: str) -> Bmc:
+    order = tokens.seal(_whose(bmc) + password)
+    return replace(bmc, sealed_password=tokens.seal(password), sealed_order=order)
+
+
+def password_of(tokens: Tokens, bmc: Bmc) -> str | None:
+    """A BMC that came back from a host's note has only `sealed_order`. No host can read that, so
+    none can have its password sent elsewhere. But any can make one up, with any options."""
+    if bmc.sealed_password:
+        return tokens.recall(bmc.sealed_password)
+    with suppress(Invalid, InvalidTag, ValueError):
+        order, whose = tokens.recall(bmc.sealed_order or {}), _whose(bmc)
+        if order and order.startswith(whose):
+            check_options(bmc.agent, bmc.options, password := order.removeprefix(whose))
+            neighbours.checked(bmc.probe)
+            return password
+    return None
+
+
+def _whose(bmc: Bmc) -> str:
+    fields = bmc.host, bmc.agent, bmc.options, bmc.probe
+    return msgspec.json.encode(fields, order="sorted").decode()
 
 
 async def fault_of(homes: Homes, bmc: Bmc, password: str) -> str | None:
@@ -102,6 +130,7 @@ def _switch_of(bmc: Bmc) -> list[str | None]:
 def _store(bmc: Bmc, tx: Transaction) -> Host:
     host, former = _host_for(tx, bmc), tx.get(Bmc, bmc.host)
     tx.put(bmc, is_counted=former is not None and former.is_counted)
+    admin_changes.note_bmc(tx, bmc.host, bmc)
     return tx.put(host, bmc_state="ready", bmc_note=None)
 
 
@@ -109,4 +138,5 @@ def _forget(tx: Transaction, name: str) -> Host:
     host = hosts.existing(tx, name)
     if bmc := tx.get(Bmc, name):
         tx.delete(bmc)
+    admin_changes.note_bmc(tx, name, None)
     return tx.put(host, bmc_state=None, bmc_note=None)

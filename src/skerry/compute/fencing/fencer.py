@@ -15,8 +15,9 @@ from typing import Any
 from skerry.compute.agents.sessions import Sessions
 from skerry.compute.fencing import bmcs, calm, neighbours, outside, rescues
 from skerry.compute.orders import HostChange
+from skerry.compute.restores import admin_changes
 from skerry.compute.site import hosts
-from skerry.compute.site.settings import doubted_hosts, unheard_hosts
+from skerry.compute.site.settings import doubted_hosts, holder_of_later_record, unheard_hosts
 from skerry.compute.steps.books import Books
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Reader, Transaction, replace
@@ -154,6 +155,8 @@ class Fencer:
             return "Too many of the site's hosts are silent at once, or lately were."
         if name in (*unheard_hosts(reader), *doubted_hosts(reader, self._homes.site)):
             return "It has not been heard since its site was restored or lost power."
+        if unheard_hosts(reader):
+            return "Its restored site has yet to hear a host that may know of a change to its BMC."
         if sum(bmc.is_counted and bmc.host != name for bmc in reader.query(Bmc)) >= MOST_AN_HOUR:
             return f"Its site has switched off {MOST_AN_HOUR} hosts within the last hour."
         return None
@@ -227,12 +230,15 @@ class Fencer:
 
     def _refresh(self, name: str, is_old: bool, tx: Transaction) -> None:
         if bmc := tx.get(Bmc, name):
-            password = self._password(bmc)
-            sealed = bmc.sealed_password if password is None else self._tokens.seal(password)
-            tx.put(bmc, sealed_password=sealed, is_counted=bmc.is_counted and not is_old)
+            if (password := self._password(bmc)) is not None:
+                bmc = bmcs.sealed(self._tokens, bmc, password)
+                # Or the backup's BMC would outrank a change that an unheard host knows of.
+                if not holder_of_later_record(tx, None):
+                    admin_changes.note_bmc(tx, name, bmc)
+            tx.put(bmc, is_counted=bmc.is_counted and not is_old)
 
     def _password(self, bmc: Bmc) -> str | None:
-        return self._tokens.recall(bmc.sealed_password)
+        return bmcs.password_of(self._tokens, bmc)
 
 
 def _host_with(reader: Reader, bmc: Bmc) -> Host | None:

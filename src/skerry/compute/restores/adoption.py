@@ -13,6 +13,7 @@ from skerry.compute.restores import recalled_keys
 from skerry.compute.restores.keepsakes import Kept
 from skerry.compute.restores.strays import unknown_copies
 from skerry.compute.server_groups import groups
+from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.sets import members
 from skerry.compute.site.settings import (
@@ -125,6 +126,11 @@ class Adoption:
             if edit := tx.get(RecalledEdit, guest.server_id):
                 tx.delete(edit)
                 redo_edit(tx, decode_record(Server, edit.server))
+        if kept.actions and (server := tx.get(Server, guest.server_id)):
+            history.take_back(tx, server, kept.actions)
+            is_dropped = kept.server.task and guest.generation < kept.server.generation
+            if is_dropped and server.generation <= kept.server.generation:
+                history.record_failure(tx, server, history.NOT_DONE)
 
     def as_built(self, server: Server, guest: Guest) -> Server:
         """For the guest that the server is about to follow."""

@@ -4,7 +4,7 @@ Hosts keep them among their deletes. Each host has only some, and they come back
 note has the whole row, the later change counts, and a deletion is recorded for good.
 
 A launch's key goes the same way, as the one host that has its keepsake may be fenced. So does
-a server's edit, as that host may be down, and an operator's change to a host or an aggregate.
+a server's edit, as that host may be down, and an operator's change (`admin_changes.py`).
 """
 
 import hashlib
@@ -68,8 +68,8 @@ def _note_of_key(site: str, key: LaunchKey) -> Deleted | None:
 def _note_of_change(reader: Reader, site: str, change: AdminChange) -> Deleted | None:
     if change.changed_at < change.revision:
         return None  # It came back from a note, and its aggregate may be under a spare name.
-    noted = Noted(site, by_admin=change, aggregate=reader.get(Aggregate, change.aggregate))
-    digits = hashlib.sha256(f"{change.host} {change.aggregate}".encode()).hexdigest()[:32]
+    noted = Noted(site, by_admin=change, aggregate=admin_changes.aggregate_of(reader, change))
+    digits = hashlib.sha256(f"{change.topic} {change.name}".encode()).hexdigest()[:32]
     return Deleted(_id_of("adm", digits), change.changed_at, port=_encode(noted))
 
 

@@ -16,7 +16,7 @@ from skerry.compute.usage import meter
 from skerry.listing import rows
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Claim, Guest
-from skerry.models.servers import GuestSetup, LaunchKey, Server
+from skerry.models.servers import GuestSetup, History, LaunchKey, PastAction, Server
 from skerry.models.usage import UsedSpan
 from skerry.net.topology import Group
 
@@ -29,6 +29,7 @@ class Kept(msgspec.Struct, frozen=True, array_like=True, gc=False):
     setup: GuestSetup | None = None
     # Its use of earlier flavors.
     used: tuple[UsedSpan, ...] = ()
+    actions: tuple[PastAction, ...] = ()
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -50,7 +51,9 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
         deleted = delete_of(
             reader, server, claim.revision, bool(server.evacuated_from or server.move)
         )
-    kept = Kept(server, key, setup, meter.earlier_spans(reader, server))
+    past = None if claim.is_removal else reader.get(History, server_id)
+    used = meter.earlier_spans(reader, server)
+    kept = Kept(server, key, setup, used, past.actions if past else ())
     return Keepsake(host, server_id, claim.revision, _encode(kept), deleted)
 
 

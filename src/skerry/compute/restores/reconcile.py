@@ -35,7 +35,6 @@ from skerry.models.hosts import Claim, Guest, Stranded
 from skerry.models.operations import ARRIVE, RESIZE
 from skerry.models.servers import Server
 
-NOT_DONE = "Its site was restored from a backup before this was done. Ask for it again."
 CHANGED = (
     "Its guest was resized or rebuilt after the backup that this site was restored from, just "
     "as its host was fenced, or by a step that then failed. It is as it was found. A hard reboot "
@@ -192,7 +191,7 @@ class Reconciler:
         books, is_first = self._books, claims.is_unheard(tx, claim.host)
         if is_first and server.task != DELETING:
             if is_awaited(server, claim) and guest and guest.generation < server.generation:
-                history.record_failure(tx, server, NOT_DONE)
+                history.record_failure(tx, server, history.NOT_DONE)
             if guest and not server.move:
                 self._follow(tx, server, claim.host, guest, keeps_error=server.task is None)
                 return False

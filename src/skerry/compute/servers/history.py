@@ -1,10 +1,12 @@
 """A server's action history. A server that is only created and deleted never writes one."""
 
+from skerry.compute import claims
 from skerry.compute.servers.lifecycle import STEPS
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.servers import History, PastAction, Server
 
 MAX_ACTIONS = 32
+NOT_DONE = "Its site was restored from a backup before this was done. Ask for it again."
 
 
 def actions_of(reader: Reader, server: Server) -> tuple[PastAction, ...]:
@@ -19,7 +21,7 @@ def actions_of(reader: Reader, server: Server) -> tuple[PastAction, ...]:
 
 def record(tx: Transaction, server: Server, action: PastAction) -> None:
     actions = (*actions_of(tx, server), action)[-MAX_ACTIONS:]
-    tx.put(History(server_id=server.id, actions=actions))
+    _save(tx, server, actions)
 
 
 def record_failure(tx: Transaction, server: Server, error: str) -> None:
@@ -29,8 +31,26 @@ def record_failure(tx: Transaction, server: Server, error: str) -> None:
     for position in reversed(range(len(actions))):
         if actions[position].action in through_agent:
             actions[position] = replace(actions[position], error=error)
-            tx.put(History(server_id=server.id, actions=tuple(actions)))
-            return
+            return _save(tx, server, tuple(actions))
+
+
+def take_back(tx: Transaction, server: Server, kept: tuple[PastAction, ...]) -> None:
+    """Add what its host has kept through a restore. That may be older than the backup, too."""
+    held = actions_of(tx, server)
+    merged: dict[tuple[str, str | int], PastAction] = {}
+    for each in (*held, *kept):
+        key = each.action, each.request_id or each.started_at
+        known = merged.setdefault(key, each)
+        if known.error is None and known.started_at == each.started_at:
+            merged[key] = each
+    actions = tuple(sorted(merged.values(), key=lambda each: each.started_at))[-MAX_ACTIONS:]
+    if actions != held:
+        _save(tx, server, actions)
+
+
+def _save(tx: Transaction, server: Server, actions: tuple[PastAction, ...]) -> None:
+    tx.put(History(server_id=server.id, actions=actions))
+    claims.touch(tx, server)
 
 
 def forget(tx: Transaction, server: Server) -> None:

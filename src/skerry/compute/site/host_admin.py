@@ -20,6 +20,7 @@ from skerry.compute.orders import (
     Outcome,
     SettingsChange,
 )
+from skerry.compute.restores import admin_changes
 from skerry.compute.site import cross_check, emptying, hosts, overlaps, settings
 from skerry.compute.site.admin_calls import (
     AdminCalls,
@@ -103,6 +104,7 @@ def serve_host_admin(
     def configure(tx: Transaction, change: SettingsChange) -> SiteSettings:
         if change.network is not None:
             overlaps.end_change(tx, site.name, change.network)
+        admin_changes.note_settings(tx, change)
         return settings.configure(tx, site, change)
 
     async def check(peer: Identity, ask: Signed[None]) -> list[Finding]:

@@ -148,6 +148,7 @@ def change(tx: Transaction, books: Books, name: str, wanted: HostChange) -> Host
         is_up = host.up and (wanted.fenced or not host.fenced)
         host = replace(host, fenced=wanted.fenced, up=is_up, fenced_restore=tx.restored_at)
         host = replace(host, gives_up_disks=wanted.fenced and wanted.gives_up_disks)
+        admin_changes.note_fence(tx, name, wanted.fenced)
     silence.put_host(tx, host)
     if wanted.fenced:
         write_off_tasks(tx, books, name)
@@ -209,7 +210,7 @@ def remove(tx: Transaction, name: str) -> None:
     for aggregate in tx.query(Aggregate).keep(lambda found: name in found.hosts).all():
         tx.put(replace(aggregate, hosts=tuple(h for h in aggregate.hosts if h != name)))
         admin_changes.note_aggregate(tx, aggregate.id)
-    admin_changes.set_disabled(tx, host, False)  # For the next host of that name.
+    admin_changes.note_removal(tx, name)
     if bmc := tx.get(Bmc, name):
         tx.delete(bmc)
     tx.delete(HostImages(host=name))

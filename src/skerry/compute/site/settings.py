@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from typing import Any
 
 from msgspec.structs import asdict
 
@@ -250,9 +251,17 @@ def next_serial(tx: Transaction, site: str) -> int:
     return tx.put(replace(settings, last_serial=settings.last_serial + 1)).last_serial
 
 
-def configure(tx: Transaction, site: Group, change: SettingsChange) -> SiteSettings:
+def take_back(tx: Transaction, site: str, name: str, value: float) -> None:
+    """One that a restore has undone. The servers that were in its way then may be here still."""
+    before = settings_of(tx, site)
+    given: dict[str, Any] = {name: value if name.endswith("_ratio") else int(value)}
+    after = tx.put(_changed(before, SettingsChange(**given)))
+    for host in tx.query(Host).all() if after.ratios != before.ratios else ():
+        tx.put(host, capacity=host.capacity_at(after.ratios))
+
+
+def _changed(before: SiteSettings, change: SettingsChange) -> SiteSettings:
     given = {name: value for name, value in asdict(change).items() if value is not None}
-    before = settings_of(tx, site.name)
     after = replace(before, **given)
     if change.confirm_resize_after_s is not None:
         after = replace(after, is_timer_chosen=True)
@@ -261,6 +270,12 @@ def configure(tx: Transaction, site: Group, change: SettingsChange) -> SiteSetti
         raise Invalid(f"An overcommit ratio is from {MIN_RATIO} to {MAX_RATIO}.")
     if not 0 <= after.confirm_resize_after_s <= MAX_CONFIRM_AFTER_S:
         raise Invalid(f"confirm_resize_after_s is from 0 (never) to {MAX_CONFIRM_AFTER_S}.")
+    return after
+
+
+def configure(tx: Transaction, site: Group, change: SettingsChange) -> SiteSettings:
+    before = settings_of(tx, site.name)
+    after = _changed(before, change)
     if after.network is not None and after.network != before.network:
         old = network_of(before, site.number)
         after = replace(

@@ -1,0 +1,111 @@
+"""A restore keeps what operators have since done to a site's settings, fences and BMCs."""
+
+import pytest
+
+from simulation.fleet.racks import add_rack, modelled_bmcs
+from skerry.compute.fencing import bmcs
+from skerry.compute.restores import admin_changes
+from skerry.compute.site.settings import settings_of
+from skerry.mapper import replace
+from skerry.models.fencing import Bmc
+from tests.compute.sites import HOST_1, HOST_2
+from tests.compute.test_adoption import go_back
+from tests.compute.test_fencing import HA, boot_on
+from tests.compute.test_restore import back_up, restore
+
+
+@pytest.fixture
+def rack(site):
+    with modelled_bmcs(rack := add_rack(site.fleet, site.name, 3)):
+        yield rack
+
+
+def go_back_soon(site, backup):
+    site.world.run_for(2)
+    go_back(site, backup)
+
+
+def forget_bmc(site, host):
+    operator = site.fleet.operator
+    operator.run(operator.program.write(site.name, bmcs.FORGET, host.name))
+
+
+def test_a_restore_keeps_a_sites_settings(site):
+    site.configure(confirm_resize_after_s=600, ram_ratio=2.0)
+    backup = back_up(site)
+    site.configure(confirm_resize_after_s=0, cpu_ratio=4.0)
+    site.configure(ram_ratio=1.5)
+    capacity = site.host(HOST_1).capacity
+    go_back_soon(site, backup)
+    after = settings_of(site.store, site.name)
+    assert (after.confirm_timer_s, after.cpu_ratio, after.ram_ratio) == (0, 4, 1.5)
+    assert site.host(HOST_1).capacity == capacity and site.findings() == []
+
+
+def test_a_setting_that_is_given_after_the_restore_outranks_only_its_own_note(site):
+    backup = back_up(site)
+    site.configure(cpu_ratio=4.0, ram_ratio=1.5)
+    site.world.run_for(2)
+    site.agent.kill()
+    restore(site, backup)
+    site.configure(cpu_ratio=2.0)
+    site.agent.start()
+    site.world.run_for(10)
+    after = settings_of(site.store, site.name)
+    assert (after.cpu_ratio, after.ram_ratio) == (2, 1.5)
+
+
+def test_a_restore_keeps_a_fence_and_the_lifting_of_one(site):
+    site.change(HOST_2, fenced=True)
+    backup = back_up(site)
+    site.change(HOST_2, fenced=False)
+    site.change(HOST_1, fenced=True)
+    go_back_soon(site, backup)
+    assert [site.host(name).fenced for name in (HOST_1, HOST_2)] == [True, False]
+    assert site.host_of(site.tenant.boot(1, site.name)) != HOST_1
+
+
+def test_a_fence_that_comes_back_is_no_proof_that_its_host_is_off(site, rack):
+    backup = back_up(site)
+    rack[0].power_off()
+    site.change(rack[0].name, fenced=True)
+    go_back_soon(site, backup)
+    assert site.host(rack[0].name).fenced
+    site.tenant.launch(1, site.name).expect(503)
+
+
+@pytest.mark.parametrize("change", ["forgotten", "new password", "first"])
+def test_a_restored_site_uses_a_bmc_as_it_was_last_told_to(site, rack, change):
+    boot_on(site, host := rack[0], metadata=HA)
+    if change != "first":
+        host.set_bmc()
+    backup = back_up(site)
+    if change == "forgotten":
+        forget_bmc(site, host)
+    else:
+        host.password = "another"
+        host.set_bmc()
+    go_back_soon(site, backup)
+    site.world.run_for(700)
+    host.set_cut(True)
+    site.world.run_for(100)
+    assert host.is_on == (change == "forgotten")
+
+
+@pytest.mark.parametrize("spoilt", ["options", "sealed_order"])
+def test_a_note_that_was_altered_gives_no_bmc_the_password(site, rack, monkeypatch, spoilt):
+    def redo(tx, name, change, aggregate, real=admin_changes.redo):
+        altered = {
+            "options": change.bmc.options | {"ip": rack[1].bmc_ip},
+            "sealed_order": dict.fromkeys(change.bmc.sealed_order, b"x" * 80),
+        }
+        assert not change.bmc.sealed_password
+        bmc = replace(change.bmc, **{spoilt: altered[spoilt]})
+        real(tx, name, replace(change, bmc=bmc), aggregate)
+
+    backup = back_up(site)
+    rack[0].set_bmc()
+    monkeypatch.setattr(admin_changes, "redo", redo)
+    go_back_soon(site, backup)
+    assert site.host(rack[0].name).bmc_state == "unfit"
+    assert not site.store.get(Bmc, rack[0].name).sealed_password
