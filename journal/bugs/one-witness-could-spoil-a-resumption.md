@@ -17,7 +17,18 @@ It is the note that a vote for a node of 0.6.0 already used, so no format change
 We first meant to give them the vouch's term. But if the last node returns while the vouch waits, the site never leaps, and those hosts would refute every later resumption.
 
 **Cost.** A site with under two live witnesses, as any held-up one is, needs `--without-witnesses`, with which the operator takes the old risk on.
-A restore does not wait for them either, as a backup does not say who they are. A host that has joined a set which no vouched disk knows counts as told, and hears of the vouch only from the next leader.
+A host that has joined a set which no vouched disk knows counts as told, and hears of the vouch only from the next leader.
+
+**Still open: a vouch `--without-witnesses`.** Nodes A, B and C lose power with every witness, and C stays down.
+
+1. The operator vouches for A and B, which confirm a write. A dies, B's disk goes back to the power cut, and C and the witnesses start.
+2. Nobody vouches. A stays dead, and B, C and the witnesses start.
+
+B, C and every host hold the same bytes in both. A site that resumes in the second loses the write in the first. Telling the region of the vouch would not help a cut site, which must resume without it.
+So only refusing the option, or never resuming, would close it. `test_a_vouch_that_every_witness_missed_loses_no_write_to_an_old_disk` is expected to fail.
+
+We had listed a restore as having the same hole, as it does not wait for witnesses either. It has none: every node of a site takes part in one, so a majority lacks it only if most disks go back.
+`test_a_restore_that_every_witness_missed_loses_no_write_to_an_old_disk` passes with no change to the store.
 
 **Tests.** `test_no_site_loses_a_write_to_one_witness_whose_disk_goes_back` in `tests/store/test_false_witnesses.py`. In `tests/store/test_resuming.py`,
 `test_a_vouch_that_its_witnesses_would_miss_confirms_no_write` and the two after it replace the expected failure, which needed such a vouch to succeed. Five tests of vouches with no witness now give the option.

@@ -1,6 +1,6 @@
 # A restore undoes what no host was told
 
-**Fixed for deletes and ports. Open for actions and settings.** Found by a model, reading [the design of the hosts' notes](../design/notes-for-a-restore.md). The simulator shows each case.
+**Fixed.** Found by a model, reading [the design of the hosts' notes](../design/notes-for-a-restore.md). The simulator shows each case.
 
 | What was undone | Cause | Test |
 |---|---|---|
@@ -13,6 +13,23 @@ The row stays while any host is unheard, so a late note can be believed if there
 
 **Cost.** One small write in 10 s while notes flow, and a paced scan of ports and keys at each change of leader. A port that comes back late can pass its project's limit, and is dropped if its address has a newer holder.
 
-**Still open.** Only the site stores a server's actions, and its own settings but for its network. No fix has been tried. `test_a_restore_keeps_a_servers_actions` and `test_a_restore_keeps_a_sites_settings` are expected to fail.
+## Settings, fences, BMCs and actions
 
-The tests are in `tests/networks/test_notes_of_ports.py` and `tests/compute/test_what_no_host_keeps.py`.
+Only the site stored these too. So a restore could start a timer that erases old disks, put a fenced host back in service, or arm a BMC that an operator had taken away.
+
+Each such change is now an `AdminChange`, which goes to three hosts as a host's disabling did. Every setting has its own, so one that is given after the restore outranks only its own note.
+A server's actions go in its keepsake, and are merged with the backup's. One that its host had kept but not done shows as failed.
+
+- A fence that comes back keeps its host out of service, but is no proof that the host is off, as the note that lifted it may be missing.
+- A BMC's password is sealed to the site's nodes. But a host could hand that back with another address, and the hourly check would send the password there.
+  So a note has it only sealed together with the BMC's host, agent, options and probe. The leader compares those, and checks the options again before it runs anything.
+- No BMC is used while the site awaits any host, as that one may know that the BMC was forgotten.
+
+**Cost.** A keepsake grows by its server's actions, of which there are at most 32, and a launch has none. A lock that was set while its server's host was down comes back with no action.
+A host that was removed since the backup still returns with it, and must be fenced and removed again.
+
+## Lists before the hosts are heard
+
+Meanwhile the site listed the backup's aggregates and disabled hosts as current. Those lists now name the site. Its hosts are still listed, as an operator must see which to fence.
+
+The tests are in `tests/networks/test_notes_of_ports.py`, `tests/compute/test_what_no_host_keeps.py` and `tests/compute/test_restored_settings.py`.

@@ -84,8 +84,11 @@ def test_a_fenced_host_does_not_bring_back_a_server_that_was_deleted_meanwhile(
     site.switch_on(HOST_1)
     site.world.run_for(10)
     site.admin.show(server_id).expect(404)
-    unknown = {} if is_in_the_backup else {server_id: "unknown_guest"}
-    assert kinds(site) == {HOST_1: "fenced", **unknown}
+    assert site.host(HOST_1).fenced
+    site.change(HOST_1, fenced=False)
+    site.world.run_for(10)
+    site.admin.show(server_id).expect(404)
+    assert kinds(site) == ({} if is_in_the_backup else {server_id: "unknown_guest"})
     assert not (is_in_the_backup and running(site))
 
 

@@ -1,8 +1,11 @@
 """A keyed launch has one effect, whichever site is restored before its repeat."""
 
+from functools import partial
+
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
+from simulation.fleet.racks import add_rack
 from skerry.compute.idempotency.key_life import KEY_LIFE_S
 from tests.compute.sites import HOST_1, Site
 from tests.compute.test_adoption import go_back
@@ -62,6 +65,28 @@ def test_the_key_of_a_fenced_hosts_server_makes_no_second_one(
     site.world.run_for(fenced_for_s)
     again = site.tenant.launch(1, site.name, key="a").expect(202, 503)
     assert again.status == 503 or again.id == first
+
+
+def test_no_key_counts_as_new_while_three_fenced_hosts_are_unheard(make_site):
+    site = make_site()
+    rack = add_rack(site.fleet, site.name, 3)
+    backup = back_up(site)
+    site.agent.kill()
+    launch = partial(site.admin.launch, 1, f"{site.name}:{rack[0].name}", key="a")
+    site.admin.wait_for(first := launch().expect(202).id, "ACTIVE")
+    site.world.run_for(2)
+    for host in rack:
+        host.power_off()
+    go_back(site, backup)
+    for host in rack:
+        site.change(host.name, fenced=True)
+    site.admin.launch(1, site.name).expect(202)
+    site.admin.launch(1, site.name, key="b").expect(503)
+    site.admin.post(f"{COMPUTE}/os-aggregates", {"aggregate": {"name": "a"}}).expect(503)
+    rack[1].start()
+    site.world.run_for(10)
+    site.admin.launch(1, site.name, key="b").expect(202)
+    assert launch().expect(202).id == first
 
 
 @pytest.mark.parametrize("is_used_again", [False, True])

@@ -2,6 +2,7 @@
 
 import pytest
 
+from simulation.fleet.client import COMPUTE
 from simulation.fleet.racks import add_rack, modelled_bmcs
 from skerry.compute.fencing import bmcs
 from skerry.compute.restores import admin_changes
@@ -109,3 +110,18 @@ def test_a_note_that_was_altered_gives_no_bmc_the_password(site, rack, monkeypat
     go_back_soon(site, backup)
     assert site.host(rack[0].name).bmc_state == "unfit"
     assert not site.store.get(Bmc, rack[0].name).sealed_password
+
+
+@pytest.mark.parametrize("path", ["os-aggregates", "os-services", "os-hypervisors"])
+def test_lists_name_a_restored_site_until_it_has_heard_its_hosts(site, path):
+    def named():
+        reply = site.admin.get(f"{COMPUTE}/{path}?partial=true").expect(200)
+        return reply.headers.get("skerry-unavailable-sites", "0")
+
+    backup = back_up(site)
+    site.agent.kill()
+    restore(site, backup)
+    assert named() == "1"
+    site.agent.start()
+    site.world.run_for(10)
+    assert named() == "0"

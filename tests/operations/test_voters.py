@@ -1,6 +1,7 @@
 """A group is judged by its voters, and every member learns who the others are."""
 
 import errno
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -14,7 +15,7 @@ from skerry.node.care.agents import take_orders
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import backups, replicas
 from skerry.node.repair.restarts import RollingRestart
-from skerry.runtime.errors import Conflict
+from skerry.runtime.errors import Conflict, Unavailable
 from tests.operations.simulated import by_restore
 from tests.store.test_spares import ENOUGH_S
 
@@ -142,3 +143,29 @@ def test_a_host_saves_its_sites_new_map_once_its_disk_has_room(office, monkeypat
     disk.is_full = False
     office.world.run_for(40)
     assert SPARE in disk.members
+
+
+@pytest.mark.parametrize("spares_answer", [True, False])
+def test_spares_that_answer_do_not_count_against_a_vouch(office, spares_answer):
+    fleet, names = office.fleet, [f"{SPARE}-{number}" for number in (1, 2)]
+    emptied, dead, sound = fleet.nodes(SITE)
+    spares = []
+    for name in names:
+        add(office, name)
+        spares.append(office.desk.enrol(office.crew, name).start())
+        office.world.run_for(1)
+        office.run(lambda crew: crew.publish())
+        office.run(replicas.keep_as_spare, name)
+    for node in (emptied, dead, sound, *spares):
+        node.power_off()
+    emptied.drive.wipe()
+    for node in (emptied, sound, *spares * spares_answer):
+        node.start()
+    office.run(lambda crew: crew.statuses(SITE))  # It finds that its connections are dead.
+    office.world.run_for(5)
+    vouch = partial(replicas.vouch, name=SITE, accept_loss=True, without_witnesses=True)
+    if spares_answer:
+        assert emptied.name in office.run(vouch).members
+    else:
+        with pytest.raises(Unavailable, match="answer as voters"):
+            office.run(vouch)

@@ -10,6 +10,7 @@ from skerry.store.replica import Replica
 from skerry.store.timing import SITE
 from skerry.store.witnesses.polls import WitnessPolls
 from tests.store.releases import Releases
+from tests.store.test_operations import back_up, restore
 from tests.store.witnessed import WitnessedSite
 
 
@@ -270,6 +271,40 @@ def test_dismissed_witnesses_are_told_so_though_too_few_hosts_are_left_for_other
     site.world.run_for(3)
     go_back()
     assert site.add_within(20) is None
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/one-witness-could-spoil-a-resumption.md",
+)
+def test_a_vouch_that_every_witness_missed_loses_no_write_to_an_old_disk(site):
+    go_back = vouch_with_the_witnesses_down(site, Vouch(without_witnesses=True))
+    confirmed = site.add_within(10)
+    go_back()
+    assert site.add_within(20) in (None, confirmed + 1)
+
+
+@pytest.mark.parametrize("dead", [0, 1])
+@pytest.mark.parametrize("stop", ["shut_down", "power_off"])
+def test_a_restore_that_every_witness_missed_loses_no_write_to_an_old_disk(site, stop, dead):
+    """Every node of a site is restored, so any majority has one that knows of it."""
+    backup, forgetful = back_up(site), site.nodes[2]
+    if stop == "shut_down":
+        site.shut_down(forgetful)
+    site.lose_power(*site.nodes, *site.hosts)
+    image = forgetful.drive.image()
+    for node in site.nodes:
+        node.start()
+    restore(site, backup)
+    assert site.add_within(10) == 2
+    site.lose_power(*site.nodes)
+    forgetful.drive.restore(image)
+    for machine in (forgetful, site.nodes[1 - dead], *site.hosts):
+        machine.start()
+    assert site.add_within(20) is None
+    site.nodes[dead].start()
+    assert site.add_within(10) == 3
 
 
 @pytest.mark.parametrize("told", [0, 1])

@@ -52,6 +52,8 @@ def list_(fleet_dir: Path, as_json: bool, site: str | None) -> None:
 
     hosts, silent = with_crew(fleet_dir, work)
     _echo_hosts(as_json, hosts)
+    for name in sorted({each.site for each in hosts if each.is_from_backup}):
+        click.echo(f"{name} has hosts yet to hear, so its rows may be its backup's.", err=True)
     if silent:
         raise click.ClickException(f"The hosts of {', '.join(silent)} are missing: no answer.")
 

@@ -17,7 +17,7 @@ from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.server_groups import affinity
 from skerry.compute.sets import members
 from skerry.compute.site import silence
-from skerry.compute.site.settings import reconciled_settings
+from skerry.compute.site.settings import reconciled_settings, require_notes_heard
 from skerry.compute.steps.boot import CREATING
 from skerry.compute.steps.stage import guest_of, hold_for
 from skerry.directory import Tokens
@@ -126,9 +126,14 @@ class Launches:
         caller.require("member")
         seen = tx.get(LaunchKey, caller.project_id, recall.order.idempotency_key or "")
         if seen is None or not seen.server_ids:
-            reconciled_settings(tx, self._site)  # A host may yet bring the key back.
+            self._require_keys_known(tx)
             return None
         return self._first_answer(tx, seen, recall.order, recall.fingerprint)
+
+    def _require_keys_known(self, tx: Transaction) -> None:
+        """A host may yet bring a key back."""
+        reconciled_settings(tx, self._site)
+        require_notes_heard(tx, self._site)
 
     def _first_answer(
         self, tx: Transaction, seen: LaunchKey, order: LaunchOrder, fingerprint: bytes
@@ -169,6 +174,7 @@ class Launches:
                 "The project's region has no claim for this key. Nothing was created. Try again. "
                 "If the launch is new, you can name an availability_zone instead."
             )
+        self._require_keys_known(tx)
         try:
             made = self.launch_for(tx, caller, launch, sealed)
         except NoCapacity as refusal:

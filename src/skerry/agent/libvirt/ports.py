@@ -45,6 +45,8 @@ class Ports:
         self._news: FilterNews | None = None
         self._heard_at = 0.0
         self._outcome = Outcome()
+        # As its guard last gave them. Its routers go on while it is down.
+        self.outlets: dict[str, str] = {}
         self._turn = asyncio.Lock()
         self._saved_taps: frozenset[str] = frozenset()
 
@@ -108,7 +110,7 @@ class Ports:
     async def _follow(self, rpc: Rpc, hosts: frozenset[str]) -> None:
         while True:
             digest, gap_s = self._news.digest if self._news else b"", LEAST_GAP_S
-            poll = FilterPoll(hosts, digest, self._outcome.outlets)
+            poll = FilterPoll(hosts, digest, self.outlets)
             try:
                 asked_at = self._runtime.clock.monotonic()
                 news = await rpc.call_group(rpc.site, FILTERS, poll, HOLD_S + CALL_TIMEOUT_S)
@@ -133,6 +135,8 @@ class Ports:
                 order = replace(order, filters=news.filters, kept=kept, saved_taps=self._saved_taps)
                 order = replace(order, age_s=self._runtime.clock.monotonic() - self._heard_at)
             self._outcome = await enforce(self._settings.guard, order)
+            if self._outcome.outlets or not self._outcome.error:
+                self.outlets = self._outcome.outlets
             if self.trouble != before:
                 log.warning("filtering: %s", self.trouble or "works again")
                 self._on_change()

@@ -63,7 +63,8 @@ async def all_hosts(
     if is_wanted:
         require_found(hosts + known if "marker" in call.request.args else hosts, silent, is_wanted)
     hosts += known
-    note_silent_sites(call.request, silent, [] if is_enough(hosts) else lacking)
+    restored = sorted({host.site for host in hosts if host.is_from_backup})
+    note_silent_sites(call.request, silent + restored, [] if is_enough(hosts) else lacking)
     # Not by number alone: a site's number depends on where its region keeps quota rights.
     return sorted(hosts, key=lambda host: (host.site, host.number))
 

@@ -4,11 +4,13 @@ A session is HELLO, one ATTACH for each host, then EXCHANGE for as long as it la
 session each instruction is delivered at most once and in order; any error ends the session.
 """
 
+from ipaddress import IPv4Address
 from typing import Annotated
 
 import msgspec
 
 from skerry.compute.orders import HostSpec
+from skerry.models.filters import Mac
 from skerry.models.hosts import Guest, HostImages, Ratios
 from skerry.models.images import ImageFile
 from skerry.models.ports import NicSetup
@@ -102,6 +104,12 @@ class Inventory(msgspec.Struct, frozen=True):
     keepsakes: dict[str, int] = {}
     # Its agent has told every delete that the welcome asked for. One of 0.6.0 keeps none.
     has_told_all: bool = False
+    # The address that each of its routers sends from, by that one's MAC address.
+    outlets: dict[Mac, str] = {}
+
+    def __post_init__(self) -> None:
+        for address in self.outlets.values():
+            IPv4Address(address)
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):

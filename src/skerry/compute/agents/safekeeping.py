@@ -18,7 +18,7 @@ from typing import Any
 from skerry.compute.agents.protocol import Deleted, Keepsake
 from skerry.compute.agents.session import Session
 from skerry.compute.restores import free_ports, keepsakes
-from skerry.compute.site.settings import holder_of_later_record
+from skerry.compute.site.settings import NOTE_KEEPERS, holder_of_later_record
 from skerry.listing import deletions
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.mapper.large_tables import resumable
@@ -28,8 +28,6 @@ from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import LaunchKey, Server
 from skerry.runtime.errors import SkerryError
 
-# So many agents are given a note that no host of its own has saved.
-STAND_INS = 3
 # An agent has this long to say that it has saved one.
 PATIENCE_S = 0.5
 # While no agent saves any, so many of the newest wait.
@@ -115,7 +113,7 @@ class Safekeeping:
                 continue
             if owed.note and note.revision >= owed.note.revision:
                 owed.savers |= {session.agent}
-            if owed.host in session.hosts or len(owed.savers) >= STAND_INS:
+            if owed.host in session.hosts or len(owed.savers) >= NOTE_KEEPERS:
                 del self._owed[note.server_id]
         session.unconfirmed.clear()
 
@@ -223,7 +221,7 @@ class Safekeeping:
             return
         owed.due_at = self._now() + PATIENCE_S
         first = owed.turn % len(others) if others else 0
-        for session in (others[first:] + others[:first])[: STAND_INS - len(owed.savers)]:
+        for session in (others[first:] + others[:first])[: NOTE_KEEPERS - len(owed.savers)]:
             # With no host, so that it takes the place of no guest's keepsake.
             session.unkept["", note_id] = owed.note
             self._wake(session)

@@ -35,7 +35,7 @@ from skerry.compute.agents.protocol import (
 from skerry.compute.agents.reports import Reports
 from skerry.compute.agents.session import Session, has_ended
 from skerry.compute.prepared.reports import Rehearsers
-from skerry.compute.restores import keepsakes, recalled_deletes
+from skerry.compute.restores import keepsakes, kept_outlets, recalled_deletes
 from skerry.compute.restores.reconcile import Pair, Reconciler, put_off, to_compare
 from skerry.compute.site import hosts, silence
 from skerry.compute.site.settings import has_forgotten, settings_of
@@ -300,6 +300,8 @@ class Sessions:
             record = hosts.existing(tx, host)
             if record.accepted_at or not inventory.has_told_all:
                 lapses.note_short(tx, record)
+            # Before the host counts as heard, and the site gives addresses out again.
+            kept_outlets.keep(tx, site.number, host, inventory.outlets)
             left = to_compare(tx, host, inventory.guests) if pairs is None else pairs
             compared = self._reconciler.reconcile(
                 tx, host, left, session.revision, inventory.unfinished, kept

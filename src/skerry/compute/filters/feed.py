@@ -21,6 +21,7 @@ from skerry.compute.filters import outlets
 from skerry.compute.filters.beats import Beats
 from skerry.compute.filters.machine import MachineFilters
 from skerry.compute.filters.project import ProjectFilters, Wiring, wiring_of
+from skerry.compute.restores import kept_outlets
 from skerry.compute.site.settings import settings_of
 from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader, RecordChange
@@ -113,7 +114,7 @@ class FilterFeed:
                 del self._held[change]
 
     async def _keep_outlets(self, host: str, kept: dict[str, str]) -> None:
-        if lost := outlets.forgotten(self._homes.local, host, kept):
+        if lost := kept_outlets.forgotten(self._homes.local, host, kept):
             with suppress(SkerryError):
                 await self._homes.write(
                     self._homes.site, outlets.KEEP, (host, lost), CHORE_WITHIN_S

@@ -2,12 +2,12 @@
 
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.ports import making, rows
+from skerry.compute.restores.kept_outlets import claim, keep
 from skerry.compute.site.settings import reconciled_settings
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.filters import router_mac
-from skerry.models.hosts import Address, Host
+from skerry.models.hosts import Host
 from skerry.models.ports import Outlet
-from skerry.models.servers import new_id
 
 # It takes a host, and all the routers that need an outlet there.
 SET = Procedure[tuple[str, list[str]], None]("compute.set_outlets", tuple[str, list[str]], None)
@@ -15,15 +15,6 @@ SET = Procedure[tuple[str, list[str]], None]("compute.set_outlets", tuple[str, l
 # addresses. Each of those stands for its router's id until the site has the plan again.
 _Kept = tuple[str, dict[str, str]]
 KEEP = Procedure[_Kept, None]("compute.keep_outlets", _Kept, None)
-
-
-def forgotten(reader: Reader, host: str, kept: dict[str, str]) -> dict[str, str]:
-    return {
-        mac: address
-        for mac, address in kept.items()
-        if reader.restored_at
-        and not (reader.row(Address, address) or reader.row(Outlet, host, mac))
-    }
 
 
 def outlets_on(reader: Reader, host: str) -> dict[str, str]:
@@ -34,12 +25,6 @@ def outlets_on(reader: Reader, host: str) -> dict[str, str]:
 def serve_outlets(homes: Homes) -> None:
     number = homes.topology.group(homes.site).number
 
-    def claim(tx: Transaction, host: str, router_id: str, address: str) -> None:
-        if not tx.row(Address, address):
-            outlet_id = new_id(number, tx.now_ms, tx.random)
-            tx.add(Address(address=address, server_id=outlet_id))
-            tx.add(Outlet(host=host, router_id=router_id, id=outlet_id, address=address))
-
     def set_outlets(tx: Transaction, wanted: tuple[str, list[str]]) -> None:
         host, router_ids = wanted
         site = SiteFacts(number, reconciled_settings(tx, homes.site))
@@ -49,17 +34,13 @@ def serve_outlets(homes: Homes) -> None:
             if outlet.router_id not in router_ids or outlet.router_id in kept:
                 rows.delete_outlet(tx, outlet)
         for router_id, address in kept.items():
-            claim(tx, host, router_id, address)
+            claim(tx, number, host, router_id, address)
         _free_those_of_removed_hosts(tx)
         for router_id in sorted(set(router_ids) - outlets_on(tx, host).keys()):
             for address in making.site_addresses(tx, site):
-                claim(tx, host, router_id, address)
+                claim(tx, number, host, router_id, address)
 
-    def keep_outlets(tx: Transaction, kept: _Kept) -> None:
-        for mac, address in forgotten(tx, *kept).items():
-            claim(tx, kept[0], mac, address)
-
-    homes.serve_write(KEEP, keep_outlets, homes.rpc.own_group)
+    homes.serve_write(KEEP, lambda tx, kept: keep(tx, number, *kept), homes.rpc.own_group)
     homes.serve_write(SET, set_outlets, homes.rpc.own_group)
 
 

@@ -24,9 +24,11 @@ from skerry.compute.attachments.pins.books import lost_by
 from skerry.compute.restores.adoption import Adoption, fence_again
 from skerry.compute.restores.keepsakes import Kept
 from skerry.compute.restores.strays import unknown_copies
+from skerry.compute.server_groups import groups
 from skerry.compute.servers import history, left_copies
 from skerry.compute.servers.lifecycle import DELETING, NO_GUEST, STATUS_AT_REST
 from skerry.compute.site import hosts, silence
+from skerry.compute.site.settings import holder_of_later_record
 from skerry.compute.steps import boot, confirm, delete, engine, found, power, rebuild
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, in_error, is_awaited
@@ -45,6 +47,10 @@ CHANGED_IN_0_5_0 = (
     "Its guest was resized or rebuilt after the backup that this site was restored from, or just "
     "as its host was fenced. It still runs. A hard reboot returns it to the flavor shown, and "
     "keeps its disk."
+)
+ON_A_COPY = (
+    "Its host no longer has its guest. It now has another copy of its disk, which had been set "
+    "aside and may be older. A hard reboot starts it from that."
 )
 NO_ROOM = (
     "It was deleted or moved after the backup that this site was restored from, and other guests "
@@ -163,7 +169,30 @@ class Reconciler:
             self._adopt(tx, host, guest, claim, server)
         elif claim and claim.guest and claim.guest.address is None:
             attachments.set_aside(tx, host, guest)  # 0.5.0 noted no address for it.
+        if guest and server and server.power == "absent":
+            self._fall_back(tx, server_id)
         return False
+
+    def _fall_back(self, tx: Transaction, server_id: str) -> None:
+        """Put a server that has lost its guest on the newest copy that was set aside.
+
+        That disk may be older than the lost one, so it stays off until its tenant asks.
+        """
+        books, server = self._books, tx.get(Server, server_id)
+        if server is None or _fault_of(server) != NO_GUEST or server.power != "absent":
+            return
+        if server.task or server.move or server.left_on or holder_of_later_record(tx, None):
+            return
+        copies = _unknown_copies(tx, server_id)
+        if not copies:
+            return
+        claim, copy = max(copies, key=lambda each: each[1].generation)
+        is_fenced = claims.host_named(tx, claim.host).fenced
+        if is_fenced or copy.is_on or groups.is_bound_elsewhere(tx, server, claim.host):
+            return
+        copy = replace(attachments.bring_back(tx, claim.host, copy), task="")
+        server = found.note(tx, books, found.follow(tx, books, server, claim.host, copy), copy)
+        engine.save(tx, books, in_error(tx, server, ON_A_COPY))
 
     def _check_tombstone(
         self, tx: Transaction, server: Server | None, claim: Claim, guest: Guest | None
@@ -350,6 +379,7 @@ class Reconciler:
             seen = in_error(tx, seen, NO_GUEST)
         if seen != server:
             engine.save(tx, self._books, seen)
+        self._fall_back(tx, server.id)
 
     def _adopt(
         self, tx: Transaction, host: str, guest: Guest, claim: Claim | None, server: Server | None
@@ -416,6 +446,9 @@ def _is_the_server(
     is_its_last_move = guest.operation is ARRIVE and guest.generation == server.generation
     if is_its_last_move and claim is None and server.status == "ERROR":
         return True  # The server fell back to the disk that it had left, and has not started it.
+    if claim is None and _fault_of(server) == ON_A_COPY and not server.task:
+        own = [each.guest for each in claims.claims_of(reader, server) if each.guest]
+        return all(each.generation < guest.generation for each in own)  # The lost one is back.
     is_unaccounted = claim is None or claim.unknown or (claim.tombstone and claim.is_removal)
     if not (is_unaccounted and claims.is_unheard(reader, host)):
         return False

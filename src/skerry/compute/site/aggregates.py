@@ -14,7 +14,7 @@ from skerry.compute.site.admin_calls import (
     read_at_regions,
 )
 from skerry.compute.site.host_admin import HostAdmin
-from skerry.compute.site.settings import require_all_known, unheard_hosts
+from skerry.compute.site.settings import require_all_known, require_notes_heard, unheard_hosts
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
@@ -40,7 +40,7 @@ DELETE: Procedure[Signed[int], None] = admin_procedure("aggregates.delete", int,
 def serve_aggregates(gate: AdminGate, site: Group) -> None:
     gate.write(CREATE, lambda tx, name: _create(tx, site, name))
     gate.read(GET, _existing)
-    gate.read(LIST, lambda view, _: view.query(Aggregate).all())
+    gate.read(LIST, _every)
     gate.write(CHANGE, lambda tx, body: _change(tx, *body))
     gate.write(DELETE, _delete)
 
@@ -106,6 +106,11 @@ def _require_notes_heard(reader: Reader) -> None:
         require_all_known(reader, hosts.existing(reader, unheard[0]).site)
 
 
+def _every(reader: Reader, _: None) -> list[Aggregate]:
+    _require_notes_heard(reader)
+    return reader.query(Aggregate).all()
+
+
 def _existing(reader: Reader, number: int) -> Aggregate:
     _require_notes_heard(reader)
     aggregate = reader.get(Aggregate, number)
@@ -118,6 +123,7 @@ def _create(tx: Transaction, site: Group, name: str) -> Aggregate:
     if tx.query(Aggregate).count() >= MAX_AGGREGATES:
         raise Invalid(f"A site has at most {MAX_AGGREGATES} aggregates.")
     _require_notes_heard(tx)
+    require_notes_heard(tx, site.name)
     admin_changes.note_aggregate(tx, number := hosts.new_number(tx, site))
     return tx.add(Aggregate(id=number, name=name, site=site.name, created_at=tx.now_ms))
 

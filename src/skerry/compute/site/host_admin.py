@@ -120,7 +120,7 @@ def serve_host_admin(
 
     site, one_check = homes.topology.group(homes.site), asyncio.Lock()
     gate.write(REGISTER, lambda tx, specs: hosts.register(tx, site, specs))
-    gate.read(LIST, lambda view, _: [replace(host, traits=()) for host in view.query(Host)])
+    gate.read(LIST, _listed)
     gate.read(FIND, hosts.detail)
     gate.write(CHANGE, change)
     gate.write(DRAIN, lambda tx, body: emptying.drain(tx, books, body))
@@ -135,6 +135,11 @@ def serve_host_admin(
     homes.serve_read(
         SETTINGS, lambda view, _: settings.settings_of(view, site.name), nodes_and_operators
     )
+
+
+def _listed(reader: Reader, _: None) -> list[Host]:
+    is_old = bool(settings.unheard_hosts(reader))
+    return [replace(host, traits=(), is_from_backup=is_old) for host in reader.query(Host)]
 
 
 def number_in(text: str) -> int | None:

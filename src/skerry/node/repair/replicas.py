@@ -5,7 +5,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.directory.taking_back import Word
-from skerry.monitoring.health import of_voters
+from skerry.monitoring.health import of_voters, voters_among
 from skerry.net.topology import Group, Member, group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.install.new_groups import check_addresses
@@ -69,7 +69,9 @@ async def _end_wait(
     heard = [status for status in statuses.values() if isinstance(status, Status)]
     if any(status.can_serve for status in heard) and not any(status.held_up for status in heard):
         return []
-    voters = max(heard, key=lambda status: status.commit).voters if heard else ()
+    voters = voters_among(heard)
+    # A spare that answers will follow the vouched leader, and so is part of no other majority.
+    spares = [s.name for s in heard if s.name in s.learners and s.name not in voters]
     if heard and not voters:
         raise Conflict(
             f"No replica of {name} that answers has any data. See `skerry group restore`."
@@ -90,7 +92,7 @@ async def _end_wait(
             "acknowledged writes. Nothing was changed. Bring back the other replicas, or give "
             "--accept-loss."
         )
-    if given.accept_loss and 2 * len(heard) < len(statuses):
+    if given.accept_loss and 2 * (len(heard) + len(spares)) < len(statuses):
         raise Unavailable(
             f"Only {len(heard)} of the {len(statuses)} members of {name} answer as voters. Lost "
             "writes may have made the others a majority by themselves. Nothing was changed. Start "
