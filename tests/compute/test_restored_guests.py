@@ -690,6 +690,49 @@ def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatc
     assert not site.store.restored_at
 
 
+@pytest.mark.parametrize(
+    ("hosts", "dead", "status"), [(4, 1, 202), (8, 3, 202), (4, 2, 503), (8, 4, 503)]
+)
+def test_most_hosts_outweigh_those_that_died_in_a_cut_sites_power_cut(
+    make_site, monkeypatch, hosts, dead, status
+):
+    site = make_site(hosts=hosts)
+    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
+    for host in site.store.query(Host).all()[:dead]:
+        site.switch_off(host.name)
+    power_cycle(site)
+    site.world.run_for(25)
+    site.admin.launch().expect(status)
+    assert not site.store.restored_at
+
+
+@pytest.mark.parametrize("others_go_back", [False, True])
+def test_a_cut_site_that_could_do_without_a_host_still_notices_its_loss(
+    make_site, monkeypatch, others_go_back
+):
+    site = make_site(hosts=4)
+    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
+    images = power_cycle(site, lambda node: node.drive.image())
+    site.agent.power_off()
+    memory = site.agent.drive.image()
+    site.agent.start()
+    site.world.run_for(10)
+    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    site.world.run_for(3)
+    site.switch_off(HOST_1)
+    site.agent.power_off()
+    if others_go_back:
+        site.agent.drive.restore(memory)
+    power_cycle(site, lambda node: node.drive.restore(images[node]))
+    site.agent.start()
+    site.world.run_for(25)
+    assert bool(site.store.restored_at) != others_go_back
+    site.switch_on(HOST_1)
+    site.world.run_for(20)
+    assert site.store.restored_at
+    site.admin.show(server_id).expect(200)
+
+
 def test_a_cut_site_launches_once_a_host_that_died_in_its_power_cut_is_fenced(
     site, server_id, monkeypatch
 ):

@@ -45,10 +45,11 @@ def take_back(tx: Transaction, server: Server, kept: tuple[PastAction, ...]) -> 
             merged[key] = each
     actions = tuple(sorted(merged.values(), key=lambda each: each.started_at))[-MAX_ACTIONS:]
     if actions != held:
-        _save(tx, server, actions)
+        tx.put(History(server_id=server.id, actions=actions))
 
 
 def _save(tx: Transaction, server: Server, actions: tuple[PastAction, ...]) -> None:
+    """Its hosts are sent it, for a restore."""
     tx.put(History(server_id=server.id, actions=actions))
     claims.touch(tx, server)
 
