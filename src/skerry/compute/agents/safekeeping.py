@@ -30,6 +30,8 @@ from skerry.runtime.errors import SkerryError
 
 # An agent has this long to say that it has saved one.
 PATIENCE_S = 0.5
+# A note that only agents of 0.7.0 are left for stays owed, and is looked at again so often.
+AWAIT_UPGRADE_S = 2.0
 # While no agent saves any, so many of the newest wait.
 MAX_OWED = 100_000
 # A new leader hands the notes of about this long out a second time.
@@ -219,7 +221,10 @@ class Safekeeping:
         if owed.note is None or (owed.savers and not others):
             del self._owed[note_id]
             return
-        owed.due_at = self._now() + PATIENCE_S
+        if owed.note.port:
+            others = [session for session in others if session.keeps_every_note]
+        is_for_later = bool(listeners) and not others
+        owed.due_at = self._now() + (AWAIT_UPGRADE_S if is_for_later else PATIENCE_S)
         first = owed.turn % len(others) if others else 0
         for session in (others[first:] + others[:first])[: NOTE_KEEPERS - len(owed.savers)]:
             # With no host, so that it takes the place of no guest's keepsake.

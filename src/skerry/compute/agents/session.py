@@ -54,6 +54,8 @@ class Session:
     # The bodies that each host has given back, by server, until it attaches.
     given_back: dict[str, dict[str, bytes]] = field(default_factory=dict)
     has_serial: bool = False
+    # An agent of 0.7.0 drops all of a note that is not a server's delete.
+    keeps_every_note: bool = False
     # For its next news.
     serial_asks: tuple[SerialAsk, ...] = ()
 

@@ -44,6 +44,7 @@ from skerry.compute.steps.books import Books
 from skerry.compute.usage import lapses
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Parked, Postponed, Transaction, replace
+from skerry.models.formats import V0_8
 from skerry.models.hosts import REFUSALS, Claim, Guest, Host, Ratios, Refusal
 from skerry.models.servers import GuestSetup, Server, site_number_of
 from skerry.net.rpc import Allow, Method, nodes_and_operators
@@ -241,6 +242,7 @@ class Sessions:
         session = Session(number, peer.name, revision, names, set(names), contact, directory, run)
         session.since = specs[0].since or revision
         session.has_serial = specs[0].has_serial
+        session.keeps_every_note = specs[0].format >= V0_8
         self._sessions[number] = session
         self._of_host |= dict.fromkeys(sorted(names), session)
         self._latest |= dict.fromkeys(sorted(names), session)

@@ -1,7 +1,9 @@
 """An operator's word of a host's BMC, and the check that the site could fence that host."""
 
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -10,6 +12,7 @@ from skerry.compute.agents.sessions import require_leader
 from skerry.compute.fencing import neighbours, outside
 from skerry.compute.restores import admin_changes
 from skerry.compute.site import hosts
+from skerry.compute.site.settings import holder_of_later_record
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.fencing import Bmc
@@ -39,6 +42,10 @@ class BmcOrder(msgspec.Struct, frozen=True):
 
 SET = Method[BmcOrder, Host]("fencing.set_bmc", BmcOrder, Host)
 FORGET = Procedure[str, Host]("fencing.forget_bmc", str, Host)
+# Seals some passwords to the keys that the site now has. Returns whether it found any to seal.
+RESEAL = Procedure[None, bool]("fencing.reseal", None, bool)
+# Each takes two encryptions for every key, in the leader's loop.
+RESEALED_AT_ONCE = 8
 
 
 def serve_bmcs(homes: Homes, tokens: Tokens) -> None:
@@ -61,11 +68,29 @@ def serve_bmcs(homes: Homes, tokens: Tokens) -> None:
 
     homes.rpc.serve(SET, set_bmc, operators)
     homes.serve_write(FORGET, _forget, operators)
+    homes.serve_write(RESEAL, lambda tx, _: reseal_some(tx, tokens), operators)
 
 
 def sealed(tokens: Tokens, bmc: Bmc, password: str) -> Bmc:
     order = tokens.seal(_whose(bmc) + password)
     return replace(bmc, sealed_password=tokens.seal(password), sealed_order=order)
+
+
+def stale(reader: Reader, tokens: Tokens) -> Iterator[tuple[Bmc, str | None]]:
+    """Those that are sealed to other keys than the site's, each with its password."""
+    keys = set(tokens.group_keys())
+    found = reader.query(Bmc).keep(lambda bmc: bmc.sealed_password.keys() != keys).all()
+    return ((bmc, password_of(tokens, bmc)) for bmc in found)
+
+
+def reseal_some(tx: Transaction, tokens: Tokens) -> bool:
+    readable = ((bmc, password) for bmc, password in stale(tx, tokens) if password is not None)
+    for bmc, password in (some := list(islice(readable, RESEALED_AT_ONCE))):
+        bmc = tx.put(sealed(tokens, bmc, password))
+        # Or the backup's BMC would outrank a change that an unheard host knows of.
+        if not holder_of_later_record(tx, None):
+            admin_changes.note_bmc(tx, bmc.host, bmc)
+    return bool(some)
 
 
 def password_of(tokens: Tokens, bmc: Bmc) -> str | None:

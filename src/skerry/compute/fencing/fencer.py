@@ -15,9 +15,8 @@ from typing import Any
 from skerry.compute.agents.sessions import Sessions
 from skerry.compute.fencing import bmcs, calm, neighbours, outside, rescues
 from skerry.compute.orders import HostChange
-from skerry.compute.restores import admin_changes
 from skerry.compute.site import hosts
-from skerry.compute.site.settings import doubted_hosts, holder_of_later_record, unheard_hosts
+from skerry.compute.site.settings import doubted_hosts, unheard_hosts
 from skerry.compute.steps.books import Books
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Reader, Transaction, replace
@@ -83,12 +82,20 @@ class Fencer:
                 self._work[bmc.host] = self._homes.runtime.spawn(self._do(work, bmc), "fencing")
         if any(bmc.awaits_calm != (now < self._calm_at) for bmc in found):
             await self._homes.write_now(partial(calm.set_awaited, now < self._calm_at))
-        keys = set(self._tokens.group_keys())
-        for bmc in found:
-            is_old = now - self._counted_since.get(bmc.host, now) >= HOUR_S
-            is_stale = bmc.sealed_password.keys() != keys and self._password(bmc) is not None
-            if is_old or is_stale:
-                await self._homes.write_now(partial(self._refresh, bmc.host, is_old))
+        for name, since in self._counted_since.copy().items():
+            if now - since >= HOUR_S:
+                await self._homes.write_now(partial(_uncount, name))
+        await self._keep_sealed()
+
+    async def _keep_sealed(self) -> None:
+        homes = self._homes
+        for bmc, password in bmcs.stale(homes.local, self._tokens):
+            if password is not None:
+                while await homes.write_now(partial(bmcs.reseal_some, tokens=self._tokens)):
+                    pass
+                return
+            if (host := homes.local.get(Host, bmc.host)) and host.bmc_state == "ready":
+                await self._note(bmc, "unfit", _UNREADABLE)
 
     def _silent_hosts(self, reader: Reader) -> tuple[list[Host], bool]:
         """Of those in service, and whether they are too many."""
@@ -228,17 +235,13 @@ class Fencer:
             log.info("the BMC of %s is %s. %s", bmc.host, state, note or "")
             await self._homes.write_now(write)
 
-    def _refresh(self, name: str, is_old: bool, tx: Transaction) -> None:
-        if bmc := tx.get(Bmc, name):
-            if (password := self._password(bmc)) is not None:
-                bmc = bmcs.sealed(self._tokens, bmc, password)
-                # Or the backup's BMC would outrank a change that an unheard host knows of.
-                if not holder_of_later_record(tx, None):
-                    admin_changes.note_bmc(tx, name, bmc)
-            tx.put(bmc, is_counted=bmc.is_counted and not is_old)
-
     def _password(self, bmc: Bmc) -> str | None:
         return bmcs.password_of(self._tokens, bmc)
+
+
+def _uncount(name: str, tx: Transaction) -> None:
+    if bmc := tx.get(Bmc, name):
+        tx.put(bmc, is_counted=False)
 
 
 def _host_with(reader: Reader, bmc: Bmc) -> Host | None:

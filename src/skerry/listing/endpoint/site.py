@@ -30,6 +30,7 @@ from skerry.listing.endpoint.mirror import Mirror
 from skerry.listing.endpoint.plans import Route, plan_of, route_of
 from skerry.listing.endpoint.sources import Sources, Wanted
 from skerry.listing.protocol import (
+    MAY_LACK_SERVERS,
     SITE_PAGE,
     SUMMARIES,
     Codec,
@@ -108,7 +109,7 @@ class SiteListing:
         self._markers = Markers(homes, tokens, self._mirror, self._sources.look_up)
         homes.rpc.serve(SITE_PAGE, self._serve_site_page, any_node)
         if not homes.is_worker:
-            Feed(homes, self._mirror, self._publisher, self._lacks_servers)
+            Feed(homes, self._mirror, self._publisher, self._lacks_servers, self._unheard_host)
 
     def fleet(
         self, caller: Caller, complete: bool = False, showing: Showing = AS_STORED
@@ -137,10 +138,7 @@ class SiteListing:
             if (lacked_servers or self._lacks_servers()) and query.site in (None, self._rpc.site):
                 page = self._of_restored_site(page, query, showing)
             if query.complete and query.site in (None, self._rpc.site) and self._unheard_host():
-                raise Unavailable(
-                    f"{self._rpc.site} was restored, and a fenced host may have servers that it "
-                    "does not know of. Start or remove that host, or leave out complete=true."
-                )
+                raise Unavailable(MAY_LACK_SERVERS.format(self._rpc.site))
             if names := page.freshness.unavailable_sites:
                 self._counts["listing_partial_pages"] += 1
                 if why := await self._why_refused(caller, page, query, filters, showing):
@@ -407,7 +405,7 @@ class SiteListing:
         sought = Sought(query, self._check(query), request.after, query.limit)
         if not await self._mirror.refresh(query=query):
             raise Elsewhere(f"{self._rpc.name} cannot reach a majority of its site.")
-        if self._lacks_servers():
+        if self._lacks_servers() or (query.complete and self._unheard_host()):
             raise Unavailable(f"{self._rpc.site} was restored, and may lack some of its servers.")
         found = await self._mirror.search(sought)
         sent, packed = first_that_fit(found.rows, self._codec.pack_servers)

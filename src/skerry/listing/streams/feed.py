@@ -17,6 +17,7 @@ from skerry.listing.protocol import SUBSCRIBE, UNSUBSCRIBE, Subscribe, Subscribe
 from skerry.listing.routes import index_nodes
 from skerry.listing.streams.publisher import Publisher
 from skerry.mapper import Homes
+from skerry.models.restores import UNHEARD_HOST
 from skerry.net.topology import Identity, IndexPart
 from skerry.runtime.errors import Overloaded
 
@@ -30,9 +31,14 @@ STEP_CHANGES, MIN_STEP_S = 300, 0.02
 
 class Feed:
     def __init__(
-        self, homes: Homes, mirror: Mirror, publisher: Publisher, lacks_servers: Callable[[], bool]
+        self,
+        homes: Homes,
+        mirror: Mirror,
+        publisher: Publisher,
+        lacks_servers: Callable[[], bool],
+        unheard_host: Callable[[], str | None],
     ) -> None:
-        self._lacks_servers = lacks_servers
+        self._lacks_servers, self._unheard_host = lacks_servers, unheard_host
         self._homes, self._changes, rpc = homes, 0, homes.rpc
         self._clock, self._mirror, self._publisher = rpc.runtime.clock, mirror, publisher
         # Each part of the index that is being fed has its own collector, and so its own beat.
@@ -62,8 +68,12 @@ class Feed:
             now, self._changes = self._clock.monotonic(), copy.revision - revision
             revision = copy.revision
             is_due = now > self._hosts_read_at + READ_HOSTS_EVERY_S
-            if is_due and copy.revision != self._hosts_revision:
+            if self._lacks_servers():
+                self._hosts_read_at = -math.inf  # Its next push must say if any is still unheard.
+            elif is_due and copy.revision != self._hosts_revision:
                 copy.hosts = self._mirror.read_hosts()
+                if self._unheard_host():
+                    copy.hosts[UNHEARD_HOST] = "UNKNOWN"
                 self._hosts_read_at, self._hosts_revision = now, copy.revision
             self._marks.read(copy)
             self._publisher.publish([copy] if is_fresh and not self._lacks_servers() else [], part)

@@ -10,12 +10,13 @@ import math
 import time
 from functools import partial
 
+from skerry.compute.fencing import bmcs
 from skerry.net.topology import Group, Identity, Member, group_of
 from skerry.node.care.orders import Inspect, Learn, MakeTokenKey, Report, UseTokenKey
 from skerry.node.install.inventory import Machine
 from skerry.node.install.token_keys import signing_with, still_lapsing, withdrawing
 from skerry.node.repair.crew import Crew, Failures, listed
-from skerry.runtime.errors import OutcomeUnknown
+from skerry.runtime.errors import OTHER_VERSION, OutcomeUnknown, SkerryError
 
 # A forged token is tried against each of its signer's keys, so rotations must not pile them up.
 MAX_LAPSING_KEYS = 8
@@ -23,6 +24,7 @@ SEND_MAP_AFTER_S = 6.0
 """By then the directory has reached every node that is not cut from the regions."""
 _LEFT_OUT = "It was revoked or replaced meanwhile, so its keys were left out."
 _NOT_PUBLISHED = "It keeps its key, as the new one could not be published. Run the command again."
+_NOT_SEALED = "It keeps its key, as its site could not seal its secrets to the new one: {}"
 _SIGNS_NOTHING = "It can sign no tokens until `skerry rotate token-keys {}` reaches it."
 
 
@@ -49,6 +51,10 @@ async def _rotate_once(crew: Crew, groups: list[Group], withdraw_old: bool) -> F
         failures |= {name: _NOT_PUBLISHED for name in offers if group_of(name) in waiting}
     offers = {name: offer for name, offer in offers.items() if name not in failures}
     await _until_fleet_knows(crew)
+    unsealed = await _reseal(crew, [node for node in nodes if node.name in offers])
+    if not withdraw_old:
+        failures |= unsealed
+        offers = {name: offer for name, offer in offers.items() if name not in unsealed}
 
     async def switch(node: Machine) -> Report:
         return await crew.order(node, UseTokenKey(offers[node.name].next_token_key or b""))
@@ -67,6 +73,23 @@ async def _rotate_once(crew: Crew, groups: list[Group], withdraw_old: bool) -> F
             if failures[name] != _LEFT_OUT:
                 failures[name] += " " + _SIGNS_NOTHING.format(group_of(name))
     return failures | waiting
+
+
+async def _reseal(crew: Crew, nodes: list[Machine]) -> Failures:
+    """A node that has switched keeps its old key only in memory, so BMCs' passwords come first."""
+
+    async def at_site_of(node: Machine) -> None:
+        try:
+            while await crew.operator.homes.write(node.group, bmcs.RESEAL, None):
+                pass
+        except SkerryError as error:
+            if OTHER_VERSION not in error.message:
+                raise
+
+    one_each = {node.group: node for node in nodes if node.role == "site"}
+    _, failed = await crew.each(list(one_each.values()), at_site_of)
+    causes = {group_of(name): cause for name, cause in failed.items()}
+    return {n.name: _NOT_SEALED.format(causes[n.group]) for n in nodes if n.group in causes}
 
 
 async def _publish(crew: Crew, groups: list[Group]) -> Failures:
