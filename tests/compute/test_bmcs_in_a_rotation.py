@@ -24,9 +24,9 @@ def test_no_node_switches_keys_before_the_passwords_are_sealed_to_its_new_one(wo
 
     async def order(machine, given):
         if not isinstance(given, MakeTokenKey | UseTokenKey):
-            known = fleet[machine.name].program.homes.topology.groups()
-            version = sum(group.version for group in known)
-            return replace(await real_order(machine, given), map_version=version)
+            member = fleet[machine.name].program.homes.topology.member(f"{SITE}/node-1")
+            knows = len(member.token_keys) == 2
+            return replace(await real_order(machine, given), map_version=2**62 * knows)
         if isinstance(given, UseTokenKey):
             for bmc in fleet.leader(SITE).program.homes.local.query(Bmc):
                 switched.append(sealing.unseal(bmc.sealed_password, new_keys[machine.name]))
