@@ -20,9 +20,17 @@ And each key [goes to three hosts](../design/notes-for-a-restore.md), and is not
 
 `test_no_listing_gives_a_fenced_hosts_old_row_as_current` and `test_the_key_of_a_fenced_hosts_server_makes_no_second_one` show both. The second now lets the site run for a second after the launch, in which the note goes out.
 
+## Servers and keys that only fenced hosts know
+
+Only the restored site refused `complete=true`. It now tells the index, by a name that no host has among the statuses of its hosts, so every site refuses a complete listing that covers it.
+The cost is that of a cut site, and lasts until the host returns or is removed. `tests/compute/test_restored_listings.py` shows it.
+
+A note goes to three hosts, so while three are unheard the site takes no key for new, and gives out no aggregate's id. Launches with no key go on.
+`test_no_key_counts_as_new_while_three_fenced_hosts_are_unheard` shows it.
+
 ## What is open
 
-- Listings lack that host's newer servers, and only the restored site refuses `complete=true` for that.
-- A key still makes a twin if its server's host and the three with its note are all fenced, or if the site was lost within half a second of the launch.
-
-`test_no_other_site_calls_a_listing_without_a_fenced_hosts_server_complete` and the last case of the key's test are expected to fail.
+- A listing without `complete=true` lacks that host's newer servers, and does not name the site. Naming it would show all the site's servers as `UNKNOWN`.
+- A key still makes a twin if the site was lost within half a second of the launch, and its server's host is fenced. The last case of the key's test is expected to fail.
+  In one history only that host has the key, and in the other the key is new. Every machine that answers holds the same in both.
+  So a fix must either refuse every keyed launch while any fenced host is unheard, or hold each keyed boot until other hosts have saved its note. We built neither.

@@ -28,7 +28,8 @@ def test_no_node_switches_keys_before_the_passwords_are_sealed_to_its_new_one(wo
             knows = len(member.token_keys) == 2
             return replace(await real_order(machine, given), map_version=2**62 * knows)
         if isinstance(given, UseTokenKey):
-            for bmc in fleet.leader(SITE).program.homes.local.query(Bmc):
+            homes = (node.program.homes for node in fleet.nodes(SITE))
+            for bmc in next(each for each in homes if each.is_leader).local.query(Bmc):
                 switched.append(sealing.unseal(bmc.sealed_password, new_keys[machine.name]))
         keys = signing_key(machine.name), new_keys[machine.name]
         old, new = (key.public_key().public_bytes_raw() for key in keys)

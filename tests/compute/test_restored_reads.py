@@ -214,17 +214,3 @@ def test_no_listing_gives_a_fenced_hosts_old_row_as_current(make_site, fate):
         site.run(site.hosts.remove(None, site.host(HOST_1)))
     assert "UNKNOWN" not in statuses()
     site.admin.get(f"{COMPUTE}/servers?complete=true").expect(200)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/fence-made-old-rows-current.md"
-)
-def test_no_other_site_calls_a_listing_without_a_fenced_hosts_server_complete(make_site):
-    backup = back_up(site := make_site(sites=2))
-    boot(site)
-    go_back_without(site, backup, HOST_1)
-    fence(site, HOST_1)
-    site.world.run_for(10)
-    for name in site.fleet.sites:
-        reply = site.admin.at(name).get(f"{COMPUTE}/servers?complete=true")
-        assert reply.status == 503 or reply.json["servers"]
