@@ -117,6 +117,26 @@ def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat):
     neutron.get("port", port).expect(200)
 
 
+@pytest.mark.parametrize("is_heard_between", [False, True])
+def test_a_second_restore_keeps_what_hosts_have_of_the_first_ones_loss(
+    site, neutron, flat, is_heard_between
+):
+    doomed, backup = neutron.port(flat), back_up(site)
+    made, later = neutron.port(flat), neutron.port(flat)
+    neutron.delete("port", doomed).expect(204)
+    site.world.run_for(5)
+    site.agent.kill()
+    restore(site, backup)
+    if is_heard_between:
+        site.agent.start()
+        site.world.run_for(30)
+        neutron.delete("port", later).expect(204)
+    site.world.run_for(30)
+    go_back(site, back_up(site))
+    kept = {each["id"] for each in ([made] if is_heard_between else [made, later])}
+    assert {each["id"] for each in neutron.listed("port")} == kept
+
+
 def test_a_removed_host_that_returns_brings_no_deleted_port_back(site, neutron, flat):
     (other := RackHost(site.fleet, FAR, 1, 16)).start()
     site.world.run_for(5)

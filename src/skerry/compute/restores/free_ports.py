@@ -20,7 +20,6 @@ from skerry.models.deletions import AdminChange, GonePort, RecalledDelete
 from skerry.models.hosts import Aggregate
 from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import LaunchKey, Server
-from skerry.models.usage import Lapse
 
 Noteworthy = PortRow | FloatingRow | GonePort | LaunchKey | Server | AdminChange
 
@@ -93,13 +92,13 @@ def was_lost(reader: Reader, site: str, note: Deleted) -> bool:
         noted = _decode(note.port)
     except msgspec.DecodeError:
         return False
-    if noted.site != site or (lapse := reader.last(Lapse)) is None:
+    if noted.site != site or (lapse := lapses.first_after(reader, note.revision)) is None:
         return False
     if noted.edited or noted.by_admin:
         return lapses.that_lost(reader, note.revision) is not None
     if noted.key:
         return bool(noted.key.server_ids and lapses.that_lost(reader, note.revision))
-    return lapse.ports_after is not None and lapse.ports_after < note.revision < lapse.restored_at
+    return lapse.ports_after is not None and lapse.ports_after < note.revision
 
 
 def redo(tx: Transaction, note: Deleted) -> None:
