@@ -77,9 +77,6 @@ class FakeHypervisor:
     def unrecorded(self, host: str) -> list[str]:
         return []
 
-    def outlets(self) -> dict[str, str]:
-        return {}
-
     def sized_by_image(self, host: str) -> list[str]:
         return []
 
