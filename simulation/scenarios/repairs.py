@@ -19,7 +19,8 @@ from simulation.fleet.desk import Desk
 from simulation.fleet.layout import member
 from simulation.world import Pending, Process
 from skerry.directory import claims
-from skerry.directory.taking_back import Word
+from skerry.directory.log import is_restoring
+from skerry.directory.taking_back import Word, search_of
 from skerry.net.topology import group_of
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import backups, removal, replicas
@@ -216,17 +217,31 @@ class Repairs:
         self._desk.share_map(site)
 
     async def _retire_or_give_up(self, crew: Crew, site: str) -> None:
-        """The operator gives up only when no disk that is left has an image that was named."""
+        """The operator gives up only what can never return: images that no disk has any more, or
+        whatever a region could learn from this site alone."""
         try:
             await removal.retire(crew, site)
         except Conflict as refusal:
             fleet, named = self._fleet, refusal.details.get("images", ())
             files = {f for s in fleet.sites for node in fleet.nodes(s) for f in node.drive.files}
             left = {name.split(".")[1] for name in files if name.endswith(".seal")}
-            if not named or left.intersection(named):
+            may_hide_changes = not named and "may be the last to have a change" in refusal.message
+            is_for_good = self._is_awaited_alone(site) if may_hide_changes else bool(named)
+            if not is_for_good or left.intersection(named):
                 raise
             self._records.images_given_up.update(named)
             await removal.retire(crew, site, give_up_data=True)
+
+    def _is_awaited_alone(self, site: str) -> bool:
+        """By a region that once stood at only one other site, so this one could confirm changes."""
+        for region in self._fleet.regions:
+            housings = self._desk.register.group(region).former_housings
+            leader = self._fleet.current_leader(region)
+            if leader and any(site in housing and len(housing) <= 2 for housing in housings):
+                store = leader.program.homes.local
+                if is_restoring(store) and search_of(store).silent == (site,):
+                    return True
+        return False
 
     def _enrol(self, machine: Machine) -> Steps:
         node, nodes = self._desk.enrol(self._crew, machine.name), self._targets[machine.group].nodes

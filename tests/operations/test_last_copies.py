@@ -4,6 +4,8 @@ import pytest
 
 from simulation.fleet.fleet import PASSWORD
 from simulation.fleet.images import staging_url
+from skerry.directory.log import is_restoring
+from skerry.directory.taking_back import search_of
 from skerry.images.protocol import Range
 from skerry.mapper import replace
 from skerry.net.rpc import Method
@@ -37,6 +39,17 @@ def is_retired(office, site):
 def read(office):
     client = office.fleet.anonymous.at(office.housing[0]).login("admin", PASSWORD, "admin")
     return download(client, office.image)
+
+
+def move_the_regions_node(office, left, site):
+    (machine,) = [m for m in office.crew.register.machines() if (m.group, m.site) == (REGION, left)]
+    office.fleet[machine.name].kill()
+    office.fleet[machine.name].drive.wipe()
+    office.run(replicas.replace_machine, replace(machine, site=site))
+    office.desk.enrol(office.crew, machine.name).start()
+    office.run(lambda crew: crew.brief(REGION, whole_map=True))
+    office.run(lambda crew: crew.publish())
+    office.run(lambda crew: crew.until_well(REGION))
 
 
 def test_an_image_outlives_a_keeper_that_dies_as_the_other_is_retired(office):
@@ -143,14 +156,7 @@ def test_the_sites_copies_name_the_image_while_its_region_is_down(office):
 
 def test_a_site_that_may_alone_have_a_restored_regions_changes_is_not_retired(office):
     left, silent, _ = office.housing
-    (machine,) = [m for m in office.crew.register.machines() if (m.group, m.site) == (REGION, left)]
-    office.fleet[machine.name].kill()
-    office.fleet[machine.name].drive.wipe()
-    office.run(replicas.replace_machine, replace(machine, site=office.first))
-    office.desk.enrol(office.crew, machine.name).start()
-    office.run(lambda crew: crew.brief(REGION, whole_map=True))
-    office.run(lambda crew: crew.publish())
-    office.run(lambda crew: crew.until_well(REGION))
+    move_the_regions_node(office, left, office.first)
     lose = by_restore(office, REGION)
     office.stop(left, silent)
     with pytest.raises(OutcomeUnknown):
@@ -160,6 +166,38 @@ def test_a_site_that_may_alone_have_a_restored_regions_changes_is_not_retired(of
     office.start(silent)
     office.world.run_for(30)
     office.run(removal.retire, left)
+
+
+@pytest.mark.parametrize("fate", ["returns", "given up"])
+def test_a_rebooted_region_that_awaits_the_leaving_site_can_be_freed_either_way(make_office, fate):
+    """The region once stood at two sites, so either could have confirmed a change alone."""
+    office = make_office(sites=4, regions=2)
+    fleet, (stays, left) = office.fleet, office.fleet.groups[REGION].housing
+    move_the_regions_node(office, left, "site-003")
+    project_id = fleet.new_tenant("early").project_id
+    office.stop(left)
+    for node in (nodes := fleet.nodes(REGION)):
+        node.power_off()
+    for node in nodes:
+        node.start()
+    office.world.run_for(60)
+    assert search_of(fleet.leader(REGION).program.homes.local).silent == (left,)
+    with pytest.raises(Conflict, match=f"{left} may be the last to have a change.*--give-up-data"):
+        office.run(removal.retire, left)
+
+    if fate == "returns":
+        office.start(left)
+        office.world.run_for(15)
+        office.stop(left)
+    else:
+        # The region learns of it at once, but can record it only once it has gone on.
+        with pytest.raises(OutcomeUnknown, match="skerry fleet publish"):
+            office.run(removal.retire, left, give_up_data=True)
+        office.world.run_for(5)
+    assert office.run(removal.retire, left) == []
+    assert is_retired(office, left)
+    assert not is_restoring(fleet.leader(REGION).program.homes.local)
+    fleet.admin.at(stays).get(f"/identity/v3/projects/{project_id}").expect(200)
 
 
 def test_one_full_node_at_each_other_site_keeps_no_keeper_from_retiring(office):

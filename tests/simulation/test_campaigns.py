@@ -42,11 +42,7 @@ def test_a_quick_set_of_seeds_breaks_no_promise(scenario, count):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "number",
-    # Not strict: any change of the source can move this seed off the open bug, or back onto it.
-    [*range(12), pytest.param(12, marks=pytest.mark.xfail(strict=False, reason="A retire hangs."))],
-)
+@pytest.mark.parametrize("number", range(13))
 def test_a_fleet_whose_sites_have_witnesses_breaks_no_promise(number):
     assert_passes(Seed("witnessed_fleet", number))
 
