@@ -9,8 +9,11 @@ from simulation.checks import Violation
 from simulation.checks.records import Records
 from simulation.checks.replication import TrueLog
 from skerry.agent.fake import FakeHypervisor
+from skerry.compute.claims import hosts_of
+from skerry.compute.steps.stage import is_awaited
 from skerry.mapper.keys import pack
 from skerry.models.directory import Flavor, Former
+from skerry.models.restores import UNHEARD_HOST
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import Server
 
@@ -26,6 +29,8 @@ class SetSteps:
         self._set_of: dict[str, str] = {}
         # The servers that a client has asked to delete, or whose deletion has been judged.
         self.doomed: set[str] = set()
+        # By site and set: which history of which copies it follows, and its most members under it.
+        self._most: dict[tuple[str, str], tuple[object, int]] = {}
         self.tally: Counter[str] = Counter()
         records.on_server = self._judge
 
@@ -44,6 +49,7 @@ class SetSteps:
         records, hypervisor = self._records, self._hypervisors[server.site]
         wanted = max((w.wanted_at(server.site) for w in self._copies(server, set_id)), default=0)
         members = self._members(server.site, set_id)
+        self._fullest(server, set_id)
         heard = {member.id for member in members if not self._is_silent(member)}
         heard |= {
             guest.server_id
@@ -61,6 +67,7 @@ class SetSteps:
         copies = [wish for wish in self._copies(server, set_id) if wish.changed >= made_at]
         if not copies:
             raise Violation(NEEDLESS_DELETE, f"{server.id} went with no copy as new as the members")
+        fullest = self._fullest(server, set_id)
         if server.status == "ERROR" or self._is_fenced(server):
             self.tally["dead members deleted"] += 1
         elif any(len(others) >= wish.wanted_at(server.site) for wish in copies):
@@ -71,25 +78,45 @@ class SetSteps:
             raise Violation(NEEDLESS_DELETE, f"{server} was sound, current and wanted")
         else:
             self.tally["members rolled"] += 1
-            least = min(self._places(server, wish) - wish.max_unavailable for wish in copies)
+            least = min(self._places(server, w, fullest) - w.max_unavailable for w in copies)
             left = [m.id for m in others if m.status == "ACTIVE" and not m.silent_host]
             if server.status == "ACTIVE" and len(left) < least:
                 raise Violation(ROLLS_TOO_FAST, f"{server.id} leaves {left}, and not {least}")
 
-    def _places(self, server: Server, wish: ServerSet) -> int:
-        """Missing servers count as down, unless this larger one may have to go before they fit."""
+    def _fullest(self, server: Server, set_id: str) -> int:
+        """The most members at any step that the site took since a change of the set or a restore.
+
+        A deletion never lowers it, or each would make room for the next.
+        """
+        changes = [wish.changed for wish in self._copies(server, set_id)]
+        era = max(changes, default=0), max(self._records.went_back_at.values(), default=0)
+        known, most = self._most.get((server.site, set_id), (era, 0))
+        most = max(most if known == era else 0, len(self._members(server.site, set_id)))
+        self._most[server.site, set_id] = era, most
+        return most
+
+    def _places(self, server: Server, wish: ServerSet, fullest: int) -> int:
+        """Places that were never filled do not count, if this larger server may be in their way."""
         key = Flavor.schema.primary.prefix + pack((wish.template.flavor_id,))
         row, wanted = self._logs[server.site].values.get(key), wish.wanted_at(server.site)
         if row and Flavor.schema.decode(row).vcpus < server.flavor.vcpus:
-            return min(wanted, len(self._members(server.site, wish.id)))
+            return min(wanted, fullest)
         return wanted
 
     def _is_silent(self, server: Server) -> bool:
-        ends = (server.move.source, server.move.target) if server.move and server.task else ()
-        return bool(server.silent_host) or not all(self._records.hosts[end].up for end in ends)
+        """One on a fenced host must be deleted first, unless it is or may be locked."""
+        hosts, claims = self._records.hosts, self._records.claims
+        if server.move and server.task:
+            for end in (end for end in hosts_of(server) if not hosts[end].up):
+                if (claim := claims[end].get(server.id)) and is_awaited(server, claim):
+                    return True
+        may_be_locked = server.locked or server.silent_host == UNHEARD_HOST
+        return bool(server.silent_host) and (may_be_locked or not self._is_fenced(server))
 
     def _is_fenced(self, server: Server) -> bool:
-        return server.host is not None and self._records.hosts[server.host].fenced
+        """A fence that came with a backup may have been lifted since."""
+        host, restored_at = self._records.hosts.get(server.host or ""), self._records.latest_restore
+        return host is not None and host.fenced and host.fenced_restore >= restored_at[host.site]
 
     def _members(self, site: str, set_id: str) -> list[Server]:
         living = self._records.living.values()
