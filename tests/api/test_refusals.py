@@ -28,13 +28,17 @@ def only_notes_ports(local, entry):
     return names and digests_in(names) == (digest_of(Plan()),)
 
 
+def is_in(join):
+    return join.is_joined or join.has_ports
+
+
 def state(fleet):
     return [
         [local.query(kind).all() for kind in (Server, Host, PortRow, FloatingRow)]
         + [entry for entry in local.query(LogEntry) if not only_notes_ports(local, entry)]
         + [names.project_id for names in local.query(NetworkNames) if names.has_ports]
         + [(names.project_id, names.limits) for names in local.query(NetworkNames) if names.limits]
-        + [(join.project_id, join.site) for join in local.query(Join) if join.has_ports]
+        + [(join.project_id, join.site) for join in local.query(Join) if is_in(join)]
         + [(ledger.limit, ledger.reserves) for ledger in local.query(Ledger)]
         for local in (fleet.leader(group).program.homes.local for group in fleet.groups)
     ]

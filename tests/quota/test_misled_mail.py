@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.net.datagrams import Datagrams
 from skerry.store.operations import CHANGE_MEMBERS, MemberChange
 from skerry.store.spares import Spares
 from tests.quota.probes import SETTLE_S, fill, remove
@@ -42,6 +43,8 @@ def test_a_replacement_that_is_not_yet_promoted(make_fleet, monkeypatch, number)
 
     # It knows of no leader only until the leader finds it, which would be within seconds.
     monkeypatch.setattr(Spares, "_running_outsiders", none_found)
+    # They go to two members at once, and would hide a post that was signed for and dropped.
+    monkeypatch.setattr(Datagrams, "send", lambda *_: None)
     fleet = make_fleet(sites=5, hosts=1, host_vcpus=128)
     tenants = tenants_with_rights_at_the_holder(fleet, 6)
     node, operator = fleet[f"{HOLDER}/node-{number}"], fleet.operator

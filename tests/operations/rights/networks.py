@@ -18,6 +18,7 @@ RIGHTS = {
     # A site speaks only for itself. It can read any plan, as it can the directory.
     "networks.state": SITES,
     "networks.copy": SITES,
+    # A peer's own replica has whatever this would lend.
     "networks.lend": {"other site", "peer"},
     "networks.peers": SITES,
     "networks.share_parcels": REGIONS,

@@ -13,6 +13,7 @@ from skerry.lab.chaos.history import Tally
 from skerry.lab.chaos.network_tenant import ANSWERS, LIMITS, NETWORK, NetworkTenant, Wrong
 from skerry.lab.chaos.recorder import Account
 from skerry.mapper.ages import BOUND_MS
+from skerry.runtime.errors import Unavailable
 
 LANES = 4
 MEAN_GAP_S = 0.4
@@ -27,6 +28,8 @@ class NetworkLoad:
         path = f"{NETWORK}/quotas/{self._account.project_id}"
         put = await self._fleet.insist(0, "PUT", path, admin_token, {"quota": LIMITS}, [200, 501])
         if put.status == 501:
+            if b"its network API is read-only" not in put.body:
+                raise Unavailable(f"PUT {path} gave {put}")
             return False
         path = f"{NETWORK}/networks?shared=true"
         rows = (await self._fleet.insist(0, "GET", path, admin_token, None, [200])).json()
