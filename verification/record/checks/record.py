@@ -125,7 +125,12 @@ class Record:
         return any(self.is_out(n, t0, t1, ("reboot",)) for n in self.groups[group])
 
     def admin_may_lapse(self, call: Line):
-        return any(r["t0"] < call["t1"] for r in self.by["retired"]) and (
+        """Its token ends with its region. One from a later login with no fault must hold."""
+        retirements = [r for r in self.by["retired"] if r["t0"] < call["t1"]]
+        logins = [each for each in self.by["admin_login"] if each["t1"] < call["t0"]]
+        if logins and self.is_calm(logins[-1]["t0"], logins[-1]["t1"]):
+            retirements = [r for r in retirements if r["t"] > logins[-1]["t0"]]
+        return bool(retirements) and (
             call["who"] == "admin"
             or call["op"] in ("limit", "reserve")
             or call.get("kind") == "limits"

@@ -170,13 +170,15 @@ class Load:
             },
             "scope": {"project": {"name": project, "domain": {"id": "default"}}},
         }
-        if now() > self.next_login:
-            self.next_login = now() + 1
+        if (t0 := now()) > self.next_login:
+            self.next_login = t0 + 1
             site = self.rng.choice([s for s in self.sites if s not in self.down] or self.sites)
             _, got, _ = await self.http(
                 self.node_at(site), "POST", "/identity/v3/auth/tokens", {"auth": auth}, {}
             )
-            self.tokens["admin"] = got.get("x-subject-token", self.tokens["admin"])
+            if token := got.get("x-subject-token"):
+                self.tokens["admin"] = token
+                self.note(op="admin_login", t0=t0, t1=now())
 
     def node_at(self, site: str):
         up = [n for n in self.nodes[site] if n not in self.down]

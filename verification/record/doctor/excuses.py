@@ -1,4 +1,4 @@
-"""Spoilers that show how little a wrong clock, or an outage before a cut, excuses."""
+"""Spoilers that show how little a wrong clock, a retired region or an earlier outage excuses."""
 
 from verification.record.checks.record import site_of
 from verification.record.doctor.sample import Sample, middle, shows
@@ -54,3 +54,11 @@ def ended_access_works_though_most_nodes_ran(sample: Sample) -> None:
 @shows("I8")
 def ended_access_works_though_the_site_was_back(sample: Sample) -> None:
     use_ended_access_in_a_cut(sample, nodes_down=3, back_before_cut_s=1)
+
+
+@shows("T1 limit got 401")
+def admin_refused_after_a_new_login(sample: Sample) -> None:
+    call, t = middle(sample.pick("limit", 200)), sample.zero + 900
+    sample.lines.append(dict(op="retired", t0=t, t=t + 1, region="region-09"))
+    sample.lines.append(dict(op="admin_login", t0=t + 20, t1=t + 21))
+    sample.lines.append(call | dict(status=401, msg="", t0=t + 30, t1=t + 31))

@@ -131,3 +131,5 @@ async def home_move(faults: Faults, region: str) -> None:
         faults.gone.add(region)
         faults.load.note(op="retired", t=now(), t0=t0, region=region)
     await asyncio.sleep(12)
+    if how != "balance":
+        await faults.load.log_admin_in()  # From here on, a 401 has no excuse.
