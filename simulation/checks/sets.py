@@ -88,10 +88,12 @@ class SetSteps:
 
         A deletion never lowers it, or each would make room for the next.
         """
-        changes = [wish.changed for wish in self._copies(server, set_id)]
-        era = max(changes, default=0), max(self._records.went_back_at.values(), default=0)
+        copies, went_back_at = self._copies(server, set_id), self._records.went_back_at.values()
+        era = max((wish.changed for wish in copies), default=0), max(went_back_at, default=0)
         known, most = self._most.get((server.site, set_id), (era, 0))
-        most = max(most if known == era else 0, len(self._members(server.site, set_id)))
+        wanted = min((wish.wanted_at(server.site) for wish in copies), default=0)
+        count = min(wanted, len(self._members(server.site, set_id)))
+        most = max(most if known == era else 0, count)
         self._most[server.site, set_id] = era, most
         return most
 
