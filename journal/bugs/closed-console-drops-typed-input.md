@@ -7,8 +7,11 @@
 **Cause.** `api/websocket.py` agrees to the close at once, and `close` in `agent/libvirt/serial.py` kills the relay with input still in its pipe.
 
 **Fix.** The endpoint answers a close only once the leader has all that came before it, and otherwise gives the line's reason. The leader keeps an ended line while it holds input, and the agent
-reads that to its end. The [new port](hung-daemon-stalls-guest-with-console.md)'s pipe outlasts the console, and an older guest's relay finishes its input before it exits. A successor's input waits its turn.
+reads that to its end, however long the guest takes. A relay finishes its input before it exits. A new relay would cut that off, so for 30 s after a close the next console shares the old one, and its input waits its turn.
 
-**Cost.** A close takes as long as the guest needs to read. The last 4 KiB are still lost in silence if the pipe stays full for 30 s. That case of `test_a_close_that_gave_no_reason_loses_no_input` is expected to fail.
+A paste that the guest did not echo also stalled half-way. libvirt's client wakes the thread that awaits output with `g_main_loop_quit`, which is lost if that thread is about to enter its loop.
+The relay now makes another call whenever a send is slow.
 
-**Tests.** `test_a_slow_guest_gets_all_that_was_typed_before_a_close` and the one after it in `tests/api/compute/test_serial_consoles.py`, and `tests/agent/test_serial_ports.py`.
+**Cost.** A close takes as long as the guest needs to read. Input that a guest has still not read gives way to a later console, as `docs/reference/serial-console.md` says.
+
+**Tests.** `test_a_slow_guest_gets_all_that_was_typed_before_a_close` and the two after it in `tests/api/compute/test_serial_consoles.py`, `tests/agent/test_serial_ports.py`, and the real guests in `tests/lab/test_serial_consoles.py`.

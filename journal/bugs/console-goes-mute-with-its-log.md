@@ -1,19 +1,20 @@
 # A serial console goes mute with its guest's log
 
-**Open.** A model found it on real processes, while testing [the named pipe](hung-daemon-stalls-guest-with-console.md), which caused it.
+A model found it on real processes, while testing a named pipe that was [the first fix for a hung daemon](hung-daemon-stalls-guest-with-console.md). No release has it.
 
 **How it showed.** A guest prints while its host's disk is full for a few seconds, or `virtlogd` is killed. From then on its console opens, but shows nothing and gives no reason.
-On 0.7.0 the console still answers.
 
-**Cause.** `agent/libvirt/piped_port.py` reads the output from the log. `virtlogd` gives a log up at its first failed write, and QEMU gets a new one only when it starts.
+**Cause.** With the pipe, the agent read the output from the log. `virtlogd` gives a log up at its first failed write, and QEMU gets a new one only when it starts.
+
+**Fix.** The pipe is undone. The port is a pty again, which does not need the log, and the hung daemon is dealt with in another way.
 
 **Ways that were weighed, and not built.**
 
-- A second pipe or a socket for the output makes the guest wait for a frozen or dead agent.
+- A second pipe for the output makes the guest wait for a frozen or dead agent. A socket's path may have only 107 bytes.
 - A plain file outlasts a full disk, but only the agent could trim it. While that is down, a tenant could fill the disk.
 - With UDP, any user of the host could type to the guest.
-- Going back to the pty lets a hung daemon stop a guest's programs, which is worse than a mute console.
+- QEMU's `chardev-change` could give a running guest a new output, but the agent cannot tell a failed log from a silent guest.
 
-QEMU's `chardev-change` may give a running guest a new log. libvirt has no call for it, and it was not tried.
+**Cost.** Each open console has a process again, and none opens while libvirt's daemon hangs, as in 0.7.0.
 
-**Test.** `test_a_console_outlasts_libvirts_log_daemon` in `tests/lab/test_serial_consoles.py` is expected to fail.
+**Test.** `test_a_console_outlasts_libvirts_log_daemon` in `tests/lab/test_serial_consoles.py`.

@@ -6,10 +6,11 @@
 
 **Cause.** `agent/libvirt/serial_relay.py` reads the port through the daemon, which keeps it open and unread while it hangs.
 
-**Fix.** A guest's port is now a named pipe for input, whose output goes only to the log, which the agent follows (`agent/libvirt/piped_port.py`). It needs no relay and no call to the daemon.
+**Fix.** The relay also opens the pty itself. It may not write there, but the right that lets the agent read a guest's log lets it read. Once output has clogged the pty for 2 s and the daemon
+takes no new connection, the relay drops that output until the daemon answers. It does not end with its agent before then.
 
-Two other ways were weighed and not built. The agent has no right to open the pty itself. A socket to which QEMU reconnects would still need the relay, and opens a second late.
+The first fix made the port a named pipe, and read the output from the log. That [made consoles mute](console-goes-mute-with-its-log.md), did nothing for guests that 0.7.0 had started, and was undone.
 
-**Cost.** Output comes up to 20 ms later, and [not at all once the log has failed](console-goes-mute-with-its-log.md). A guest that 0.7.0 started keeps its pty, and this fault, until it is rebooted through the API, as libvirt cannot change a running guest's port.
+**Cost.** The guest's printing pauses for about 2 s. The console marks the gap, and the log has all of the output.
 
-**Tests.** `test_a_chatty_real_guest_waits_for_nobody` in `tests/lab/test_serial_consoles.py` now freezes the daemon too. The two after it give a guest a pty. One awaits its relay's end, and the other, which freezes the daemon, is expected to fail. `tests/agent/test_serial_ports.py` covers the port.
+**Test.** `test_a_chatty_real_guest_waits_for_nobody` in `tests/lab/test_serial_consoles.py`.

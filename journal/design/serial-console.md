@@ -9,7 +9,7 @@ chosen ones were built, so there are no figures to compare.
 | Where do the two ends meet? | In the memory of the site's leader, through ordinary calls with numbered bytes. A change of leader closes consoles. | A proxy that dials the host, as Nova's does. It needs another service and port, and no node calls an agent. |
 | How does the agent hear of it? | In the exchange that it already holds open. | A poll of its own, as the log has. That would double the calls of an idle fake host. |
 | What is the secret? | Random, used once, and tied to the token that asked. | A signed URL, which needs the same memory to be used only once. A stored one costs a commit and gets into backups. |
-| How is the port opened? | In 0.7.0 as a pty, through libvirt's stream. [Now as a named pipe](../bugs/hung-daemon-stalls-guest-with-console.md), with the output read from the log. | A Unix socket. libvirt makes it, and the agent is not root. |
+| How is the port opened? | As a pty, through libvirt's stream. | A named pipe, with the output read from the log, [was tried and undone](../bugs/console-goes-mute-with-its-log.md). A Unix socket. libvirt makes it, and the agent is not root. |
 | What if the reader is slow? | The agent drops the oldest output and marks the gap. | Making the guest wait, which lets one client hold up its programs. |
 | Which library? | `wsproto`, which does no I/O and hands over parts of a frame, so no message is held whole. | A library with its own server, which needs a second port. |
 

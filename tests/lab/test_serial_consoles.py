@@ -9,8 +9,7 @@ import pytest
 import websocket
 
 from skerry.lab.client import SERVERS
-from skerry.lab.real_guests import socket_in
-from tests.agent.machines import domains_at, need_real_guests
+from tests.agent.machines import need_real_guests
 from tests.lab.crowding import needs_two_cores, start_workers
 from tests.lab.guests import AGENT, MACHINE, SITE, Guests
 from tests.lab.waiting import PATIENCE_S, eventually
@@ -126,28 +125,13 @@ def test_a_real_guest_that_reads_nothing_leaves_no_threads_at_its_agent(guests):
 class Chatter:
     """A guest that prints for ever, with a console open."""
 
-    def __init__(self, guests, has_pty=False):
-        self._guests, command = guests, "seq 1000000000 2000000000 &"
-        self._id = guests.launch("" if has_pty else f"#!/bin/sh\n{command}")
-        if has_pty:
-            guests.wait_for(self._id, "ACTIVE", "boot 1")
-            self._restart_with_pty()
-            shell(guests, self._id).run(command, "1000000001")
+    def __init__(self, guests):
+        self._guests = guests
+        self._id = guests.launch("#!/bin/sh\nseq 1000000000 2000000000 &")
         guests.wait_for(self._id, "ACTIVE", "\n10000")
         self.outwrite_every_buffer()
         self._console, self._before = Console(guests.tenant.at(SITE), self._id), self._last_number()
         self._console.socket.recv()
-
-    def _restart_with_pty(self):
-        """As 0.7.0 starts a guest."""
-        lab = self._guests.lab
-        libvirt = domains_at(socket_in(lab.folder.machines / MACHINE)).connection
-        domain = libvirt.lookupByUUIDString(self._id)
-        lab.kill(AGENT)
-        domain.destroy()
-        libvirt.defineXML(domain.XMLDesc().replace("type='pipe'", "type='pty'")).create()
-        lab.start(AGENT)
-        self._guests.wait_for(self._id, "ACTIVE", "boot 2")
 
     def _last_number(self):
         return int(re.findall(r"(\d{10})\n", self._guests.console(self._id))[-1])
@@ -168,12 +152,12 @@ class Chatter:
         finally:
             daemon.resume()
 
-    def outlast_the_agent(self, least_relays):
+    def outlast_the_agent(self):
         lab = self._guests.lab
         lab.pause(AGENT)
         self.outwrite_every_buffer()
         relays = psutil.Process(lab.processes(AGENT)[0].pid).children()
-        assert len(relays) >= least_relays
+        assert relays
         lab.kill(AGENT)
         for relay in relays:
             with suppress(psutil.NoSuchProcess):
@@ -187,31 +171,24 @@ class Chatter:
 def test_a_chatty_real_guest_waits_for_nobody(guests):
     chatter = Chatter(guests)
     chatter.outlast_a_frozen_daemon()
-    chatter.outlast_the_agent(least_relays=0)
+    chatter.outlast_the_agent()
 
 
-def test_a_chatty_guest_with_a_pty_waits_for_no_agent_and_its_relay_ends_with_it(guests):
-    Chatter(guests, has_pty=True).outlast_the_agent(least_relays=1)
+def test_a_real_guest_gets_a_long_paste_though_its_console_is_closed_and_opened_again(guests):
+    console = shell(guests, server_id := guests.boot())
+    console.run("stty -echo; echo re$((1 + 1))ady; sleep 5; head -n 1000 | wc -c", "re2ady")
+    console.socket.send(("x" * 99 + "\r") * 1000)
+    console.socket.close(timeout=PATIENCE_S)
+    Console(guests.tenant.at(SITE), server_id)
+    guests.wait_for(server_id, "ACTIVE", "100000")
 
 
-def test_a_chatty_guest_with_a_pty_waits_for_no_daemon(request, guests):
-    chatter = Chatter(guests, has_pty=True)
-    reason = "journal/bugs/hung-daemon-stalls-guest-with-console.md"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
-    chatter.outlast_a_frozen_daemon()
-
-
-def test_a_console_outlasts_libvirts_log_daemon(request, guests):
+def test_a_console_outlasts_libvirts_log_daemon(guests):
     console = shell(guests, guests.boot())
     below = psutil.Process(guests.lab.processes(MACHINE)[0].pid).children(recursive=True)
     (daemon,) = (each for each in below if each.name() == "virtlogd")
     daemon.kill()
     with suppress(psutil.NoSuchProcess):
         eventually(lambda: daemon.status() == psutil.STATUS_ZOMBIE)
-    reason, silence = (
-        "journal/bugs/console-goes-mute-with-its-log.md",
-        websocket.WebSocketTimeoutException,
-    )
-    request.applymarker(pytest.mark.xfail(raises=silence, strict=True, reason=reason))
     console.socket.settimeout(10)  # Less than the time between the endpoint's pings.
     console.run("echo $((6 * 8000))", "48000")

@@ -11,7 +11,6 @@ from skerry.agent.fake_serial import FakePort
 from skerry.agent.serial_port import GAP, MAX_BACKLOG_BYTES
 from skerry.api.compute import serial_consoles
 from skerry.compute.serial import switchboard
-from skerry.compute.serial.end import STALL_S
 from skerry.compute.serial.protocol import OPEN
 from skerry.runtime.errors import Conflict
 from tests.api.compute.terminal import HANDSHAKE, SERIAL, Terminal, ask, connect, url_of
@@ -155,9 +154,7 @@ def test_a_close_says_so_if_the_guest_did_not_take_what_was_typed(tenant, server
 
 
 @pytest.mark.parametrize("paused_s", [20, 40])
-def test_a_close_that_gave_no_reason_loses_no_input(
-    request, fleet, tenant, server, monkeypatch, paused_s
-):
+def test_a_close_that_gave_no_reason_loses_no_input(fleet, tenant, server, monkeypatch, paused_s):
     got = bytearray()
 
     async def write_late(_, data):
@@ -170,9 +167,6 @@ def test_a_close_that_gave_no_reason_loses_no_input(
     terminal.feed(terminal.wire.send(events.CloseConnection(1000)))
     fleet.world.run_until(lambda: terminal.closing)
     fleet.world.run_for(paused_s + 5)
-    if paused_s > STALL_S:
-        reason = "journal/bugs/closed-console-drops-typed-input.md"
-        request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
     assert terminal.closing.reason or got == b"last words"
 
 

@@ -191,9 +191,6 @@ class Domains:
             if files.is_going_back:
                 raise GuestFailure("The disk's revert is half done. A hard reboot finishes it.")
             if not domain.isActive():
-                files.make_serial_pipe()
-                if self.has_users():
-                    users.admit_to_serial_pipe(files)
                 domain.createWithFlags(libvirt.VIR_DOMAIN_START_PAUSED)
                 self.confine(host, guest)
             _drop_saved_memory(domain)
@@ -286,7 +283,7 @@ class Domains:
         # Nobody sees it, but GRUB in Debian's images hangs without one.
         devices += '<video><model type="vga"/></video>'
         shape = guest.shape
-        devices += _serial_xml(files.console_log, files.serial_pipe)
+        devices += _serial_xml(files.console_log)
         xml = _domain_xml(self.kind, identity, shape.vcpus, shape.ram_mb, devices)
         will_run = guest.power != "stopped"
         xml = tuned(xml, guest, self.layout) if will_run else xml
@@ -335,12 +332,8 @@ def _nic_xml(tap: str, mac: str) -> str:
         </interface>"""
 
 
-def _serial_xml(log: Path, pipe: Path | None = None) -> str:
-    source = f"<source path={quoteattr(str(pipe.with_suffix('')))}/>" if pipe else ""
-    return f"""
-        <serial type="{"pipe" if pipe else "null"}">
-          {source}<log file={quoteattr(str(log))} append="on"/>
-        </serial>"""
+def _serial_xml(log: Path) -> str:
+    return f'<serial type="pty"><log file={quoteattr(str(log))} append="on"/></serial>'
 
 
 def _disk_xml(path: Path, disk_format: str, device: str, more: str = "") -> str:

@@ -59,20 +59,6 @@ class GuestFiles:
         self._rubbish = directory / "rubbish"
         self._disk_list = directory / "more-disks"
 
-    @property
-    def serial_pipe(self) -> Path:
-        """In DATA/serial, so that its directory has only what can be copied."""
-        host = self.directory.parent
-        return host.parent.parent / "serial" / f"{host.name}-{self.directory.name}.in"
-
-    def make_serial_pipe(self) -> None:
-        """QEMU reads NAME.in. It writes to NAME.out as well as to the log, and waits for both."""
-        self.serial_pipe.parent.mkdir(exist_ok=True)
-        with contextlib.suppress(FileExistsError):
-            os.mkfifo(self.serial_pipe, 0o600)
-        with contextlib.suppress(FileExistsError):
-            self.serial_pipe.with_suffix(".out").symlink_to(os.devnull)
-
     def more_disks(self) -> list[Path]:
         """Those that it should have. One that is lost must not pass for one that it never had."""
         listed = self._listed_disks()
@@ -147,8 +133,6 @@ class GuestFiles:
             sync_directory(self.directory)
 
     def remove(self) -> None:
-        for path in self.serial_pipe, self.serial_pipe.with_suffix(".out"):
-            path.unlink(missing_ok=True)
         if self.directory.exists():
             with contextlib.suppress(FileNotFoundError):
                 self._record.replace(self._rubbish)

@@ -34,12 +34,11 @@ from skerry.agent.libvirt.held_images import HeldImages
 from skerry.agent.libvirt.images import ImageCache
 from skerry.agent.libvirt.layout import read_layout
 from skerry.agent.libvirt.neighbours import Neighbours
-from skerry.agent.libvirt.piped_port import PipedPort
 from skerry.agent.libvirt.ports import Ports
 from skerry.agent.libvirt.power import Key, PowerSwitch
 from skerry.agent.libvirt.records import Records
 from skerry.agent.libvirt.room import Room
-from skerry.agent.libvirt.serial import LibvirtPort
+from skerry.agent.libvirt.serial import LibvirtPort, Relays
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.snapshots import read_copy
 from skerry.agent.libvirt.staging import Staging
@@ -81,6 +80,7 @@ class LibvirtHypervisor:
         self._guests = self._records.guests
         size = shutil.disk_usage(directory).total
         self._room = Room(hosts, size, self._cache, settings.cache_mb, self._records, self._needs)
+        self._relays: Relays = {}
         # The room that each guest's job may come to need, and the job. Its result is its error.
         self._jobs: dict[Key, tuple[Shape, asyncio.Task[GuestFailure | None]]] = {}
         # The instructions of those jobs, whose guests may have no record yet.
@@ -213,11 +213,8 @@ class LibvirtHypervisor:
             return b""
         return await in_thread(self._files((host, server_id)).read_console)
 
-    def serial_port(self, host: str, server_id: str) -> PipedPort | LibvirtPort:
-        files = self._files((host, server_id))
-        if (port := PipedPort(files.serial_pipe, files.console_log)).is_plugged():
-            return port
-        return LibvirtPort(self._settings, self._daemon, (host, server_id))
+    def serial_port(self, host: str, server_id: str) -> LibvirtPort:
+        return LibvirtPort(self._settings, self._daemon, self._relays, (host, server_id))
 
     async def read_disk(self, host: str, server_id: str) -> AsyncGenerator[bytes, None]:
         key = host, server_id

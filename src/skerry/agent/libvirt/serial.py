@@ -1,16 +1,18 @@
-"""The serial port of a guest that 0.7.0 started: a pty, which only libvirt's daemon may open.
+"""A real guest's serial port: a pty, to which only libvirt's daemon may write.
 
 An open port has a process of its own, `serial_relay`, so that its guest never waits for the agent.
 """
 
 import asyncio
 import logging
+import os
 import subprocess
 import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from typing import IO
+from functools import partial
+from typing import IO, TypeVar
 from xml.etree import ElementTree
 
 import libvirt
@@ -21,9 +23,13 @@ from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.serial_port import GAP, NOT_RUNNING, STOPPED, Backlog
-from skerry.compute.serial.end import STALL_S
+
+T = TypeVar("T")
 
 READ_BYTES = 64 << 10
+WRITE_AGAIN_S = 0.02
+# A new relay would cut off the input that the last still holds. So the next console shares it.
+LINGER_S = 30.0
 _NO_DAEMON = "The hypervisor of the server's host does not answer."
 _ONLY_A_LOG = (
     "The guest was started before its host had serial consoles. Reboot the server to give it one."
@@ -34,68 +40,110 @@ log = logging.getLogger(__name__)
 
 
 class _Consoles(Domains):
-    def require_port(self, host: str, server_id: str) -> None:
+    def require_port(self, host: str, server_id: str) -> int:
+        """Returns the domain's id, which is new at each start."""
         domain = self._own(host, server_id)
         if domain is None or not domain.isActive():
             raise GuestFailure(NOT_RUNNING)
-        described = ElementTree.fromstring(domain.XMLDesc())
-        if described.find("devices/serial[@type='pipe']") is not None:
-            raise GuestFailure(NOT_RUNNING)  # Its QEMU had not opened that pipe a moment ago.
-        if described.find("devices/serial[@type='pty']") is None:
+        if ElementTree.fromstring(domain.XMLDesc()).find("devices/serial[@type='pty']") is None:
             raise GuestFailure(_ONLY_A_LOG)
+        return int(domain.ID())
+
+
+class _Relay:
+    """One such process. It ends by itself once it is released and its guest has all its input."""
+
+    def __init__(self, socket: str, server_id: str, run: int) -> None:
+        """It blocks until the port is open."""
+        command = sys.executable, "-P", "-m", serial_relay.__name__, socket, server_id, GAP.decode()
+        process = subprocess.Popen(
+            command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        assert process.stdin and process.stdout
+        if process.stdout.read(1) != serial_relay.READY:
+            raise OSError(f"its relay exited with {process.wait()}")
+        os.set_blocking(process.stdin.fileno(), False)
+        self.run, self.input = run, process.stdin
+        self._process, self._pipe = process, process.stdout
+        self.output: Backlog | None = None
+        self.release: asyncio.TimerHandle | None = None
+
+    def follow(self, on_end: Callable[[], None]) -> None:
+        loop = asyncio.get_running_loop()
+
+        def put(data: bytes) -> None:
+            if self.output:
+                self.output.put(data)
+
+        def end(code: int) -> None:
+            on_end()
+            if self.output:
+                self.output.end(_ENDINGS.get(code, _NO_DAEMON))
+
+        def read(pipe: IO[bytes]) -> None:
+            with pipe, suppress(RuntimeError):  # The agent's loop has ended.
+                while data := pipe.read(READ_BYTES):
+                    loop.call_soon_threadsafe(put, data)
+                loop.call_soon_threadsafe(end, self._process.wait())
+
+        threading.Thread(target=read, args=(self._pipe,), daemon=True).start()
+
+
+Relays = dict[tuple[str, str], _Relay]
 
 
 class LibvirtPort:
-    def __init__(self, settings: LibvirtSettings, daemon: Daemon, key: tuple[str, str]) -> None:
-        self._settings, self._daemon, self._key = settings, daemon, key
-        self._relay: subprocess.Popen[bytes] | None = None
+    def __init__(
+        self, settings: LibvirtSettings, daemon: Daemon, relays: Relays, key: tuple[str, str]
+    ) -> None:
+        self._settings, self._daemon, self._relays, self._key = settings, daemon, relays, key
+        self._relay: _Relay | None = None
+        self._output: Backlog | None = None
         self._is_closed = False
 
     async def check(self) -> None:
-        await self._call(lambda: _Consoles(self._settings).require_port(*self._key))
+        await self._find_run()
 
     async def open(self, output: Backlog) -> None:
-        loop = asyncio.get_running_loop()
-        command = sys.executable, "-P", "-m", serial_relay.__name__
-        arguments = str(self._settings.socket), self._key[1], GAP.decode()
-
-        def read(relay: subprocess.Popen[bytes], pipe: IO[bytes]) -> None:
-            with suppress(RuntimeError):  # The agent's loop has ended.
-                while data := pipe.read(READ_BYTES):
-                    loop.call_soon_threadsafe(output.put, data)
-                loop.call_soon_threadsafe(output.end, _ENDINGS.get(relay.wait(), _NO_DAEMON))
-
-        def start() -> None:
-            self._relay = relay = subprocess.Popen(
-                [*command, *arguments], bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-            )
-            if self._is_closed:
-                relay.kill()
-            assert relay.stdout is not None
-            if relay.stdout.read(1) != serial_relay.READY:
-                raise OSError(f"its relay exited with {relay.wait()}")
-            threading.Thread(target=read, args=(relay, relay.stdout), daemon=True).start()
-
-        await self.check()
-        await self._call(start)
+        run, socket = await self._find_run(), str(self._settings.socket)
+        if (relay := self._relays.get(self._key)) is None or relay.run != run:
+            relay = await self._call(partial(_Relay, socket, self._key[1], run))
+            self._relays[self._key] = relay
+            relay.follow(partial(self._release, relay))
+        if relay.release:
+            relay.release.cancel()
+        self._relay, self._output, relay.output = relay, output, output
+        if self._is_closed:
+            self.close()
 
     async def write(self, data: bytes) -> None:
-        with suppress(GuestFailure):
-            while data and (relay := self._relay) and relay.stdin:
-                data = data[await in_thread(relay.stdin.write, data) :]
+        while data and (relay := self._relay) and not relay.input.closed:
+            try:
+                data = data[os.write(relay.input.fileno(), data) :]
+            except BlockingIOError:
+                await asyncio.sleep(WRITE_AGAIN_S)
+            except BrokenPipeError:
+                return
 
     def close(self) -> None:
-        """The relay ends once the guest has taken what was typed."""
         self._is_closed = True
         relay, self._relay = self._relay, None
-        if relay and relay.stdin:
-            relay.stdin.close()
-            asyncio.get_running_loop().call_later(STALL_S, relay.kill)
+        if relay and relay.output is self._output:
+            relay.output = None
+            relay.release = asyncio.get_running_loop().call_later(LINGER_S, self._release, relay)
 
-    async def _call(self, work: Callable[[], object]) -> None:
-        def run() -> None:
+    def _release(self, relay: _Relay) -> None:
+        relay.input.close()
+        if self._relays.get(self._key) is relay:
+            del self._relays[self._key]
+
+    async def _find_run(self) -> int:
+        return await self._call(lambda: _Consoles(self._settings).require_port(*self._key))
+
+    async def _call(self, work: Callable[[], T]) -> T:
+        def run() -> T:
             try:
-                work()
+                return work()
             except (libvirt.libvirtError, OSError) as error:
                 # Its words may name the host's files, so they are not for a tenant.
                 log.warning("cannot open the console of %s: %s", self._key[1], error)
@@ -103,4 +151,4 @@ class LibvirtPort:
 
         if self._daemon.trouble:
             raise GuestFailure(_NO_DAEMON)
-        await in_thread(run)
+        return await in_thread(run)

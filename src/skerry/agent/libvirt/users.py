@@ -50,11 +50,6 @@ def admit_to_copy(server_id: str, copy: Path) -> None:
     _allow(copy, user_of(server_id), _READ | _WRITE)
 
 
-def admit_to_serial_pipe(files: GuestFiles) -> None:
-    _add_mode(files.serial_pipe.parent, stat.S_IXOTH)
-    _allow(files.serial_pipe, user_of(files.directory.name), _READ | _WRITE)
-
-
 def admit_probe(disk: Path) -> int:
     _add_mode(disk.parent, stat.S_IXOTH)
     _allow(disk, PROBE_USER, _READ | _WRITE)

@@ -42,10 +42,11 @@ class End:
     async def carry(self, terminal: Terminal, last_words_s: float | None = LAST_WORDS_S) -> str:
         """Returns why the line ended. The caller then hangs up.
 
-        The terminal has `last_words_s` to take what the leader accepted before the end.
+        The terminal has `last_words_s` to take what the leader accepted before the end. With None,
+        it gets all of that however long it takes, as its client may have been told of no loss.
         """
         sending = asyncio.create_task(self._send(terminal))
-        receiving = asyncio.create_task(self._receive(terminal))
+        receiving = asyncio.create_task(self._receive(terminal, last_words_s is None))
         try:
             await asyncio.wait([sending, receiving], return_when=asyncio.FIRST_COMPLETED)
             if not receiving.done() and isinstance(sending.exception(), Conflict):
@@ -79,16 +80,29 @@ class End:
             first, piece = wanted, piece[wanted - first :]
             await asyncio.sleep(max(next_at - self._now(), 0))
 
-    async def _receive(self, terminal: Terminal) -> None:
+    async def _receive(self, terminal: Terminal, is_patient: bool) -> None:
         first = 0
         while True:
             if piece := await self._call(RECEIVE, (self._line, first)):
-                try:
-                    async with asyncio.timeout(STALL_S):
-                        await terminal.write(piece)
-                except TimeoutError:
-                    raise Closed(terminal.stall) from None
                 first += len(piece)
+                writing = asyncio.create_task(terminal.write(piece))
+                try:
+                    if not (await asyncio.wait([writing], timeout=STALL_S))[0]:
+                        if is_patient:
+                            rest = await self._end_and_take_rest(terminal.stall, first)
+                            await writing
+                            await terminal.write(rest)
+                        raise Closed(terminal.stall)
+                    writing.result()
+                finally:
+                    writing.cancel()
+
+    async def _end_and_take_rest(self, reason: str, first: int) -> bytes:
+        """The leader will not keep it for long."""
+        await self.hang_up(reason)
+        with suppress(SkerryError):
+            return await self._call(RECEIVE, (self._line, first))
+        return b""
 
     async def _call(self, method: Method[Request, Reply], request: Request) -> Reply:
         give_up_at = self._now() + RETRY_FOR_S
