@@ -1,0 +1,26 @@
+"""Tools edit a flavor by deleting it, and making it again."""
+
+import pytest
+
+from simulation.fleet import COMPUTE
+from simulation.fleet.sets import template
+from tests.compute.sets.owner import OwnedSet
+
+OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/set-misses-a-remade-flavor.md"
+)
+
+
+@pytest.mark.parametrize("new_id", ["web4", pytest.param("web", marks=OPEN)])
+def test_only_servers_of_the_flavors_present_size_are_up_to_date(site, new_id):
+    def made(flavor_id, vcpus):
+        flavor = {"id": flavor_id, "name": "web", "vcpus": vcpus, "ram": 512, "disk": 10}
+        site.admin.post(f"{COMPUTE}/flavors", {"flavor": flavor}).expect(200)
+        return template() | {"flavorRef": flavor_id}
+
+    web = OwnedSet(site.tenant, server=made("web", 1), min_ready_s=0).whole()
+    site.admin.delete(f"{COMPUTE}/flavors/web").expect(202)
+    web.change(server=made(new_id, 4), per_site=3)
+    site.world.run_for(30)
+    sizes = [server.flavor.vcpus for server in web.members()]
+    assert (len(sizes), web.status()["up_to_date"]) == (3, sizes.count(4))
