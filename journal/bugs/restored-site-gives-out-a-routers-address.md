@@ -11,7 +11,8 @@ guest's pings failed meanwhile. The doctor reported no `unclaimed_address`. The 
 
 **Fix.** An agent's poll for filters names the outlets that its guard has. A restored site that cannot yet work that host's routers out claims them, under each router's MAC address, and hands them to their routers once it has the plan.
 To give out no address until every project's region had answered would have let one region stop the others' tenants.
-The site does not wait for that poll, so a launch just as a host is first heard could still come before it. An agent of 0.7.0 names no outlets.
+At first a launch could still come between a host's inventory and that poll. So an unheard host's inventory names them too, and the site claims them as it hears the host.
+An agent of 0.7.0 names no outlets, and nor does one whose guard has not answered since that agent started.
 
 **Test.** `test_a_restored_site_holds_the_outlet_that_its_host_keeps` in `tests/networks/test_restored_host_filters.py`.
-`test_a_restored_site_gives_out_no_outlet_before_its_host_polls_for_filters`, in `tests/networks/test_open_outlets.py`, is expected to fail: it withholds the poll, and a floating address takes the outlet.
+`test_a_restored_site_gives_out_no_outlet_before_its_host_polls_for_filters`, in `tests/networks/test_restored_outlets.py`, withholds the poll.

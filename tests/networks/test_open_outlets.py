@@ -2,12 +2,9 @@
 
 import pytest
 
-from tests.compute.test_adoption import go_back
 from tests.compute.test_filters import told
 from tests.compute.test_real_hosts import real_image
-from tests.compute.test_restore import back_up
 from tests.networks.neutron import on
-from tests.networks.test_floating_on_real_hosts import boot
 from tests.networks.test_floating_on_real_hosts import fleet as fleet
 from tests.networks.test_floating_on_real_hosts import site as site
 
@@ -33,15 +30,3 @@ def test_a_launch_on_a_full_network_is_refused_or_has_a_way_out(site, neutron):
     if launch.expect(202, 409).status == 202:
         site.tenant.wait_for(launch.id, "ACTIVE")
         assert outside_of(site, launch.id)
-
-
-@still_open("restored-site-gives-out-a-routers-address")
-def test_a_restored_site_gives_out_no_outlet_before_its_host_polls_for_filters(site, neutron):
-    site.configure(network="192.0.2.0/29")
-    server_id, backup = boot(site, network := neutron.network()), back_up(site)
-    neutron.router(network)
-    site.world.run_for(3)
-    outlet = outside_of(site, server_id).outlet
-    go_back(site, backup)
-    made = [reply for _ in range(5) if (reply := neutron.floating()).status == 201]
-    assert outlet not in [reply.json["floatingip"]["floating_ip_address"] for reply in made]

@@ -58,6 +58,9 @@ class Driver(Protocol):
     def unrecorded(self, host: str) -> list[str]:
         """The servers with a guest but no record. They keep their power until `watch`."""
 
+    def outlets(self) -> dict[str, str]:
+        """The address that each router of its machine sends from, by that one's MAC address."""
+
     def sized_by_image(self, host: str) -> list[str]:
         """The servers whose last instruction gave no size for their disks."""
 

@@ -77,6 +77,9 @@ class FakeHypervisor:
     def unrecorded(self, host: str) -> list[str]:
         return []
 
+    def outlets(self) -> dict[str, str]:
+        return {}
+
     def sized_by_image(self, host: str) -> list[str]:
         return []
 

@@ -198,6 +198,9 @@ class LibvirtHypervisor:
     def unrecorded(self, host: str) -> list[str]:
         return sorted(key[1] for key in self._unrecorded if key[0] == host)
 
+    def outlets(self) -> dict[str, str]:
+        return self._ports.outlets
+
     def sized_by_image(self, host: str) -> list[str]:
         return sorted(key[1] for key in self._records.sized_by_image if key[0] == host)
 
