@@ -31,6 +31,7 @@ A note goes to three hosts, so while three are unheard the site takes no key for
 ## What is open
 
 - A listing without `complete=true` lacks that host's newer servers, and does not name the site. Naming it would show all the site's servers as `UNKNOWN`.
+  `test_a_listing_has_a_fenced_hosts_newer_server_or_names_its_site` is expected to fail.
 - A key still makes a twin if the site was lost within half a second of the launch, and its server's host is fenced. The last case of the key's test is expected to fail.
   In one history only that host has the key, and in the other the key is new. Every machine that answers holds the same in both.
   So a fix must either refuse every keyed launch while any fenced host is unheard, or hold each keyed boot until other hosts have saved its note. We built neither.

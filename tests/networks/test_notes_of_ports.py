@@ -103,7 +103,15 @@ def test_a_new_leader_hands_out_the_notes_that_the_last_one_owed(
     assert sorted(each["name"] for each in neutron.listed("port")) == ["edited", "new"]
 
 
-def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat):
+TAKEN = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/restore-undoes-what-no-host-was-told.md",
+)
+
+
+@pytest.mark.parametrize("asks_for_its_address", [False, pytest.param(True, marks=TAKEN)])
+def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat, asks_for_its_address):
     backup, port = back_up(site), neutron.port(flat)
     site.world.run_for(2)
     site.agent.kill()
@@ -111,10 +119,13 @@ def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat):
     site.world.run_for(40)
     for host in site.store.query(Host).all():
         site.change(host.name, fenced=True)
-    neutron.port(flat)
+    if asks_for_its_address:
+        neutron.post("port", network_id=flat["id"], fixed_ips=port["fixed_ips"])
+    else:
+        neutron.port(flat)
     site.agent.start()
     site.world.run_for(30)
-    neutron.get("port", port).expect(200)
+    assert neutron.get("port", port).status == 200
 
 
 @pytest.mark.parametrize("is_heard_between", [False, True])
