@@ -17,7 +17,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
 - [A change that got 504 looks done to a client that reads first](unconfirmed-change-shows-in-reads.md)
 - [A clean restart counted as a power cut](clean-restart-counted-as-a-blackout.md)
-- [A colleague who goes back to a template replaces the servers that have it](going-back-took-a-colleagues-key.md)
+- [A colleague who goes back to a template replaces the servers that have it](going-back-takes-another-key.md)
 - [A colleague's unchanged template replaces a set's servers](colleagues-put-rolls-a-set.md)
 - [A confirmation erased the only copy of an ephemeral disk](lost-ephemeral-disk-passed-for-none.md)
 - [A connected site honoured a revoked token while the home and its keepers were down](revocation-died-with-its-keepers.md)
@@ -100,14 +100,14 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A keyed repeat was refused under a leader of 0.5.0](repeat-refused-under-old-leader.md)
 - [A killed download warns in the simulator](killed-download-warns-in-the-simulator.md)
 - [A large page hid every other site](large-page-hides-sites.md)
-- [A large unconfirmed deletion hides a confirmed record](large-cascade-hides-a-record.md)
+- [A large unconfirmed deletion hid a confirmed record](large-cascade-hides-a-record.md)
 - [A launch stops at the first site that its network hints](launch-409-though-second-hinted-site-has-room.md)
 - [A launch that had run was refused after its site lost the commit](refusal-after-a-lost-commit.md)
 - [A launch that ran out of time named no cause](late-launch-named-no-cause.md)
 - [A launch that was shed on its way to a site got 503](shed-launch-got-503.md)
 - [A leader of 0.6.0 passed over sets, room and networks for good](old-leader-passed-sets-over.md)
 - [A leader that alone lost one group stalled quota with it](leader-loses-some-groups.md)
-- [A leader's clock that was ahead for a second goes on failing writes](mended-clock-costs-every-later-write.md)
+- [A leader's clock that was ahead for a second went on failing writes](mended-clock-costs-every-later-write.md)
 - [A leader's death fails network calls at other sites](leaders-death-fails-network-calls-at-other-sites.md)
 - [A ledger gave away a reserve whose site had not said what it holds](unheard-reserve-given-away.md)
 - [A limit that came into force late got 504, which blamed a healthy region](late-limit-blames-its-region.md)
@@ -157,6 +157,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A poll lost a change for good](polls-lose-changes.md)
 - [A port passed for a member that had its address on another network](port-passed-for-a-member-with-its-address.md)
 - [A port ties a launch to its site, and a refused launch moves it](port-ties-a-launch-to-its-site.md)
+- [A power cut just after a rotation lost the passwords of BMCs](rotation-lost-bmc-passwords.md)
 - [A power cut lost the receipts that the log still held](power-cut-lost-replayed-receipts.md)
 - [A power cut that took the leader last needed a vouch](staggered-power-cut-needed-a-vouch.md)
 - [A project's first floating address or port is not yet listed or counted at other sites](first-floating-address-is-not-counted.md)
@@ -259,9 +260,8 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A revoked or retired site stayed in tenants' networks](retired-site-stayed-in-tenant-networks.md)
 - [A revoked token could be exchanged for one that was good everywhere](exchange-outlives-revocation.md)
 - [A revoked token worked at other sites if its region failed just afterwards](revocation-stayed-at-its-homes-sites.md)
-- [A roll to fewer cores and more disk never starts](roll-to-a-mixed-flavor-never-starts.md)
 - [A roll to more and smaller servers never starts](roll-to-smaller-servers-never-starts.md)
-- [A roll to more servers of another shape never starts](roll-to-another-shape-never-starts.md)
+- [A roll to more servers of another shape never starts](roll-to-a-mixed-flavor-never-starts.md)
 - [A rotation of the authority gave up on an agent that it had itself cut off](rotation-gave-up-on-an-agent.md)
 - [A rotation of token keys gave a revoked node its key back](rotation-unrevokes-tokens.md)
 - [A router does not reach a port that has moved to another site](moved-port-is-unreachable-through-router.md)
@@ -274,10 +274,12 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A search said that a name was free](name-wrongly-free.md)
 - [A second cut stopped the region of a small fleet](second-cut-stopped-a-small-fleet.md)
 - [A second evacuation started a stopped server](evacuation-starts-stopped-server.md)
+- [A second restore lost the free ports that the first had yet to take back](second-restore-lost-free-ports.md)
 - [A security group is deleted under a project's first launch at a site](group-is-deleted-under-a-first-launch.md)
 - [A serial console goes mute with its guest's log](console-goes-mute-with-its-log.md)
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
-- [A server that loses its disk does not return to a copy that was set aside](server-does-not-return-to-a-copy-set-aside.md)
+- [A server shows the former name of its network or group](server-shows-a-former-name.md)
+- [A server that lost its disk did not return to a copy that was set aside](server-does-not-return-to-a-copy-set-aside.md)
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
 - [A server's first NIC drops its security groups](first-nic-drops-a-servers-groups.md)
 - [A set erased an added server in place of a stand-in](added-server-was-erased-as-a-stand-in.md)
@@ -304,6 +306,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site's founders were told different voters](founders-told-different-voters.md)
 - [A site's restore changed its usage reports](restore-changed-usage.md)
 - [A small image made an agent take gigabytes](small-image-swelled-the-agent.md)
+- [A small limit makes a search of ports fail](small-limit-fails-a-search.md)
 - [A snapshot at a host that missed an upgrade vanished](snapshot-at-an-old-host.md)
 - [A snapshot boots a guest that has just halted](snapshot-boots-a-halted-guest.md)
 - [A snapshot copied a bad sector of its guest's image](snapshot-copied-a-damaged-image.md)
@@ -347,6 +350,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An affinity batch makes too few servers at a site of over 64 hosts](affinity-batch-stops-at-first-window.md)
 - [An affinity batch tried one host, and an empty group ignored where a launch entered](affinity-launches.md)
 - [An affinity group that a restore left on two hosts could not be joined](restore-splits-a-group.md)
+- [An agent of 0.7.0 counted as having saved a note that it cannot keep](old-agents-count-as-saving-notes.md)
 - [An agent that was upgraded before its site put healthy servers in ERROR](agent-ahead-of-its-site.md)
 - [An application credential worked again once its user was enabled or given the role again](credential-comes-back.md)
 - [An edit that changed nothing disabled a project](empty-edit-disabled-a-project.md)
@@ -360,6 +364,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [An endpoint listed only part of a batch that it had forwarded](old-endpoint-lists-one-of-a-batch.md)
 - [An evacuation strands the server that needs a device](evacuation-strands-the-server-with-devices.md)
 - [An evacuation trusted a fence that came with a backup](evacuation-trusted-the-backups-fence.md)
+- [An expired credential logs in at a node whose date is behind](expired-credential-works-at-a-slow-clock.md)
 - [An id as a marker still skipped rows, whatever a site remembered](markers-with-no-state.md)
 - [An image could be confirmed, or left, with its data at one site](image-with-one-copy.md)
 - [An image's upload leaves no receipt](upload-leaves-no-receipt.md)
@@ -398,7 +403,6 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Faults showed tenants their host's paths](faults-showed-host-paths.md)
 - [Four commands acted on a state that had passed](commands-go-by-an-earlier-state.md)
 - [Four refusals of a launch were wrong](wrong-refusals-of-launches.md)
-- [Going back to a set's former template replaces its servers](going-back-takes-another-key.md)
 - [Guards were checked by the command, and not where its change was made](guards-checked-too-early.md)
 - [Guests with shared CPUs overfill one NUMA node](numa-guests-overfill-one-nodes-cpus.md)
 - [Healthy index nodes refused polls while most sites were out](polls-refused-while-most-sites-are-out.md)
@@ -422,6 +426,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [One project's requests for console URLs filled a leader's core](console-urls-filled-a-leaders-core.md)
 - [One project's rules stopped its region, and never reached a far site](whole-plans-choked-a-region.md)
 - [One reader's survey deposed a site's leader](survey-of-pins-deposed-the-leader.md)
+- [One replica's slow clock lowers a bill](slow-replica-lowers-a-bill.md)
 - [One site that lost its large packets stopped every listing](narrow-path-stopped-listings.md)
 - [One slow page named a healthy site](slow-page-named-a-site.md)
 - [One tenant's image keeps other images off a host](one-tenants-image-blocks-the-hosts.md)
@@ -445,7 +450,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Retiring a region can give a tenant 403](retiring-a-region-gives-tenants-403.md)
 - [Retiring a region ends some members' tokens](region-retire-ends-members-tokens.md)
 - [Retiring a region undid a command that ran meanwhile](retirement-undid-another-command.md)
-- [Retiring a site is refused long after a storm](retire-awaits-a-restoring-region.md)
+- [Retiring a site was refused long after a storm](retire-awaits-a-restoring-region.md)
 - [Revocations arrived late, behind a tenant's images or a silent region](late-revocations.md)
 - [Revoking a node and a host stopped a healthy site](revoke-held-a-site-up.md)
 - [Room stays held on a host that its flavor can no longer use](kept-room-is-held-where-its-flavor-cannot-go.md)
@@ -454,6 +459,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
 - [Some work had no bound](work-without-a-bound.md)
+- [Spares counted against a vouch](spares-counted-against-a-vouch.md)
 - [Starved followers deposed a leader that had only stalled](starved-followers-deposed-a-stalled-leader.md)
 - [Stock clients cannot remove some metadata keys](metadata-key-cannot-be-removed.md)
 - [Stolen keys reached far](stolen-keys-reach-far.md)

@@ -1,6 +1,6 @@
 # A server shows the former name of its network or group
 
-**Open.** Found by a model, which compared what each route showed with the age that it stated.
+**Found by** a model, which compared what each route showed with the age that it stated.
 
 **How it showed.** On real processes and with no fault, a network or a security group was renamed. The same endpoint then showed a server at a far site with the former name, and an age of 0.
 After one rename that lasted under a second. While the network was renamed over and over, the server kept one name for all 20 s, in two runs of two.
@@ -11,6 +11,8 @@ After a pause of the region, a rename about every 1.5 s kept it 32 s behind. It 
 The rewriting can also starve. `Copier._try` reads each `ChangedItem`, and then asks the region. If the answer has another rename, the item is noted again, and `_relabel` leaves it for the next try.
 The pause between tries grows to 2 s, so each later try meets another rename.
 
-**Fix.** None has been tried. The starving needs only that a rename, unlike a deletion, is carried out from the copy that the site has. For the rest, an endpoint could show the names that it knows, if those are later.
+**Fix.** If the answer itself noted the item again, and the item is still in use, the site goes by the copy that came with that answer. That ends the starving.
 
-**Test.** Two expected failures in `tests/networks/test_open_renames.py`.
+**Still open.** Until its site has the rename, which takes under a second with no fault, the server shows the former name with an age of 0. An endpoint could show the names that it knows, if those are later. That was not tried.
+
+**Test.** `tests/networks/test_renames.py`, with one expected failure.

@@ -4,12 +4,8 @@ import pytest
 
 from tests.networks.neutron import path_of
 
-OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/small-limit-fails-a-search.md"
-)
 
-
-@pytest.mark.parametrize("query", ["", pytest.param("&limit=1", marks=OPEN)])
+@pytest.mark.parametrize("query", ["", "&limit=1"])
 @pytest.mark.parametrize("kind", ["port", "floatingip"])
 def test_a_search_passes_over_many_rows_of_a_far_site(neutron, kind, query):
     far = neutron.at("site-004")
@@ -22,3 +18,12 @@ def test_a_search_passes_over_many_rows_of_a_far_site(neutron, kind, query):
     far.client.put(f"{path_of(kind, first)}/tags/bastion").expect(201)
     far.client.fleet.world.run_for(5)
     assert neutron.ids(kind, f"tags=bastion{query}") == [first["id"]]
+
+
+def test_pages_that_follow_an_empty_step_keep_their_limit_and_skip_nothing(neutron):
+    network = neutron.network()
+    names = ["wanted"] * 5 + ["other"] * 5
+    ids = [neutron.port(network, description=name)["id"] for name in names]
+    query = "description=wanted&limit=2"
+    assert len(neutron.client.get(f"{path_of('port')}?{query}").json["ports"]) == 2
+    assert neutron.ids("port", query) == sorted(ids[:5], reverse=True)

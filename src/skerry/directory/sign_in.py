@@ -9,6 +9,7 @@ secret can give it one.
 
 import asyncio
 import base64
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -111,6 +112,8 @@ class SignIn:
         self._editor, self._passwords = editor, passwords
         self._admin_trusts = LocalIndex(homes, ApplicationCredential, _admin_trustee)
         self._is_region = homes.rpc.identity.role == "region"
+        # How late it is at least, whatever this node's date. A site's node sets it.
+        self.earliest_now: Callable[[], float] = lambda: 0.0
         if self._is_region:
             homes.rpc.serve(_COUNTERSIGN, self._countersign, rpc.any_node)
             homes.rpc.serve(_CHANGE_PASSWORD, self._change_password_at_home, rpc.any_node)
@@ -364,7 +367,7 @@ class SignIn:
             raise wrong_credentials()
         if credential.expires_at_us is not None:
             lapses_s = credential.expires_at_us // 1_000_000
-            if lapses_s <= claims.issued_at_s:
+            if lapses_s <= max(claims.issued_at_s, self.earliest_now()):
                 kind = "trust" if credential.trustee_id else "application credential"
                 raise Unauthenticated(f"The {kind} has expired.")
             claims = _capped(claims, lapses_s)

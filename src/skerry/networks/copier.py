@@ -21,6 +21,7 @@ from skerry.models.plans import (
     ChangedItem,
     NetworkNames,
     Plan,
+    PlanCopy,
     Share,
     Use,
 )
@@ -453,8 +454,18 @@ class Copier:
                     await homes.write_now(partial(self._give_back, project_id, kind))
             changed = homes.local.query(ChangedItem).where(project_id=project_id).all()
             await self._exchange(project_id)
-            return all([await self._relabel(item) for item in changed])
+            return all([await self._relabel(self._as_last_renamed(item)) for item in changed])
         return False
+
+    def _as_last_renamed(self, item: ChangedItem) -> ChangedItem:
+        """If the answer itself has noted it again, the copy that came with that is as new as the
+        note. Waiting for another answer would never end while renames go on."""
+        local = self._homes.local
+        again = local.get(ChangedItem, item.project_id, item.item_id)
+        copy = local.get(PlanCopy, item.project_id)
+        if again and copy and again.revision == copy.revision:
+            return again if item.item_id in edits.usable(copy.plan) else item
+        return item
 
     async def _relabel(self, item: ChangedItem) -> bool:
         """One that was noted again after the region was asked has to wait for the next answer."""

@@ -168,6 +168,7 @@ def _site_services(
     )
     any_unheard = partial(holder_of_later_record, server=None)
     listing = SiteListing(homes, tokens, disk, SERVERS.is_pending, any_unheard)
+    directory.sign_in.earliest_now = listing.fleet_time.earliest
     compute = Compute(homes, tokens, directory, quota, listing)
     image_data = ImageData(homes, tokens, directory, shelf)
     serve_ports(homes, tokens)

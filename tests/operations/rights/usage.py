@@ -1,7 +1,8 @@
-from tests.operations.rights.callers import NODES, SITES, USER
+from tests.operations.rights.callers import NODES, PEER, SITES, USER
 
 RIGHTS = {
     "usage.share": NODES | USER,
+    "usage.present": PEER,
     # A site names only its own users.
     "usage.tell_users": SITES,
     "usage.may_have_used": SITES,

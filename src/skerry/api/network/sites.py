@@ -49,7 +49,7 @@ async def page_of(request: Request, read: Callable[[str | None, int], Awaitable[
     if marker is not None and not UUID_ID.fullmatch(marker):
         raise Invalid("The marker is not an id.")
     if not order or order[0][0] == "id":
-        return await _filled(read, marker, limit, limit=1)
+        return merged([await _filled(read, marker, limit, limit=1)], is_descending(request), limit)
     rows, has_more = await _filled(read, None, MAX_PAGE_ROWS, limit=MAX_SORTED_ROWS)
     if has_more:
         raise Invalid(f"Over {MAX_SORTED_ROWS} rows sort only by id. Narrow the search.")
@@ -62,7 +62,8 @@ async def _filled(
     """At least `limit` rows if there are that many, as stock clients stop at an empty page."""
     rows, marker = await read(marker, step)
     while marker and len(rows) < limit:
-        more, marker = await read(marker, step)
+        # Each step may cross the WAN, so only the first is as small as the client's page.
+        more, marker = await read(marker, MAX_PAGE_ROWS)
         rows += more
     return Run(rows, marker)
 

@@ -14,13 +14,17 @@ from skerry.compute.usage.sums import HOUR_MS, NOTHING, Amounts, Tally, plus, si
 from skerry.directory import Tokens
 from skerry.mapper import Homes, Reader, replace
 from skerry.mapper.large_tables import resumable
+from skerry.models.formats import V0_8, group_uses
 from skerry.models.quota import Rights
 from skerry.models.servers import Server
 from skerry.models.usage import UsageSum, UsedSpan
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity
+from skerry.networks.asking import pass_to_leader
+from skerry.runtime.errors import Elsewhere
 
 MAX_SERVERS = 1000
+PRESENT_WITHIN_S = 1.0
 
 
 class Question(Struct, frozen=True, array_like=True):
@@ -55,6 +59,7 @@ class Share(Struct, frozen=True, array_like=True):
 
 
 SHARE = Method[Question, Share]("usage.share", Question, Share, may_shed=True)
+_PRESENT = Method[None, int]("usage.present", None, int)
 
 
 def serve_usage(homes: Homes, tokens: Tokens) -> None:
@@ -64,11 +69,23 @@ def serve_usage(homes: Homes, tokens: Tokens) -> None:
         caller.require("admin" if project_id is None else "reader", project_id)
         require_all_known(await homes.sync(), homes.site)
         count = _Count(Reader(homes.replica.view.frozen(), peer), question)
-        now_ms = int(homes.runtime.clock.wall() * 1000)
+        now_ms = await leaders_present()
         await homes.runtime.long_work.collect(caller.project_id, count.steps(now_ms))
         return count.result()
 
+    async def own_present(_: Identity, __: None) -> int:
+        return int(homes.runtime.clock.wall() * 1000)
+
+    async def leaders_present() -> int:
+        """Its clock begins every span, so no other may end those that still run."""
+        if homes.is_leader or not group_uses(homes.local, V0_8):
+            return await own_present(homes.rpc.identity, None)
+        if homes.leader is None:
+            raise Elsewhere(f"{homes.site} has no leader.")
+        return await pass_to_leader(homes.rpc, homes.leader, _PRESENT, None, PRESENT_WITHIN_S)
+
     homes.rpc.serve(SHARE, share, any_node)
+    homes.rpc.serve(_PRESENT, own_present, homes.rpc.own_group)
 
 
 class _Count:

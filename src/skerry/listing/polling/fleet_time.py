@@ -61,6 +61,9 @@ class FleetTime:
     def now(self) -> Span | None:
         return self._reading.at(self._now()) if self._reading else None
 
+    def earliest(self) -> float:
+        return span.earliest if (span := self.now()) else 0.0
+
     async def recall(self) -> Span | None:
         """At a site: from its other nodes, if this process has yet to learn it."""
         if not self._is_known:

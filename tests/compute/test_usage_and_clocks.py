@@ -1,16 +1,13 @@
-"""An open bug of usage reports."""
+"""A report goes by the clock that began its spans."""
 
 import pytest
 
 from tests.compute.test_usage import between, core_seconds, now_ms
 
 SITE = "site-002"
-still_open = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/slow-replica-lowers-a-bill.md"
-)
 
 
-@pytest.mark.parametrize("behind_s", [0, pytest.param(3600, marks=still_open)])
+@pytest.mark.parametrize("behind_s", [0, 3600])
 def test_a_past_period_is_billed_whatever_a_followers_clock_shows(fleet, behind_s):
     fleet.tenant.boot(site=SITE)
     fleet.world.run_for(20)

@@ -1,4 +1,4 @@
-"""Open bugs of the names by which a server shows its networks and groups."""
+"""The names by which a server shows its networks and groups."""
 
 import pytest
 
@@ -44,7 +44,6 @@ def test_the_endpoint_that_took_a_rename_shows_it_on_a_server(fleet, neutron, ne
     assert shown() == 1
 
 
-@still_open
 def test_a_server_follows_within_5_s_while_renames_go_on(fleet, neutron, network, shown):
     confirmed_at = {}
     for number in range(1, 60):

@@ -1,14 +1,8 @@
-"""An open bug of logins at a node whose date is wrong."""
+"""Logins at a node whose date is wrong."""
 
 import pytest
 
 from tests.api.identity.test_trusts import TOKENS, V3, log_in, new_trust, soon
-
-still_open = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/expired-credential-works-at-a-slow-clock.md",
-)
 
 
 def with_a_trust(fleet):
@@ -27,7 +21,7 @@ def with_a_credential(fleet):
 
 
 @pytest.mark.parametrize("make", [with_a_credential, with_a_trust])
-@pytest.mark.parametrize("behind_s", [0, pytest.param(86_400, marks=still_open)])
+@pytest.mark.parametrize("behind_s", [0, 86_400])
 def test_a_wrong_date_revives_no_access_that_expired_long_ago(fleet, make, behind_s):
     log_in_at, node = make(fleet), fleet.followers("site-002")[0]
     log_in_at(node).expect(201)
