@@ -33,6 +33,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A cut site awaited a dead host after a power cut](cut-site-awaited-a-dead-host.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A cut site drops a project's plan with its last server](cut-site-dropped-its-plan-with-its-last-server.md)
+- [A cut site finds a floating address only by its id](cut-site-needs-a-floating-id.md)
 - [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
 - [A cut site refused its own servers' groups and networks](cut-site-refused-its-own-servers-groups.md)
 - [A cut site that never learnt the fleet's time hid changes from a poller](site-without-the-fleets-time-hides-changes.md)
@@ -192,6 +193,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A removed directory of images killed its node](lost-image-directory-killed-its-node.md)
 - [A removed host brought a deleted port back](removed-host-brought-a-deleted-port-back.md)
 - [A removed host came back with guests that had been deleted](removed-host-returns.md)
+- [A removed host takes its servers' deletes with it](removed-host-takes-its-deletes.md)
 - [A renamed network or group makes a restore undo a server's edits](relabelling-undoes-later-edits.md)
 - [A repeated launch is refused once its hinted network is gone](keyed-repeat-refused-once-hinted-network-is-gone.md)
 - [A repeated launch with `near` gets 409 while its server runs](keyed-near-repeat-409-through-other-site.md)
@@ -283,6 +285,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A server that moved since the backup ran twice, or gave its address away](moved-server-runs-twice.md)
 - [A server's first NIC drops its security groups](first-nic-drops-a-servers-groups.md)
 - [A set erased an added server in place of a stand-in](added-server-was-erased-as-a-stand-in.md)
+- [A set is whole with a flavor's former size](set-misses-a-remade-flavor.md)
 - [A set never restarts a crashed server that has a long history](set-never-restarts-a-server-with-a-long-history.md)
 - [A set reads as whole with a server of another flavor](resized-member-reads-as-up-to-date.md)
 - [A set stays short when the host to which its server is moving dies](set-stays-short-when-a-moves-host-dies.md)
@@ -321,6 +324,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A stand-in that 0.7.0 launched can cost another server its disk](unmarked-stand-in.md)
 - [A starved follower went on calling its dead leader](late-follower-kept-a-dead-leader.md)
 - [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
+- [A stolen site reads the images of projects that never used it](stolen-site-reads-images.md)
 - [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
 - [A survivor's backup lacked its last write](salvage-drops-last-write.md)
 - [A tenant's large records failed other users' changes](large-records-failed-others-changes.md)
