@@ -1,0 +1,57 @@
+# Checks that were loosened
+
+Several checks were given an excuse after they had failed. A model that wrote none of them read each change since 0.6.0, and asked what bug it could hide.
+Where it could, it put that bug in and saw whether a check failed. [An earlier pass](../bugs/checks-excused-bugs.md) did the same for 0.6.0.
+
+## Narrowed
+
+| Check | What passed before | Now |
+|---|---|---|
+| A held-up site in the simulator | A site with a majority that committed nothing | The excuse is gone, and its seed, 501294, is filed as the product's. |
+| A roll to smaller servers | Each deletion lowered the count that the next was judged by, so a roll could delete every server. | It is judged by the most members since the set's last change or any restore. |
+| A set's stand-ins | One beside a member on a fenced host, or beside a move that needed nothing of its dead end | Both count as too many. A backup's fence excuses no deletion. |
+| The mark on a row that a fenced host may know more of | Its absence, and its presence for an unheard host of another site | It is required once each host is heard or fenced. For a guest that was not found it is still only allowed. |
+| `witnessed_fleet` seed 12 | Any failure | [The simulated operator was wrong](../bugs/retire-awaits-a-restoring-region.md). |
+| `tests/quota/test_misled_mail.py` | Its own bug: datagrams reached a second member, so all three cases passed without the fix. | It sends none, and one case fails without the fix. |
+| `tests/api/test_refusals.py` | A join with no port | Any join counts. Its case of a new port still passes if a site never leaves again, so `test_refused_first_port.py` is the test of that. |
+| A chaos run's tenant of networks | Any 501 dropped that tenant in silence. | Only 0.6.0's own refusal does. |
+| `verification/record`, an admin's 401 | Every one after a region was retired | None after a later login that met no fault |
+| Reads after a restore and a fence, and ports after a restore | Tests asserted the old row, and the lost port, as right. | They assert 503, and that nothing is undone. |
+
+`tests/simulation/test_excuses.py` plants a bug for the roll, the stand-in and the mark. The former checks of sets caught neither of theirs.
+
+## Sound as they are
+
+| Excuse | Why |
+|---|---|
+| Waits for a core are taken off the 10 s | Only those before 2 s and after 8 s. A node that gets no core then can neither read the request nor send the answer, as if paused. With the excuse off, one of 68 new seeds failed. Each late call's node had waited for a core through over 85% of it. |
+| A download's body gets 30 s more | Its head still has 10 s, and no bound is promised for a file of any size. |
+| Ages count from when the node sent the reply | No node can know how long its answer will travel. An age of 0 is still judged from the request's start. |
+| The revoked token's check sends `freshness=true` | That is stricter. Without it a cut site could take the token and still refuse the list. |
+| The audit of networks sends `freshness=true` | It asks again until no site that its tenant used is named. The simulator's still sends `complete=true`. |
+| A launch or resize may fail beside a broken host | Not if a sound host had room, and after three failures only once for each rest. |
+| A poll may be refused | Only with most sites and a region's node out at once. Nobody may then know which sites to name. |
+| Power losses are left out of the peak's schedule | That check is of the test's own plan. A machine's power loss takes majorities on purpose, and its calls are still judged. |
+| The audit of homes waits for copies | Only with batches of two entries, only while each wait gains rows, and after the servers are counted. |
+| Refused reads put a resize's verdict off | The server is read again after the load, and must have its new size. |
+| The dropped plant `take_a_limit_back_without_its_reserves` | Planted again, it failed four cases of `tests/quota/test_restored_ledgers.py`, with no seeds to hunt. |
+| The dropped trap `hold_a_change` | Put back, it sprang 115 times in 23 seeds, and none failed. CI must still catch the three plants of abandoned calls without it. |
+| Tests whose hosts keep no deletes | They test what protects quota and room once that file is lost. `test_recalled_deletes.py` and `test_free_ports_in_a_restore.py` test the usual case. |
+| Three tests with the keepers off | Each tests the slower path that keepers would pass by. |
+| `networks.lend` allows peers | A peer's replica has the same plan, and a borrower takes only a plan whose digest the region gave. |
+| The `ip=` filter has four patterns | Each must give exactly its rows, and one must both keep and drop some. |
+| `test_refused_first_port.py` | Both cases fail if the site does not leave again. |
+| A record of a split index | A lost part excuses its own projects and admins, who need every part. An own row's age may be only a wait within its call. |
+| `tests/waits/table.toml`, and the known misses of `verification/scale` | They count costs, and excuse no answer. Each miss has a bound. The row for a restored region's affinity groups is back. |
+
+Most tests that were deleted since 0.6.0 went with their mechanism. Of those about listings, hosts, keys and vouches, 39 cases still load, and were run on this code.
+Of the 31 that did not plainly pass, 14 were traced. Three are [a stolen site's limits](../../docs/guarantees.md#access), and none of the others gave a wrong answer.
+
+## Still wider than their promises
+
+- **A chaos run excuses a 429 while under 15% of its cores are idle,** and a record only notes late answers under 10%. On a busy machine they say nothing of time.
+  They run on CI's shared cores, where a stricter bound would fail by chance. `tests/overload` judges refusals in the simulator.
+- **After any site's restore, the audit of networks excuses every lost or revived port.** Only a change that no host had yet may be undone.
+  With the excuse off, 11 seeds that took a site back lost one port, confirmed under 0.1 s before its site's disks went. A narrower excuse would have to know what each host had.
+- **A roll to smaller servers** may pass over unfilled places whether or not a launch lacked room. The check sees no refusals.
+- **A pinned flavor's 409** is not judged by the simulator's count of room.
