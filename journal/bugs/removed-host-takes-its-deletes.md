@@ -1,15 +1,19 @@
-# A removed host takes its servers' deletes with it
+# A removed host took its servers' deletes with it
 
-**Open.** Found by a model, testing the operator's tools on real processes.
+**Found by** a model, testing the operator's tools on real processes.
 
-After a backup, one server of a host was deleted. The host was drained of another, and removed. Then the site was restored, with all its remaining hosts up.
-The site awaited the removed host. Once that was fenced and evacuated, as the doctor advises, the deleted server was ACTIVE again.
+**How it showed.** After a backup, one server of a host was deleted. The host was drained of another, and removed. Then the site was restored, with all its remaining hosts up.
+The site awaited the removed host. Once that was fenced and evacuated, as the doctor advises, the deleted server was ACTIVE again. `skerry host remove` still refused, for the drained server's former copy.
 
-The advice then went in a circle. `skerry host evacuate` exited with 0, but `skerry host remove` refused with "Drain or evacuate it first", as the host still had the drained server's former copy as an unknown guest.
-The manual gives `skerry host remove-guest` for such a guest.
+**Cause.** Only a server's own host keeps its delete, and `host remove` revoked that host without handing its notes on. Nor was the removal done again after a restore.
 
-**Cause.** Only a server's own host keeps its delete, and `host remove` revokes that host without handing its notes on. The removal itself is not done again after a restore.
+**Fix.** At a removal, the leader hands three other hosts each delete of that host's that it still has on record. The removal is a note too, and so is a later joining under that name.
+Once every other host is heard, the restored site takes the note for an empty inventory, and removes the host again (`compute/restores/removed_hosts.py`).
 
-**No fix has been tried.** A removal could go to three hosts as a note. A host was empty when it was removed, so each server that the backup has there, and that no other host shows, was deleted.
+We did not take every server that is left there for deleted. It may have been evacuated with no room, or have moved to a host that then lost its disk.
 
-**Test.** `test_a_server_stays_deleted_whatever_became_of_its_host` in `tests/compute/test_removed_host_in_a_restore.py` has a case that is expected to fail.
+**What is left.** A site remembers its last 10,000 deletions. A server that was deleted before those comes back in ERROR with no host, and its fault says to delete it. Nothing starts it.
+
+**Cost.** A paced read of those deletions at each removal.
+
+**Tests.** `tests/compute/test_removed_host_in_a_restore.py`.

@@ -1,6 +1,6 @@
 # A restore undoes what no host was told
 
-**Fixed, but for the cases at the end.** Found by a model, reading [the design of the hosts' notes](../design/notes-for-a-restore.md). The simulator shows each case.
+**Fixed, but for the case at the end.** Found by a model, reading [the design of the hosts' notes](../design/notes-for-a-restore.md). The simulator shows each case.
 
 | What was undone | Cause | Test |
 |---|---|---|
@@ -33,9 +33,7 @@ Meanwhile the site listed the backup's aggregates and disabled hosts as current.
 
 ## What is open
 
-- A host that was removed since the backup returns with it, and must be fenced and removed again. A note of its removal is not enough to act on, as a host of that name may have joined since. No fix was built.
-  `test_a_host_that_was_removed_since_the_backup_stays_removed` is expected to fail.
-- A new free port is lost if all its hosts are fenced and its address is given out. In one history those hosts have its note, and in the other no such port was made. The machines that answer hold the same in both,
-  so only giving out no address would close it, and fencing three hosts would then end a site's launches. The second case of `test_a_new_port_comes_back_with_its_fenced_hosts` is expected to fail.
+A new free port is lost if all its hosts are fenced and its address is given out. In one history those hosts have its note, and in the other no such port was made. The machines that answer hold the same in both,
+so only giving out no address would close it, and fencing three hosts would then end a site's launches. The second case of `test_a_new_port_comes_back_with_its_fenced_hosts` is expected to fail.
 
 The tests are in `tests/networks/test_notes_of_ports.py`, `tests/compute/test_what_no_host_keeps.py` and `tests/compute/test_restored_settings.py`.

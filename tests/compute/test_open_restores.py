@@ -3,25 +3,13 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.models.hosts import Host
 from tests.compute.sites import HOST_1
-from tests.compute.test_adoption import go_back
 from tests.compute.test_recalled_deletes import boot, fence
 from tests.compute.test_restore import back_up, restore
 
 
 def still_open(name):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
-@still_open("restore-undoes-what-no-host-was-told")
-def test_a_host_that_was_removed_since_the_backup_stays_removed(site):
-    backup = back_up(site)
-    fence(site, HOST_1)
-    site.run(site.hosts.remove(None, site.host(HOST_1)))
-    site.world.run_for(5)
-    go_back(site, backup)
-    assert site.store.get(Host, HOST_1) is None
 
 
 @still_open("fence-made-old-rows-current")

@@ -48,7 +48,7 @@ class GonePort(Record, kw_only=True, frozen=True):
 class AdminChange(Record, kw_only=True, frozen=True):
     """An operator's latest change to one thing. It outlasts a host or an aggregate."""
 
-    # "disabled", "fenced" or "bmc" with a host's name, "aggregate" with an id, or "setting".
+    # "disabled", "fenced", "bmc" or "removed" for a host, or else "aggregate" or "setting".
     topic: str
     name: str
     # The revision that first made it.

@@ -17,7 +17,7 @@ from typing import Any
 
 from skerry.compute.agents.protocol import Deleted, Keepsake
 from skerry.compute.agents.session import Session
-from skerry.compute.restores import free_ports, keepsakes
+from skerry.compute.restores import admin_changes, free_ports, keepsakes
 from skerry.compute.site.settings import NOTE_KEEPERS, holder_of_later_record
 from skerry.listing import deletions
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
@@ -71,6 +71,8 @@ class Safekeeping:
         # The revision of the latest change that may have needed a note.
         self._latest = 0
         self._has_missed_changes = False
+        # Hosts that were removed, and so took with them the deletes that only they had saved.
+        self._removed, self._has_removed = set[str](), asyncio.Event()
         homes.while_leading(self._keep_account)
 
     def watch_rows(self) -> None:
@@ -134,6 +136,9 @@ class Safekeeping:
         self._latest = max(self._latest, row.revision)
         if (note := free_ports.note_of(self._homes.local, self._homes.site, row)) is None:
             return
+        if isinstance(row, AdminChange) and row.topic == admin_changes.REMOVED and row.is_set:
+            self._removed.add(row.name)
+            self._has_removed.set()
         if not isinstance(row, LaunchKey | Server):
             return self.spread(note)
         # Waking three agents would cost more than the change, so that is left to the timer.
@@ -151,15 +156,26 @@ class Safekeeping:
     async def _keep_account(self) -> None:
         homes, self._has_missed_changes = self._homes, True
         while True:
-            while self._has_missed_changes:
+            while self._has_missed_changes or self._removed:
+                work = self._owe_again() if self._has_missed_changes else self._hand_on_deletes()
                 self._has_missed_changes = False
-                await homes.runtime.long_work.collect("notes", self._owe_again())
+                await homes.runtime.long_work.collect("notes", work)
+            self._has_removed.clear()
             unsaved = (owed.note.revision - 1 for owed in self._owed.values() if owed.note)
             up_to = max(min(unsaved, default=self._latest), self._saved_up_to())
             with suppress(SkerryError):
                 while up_to > self._saved_up_to() or _needless(homes.local, up_to):
                     await homes.write_now(partial(self._record, up_to))
-            await asyncio.sleep(RECORD_EVERY_S)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(RECORD_EVERY_S):
+                    await self._has_removed.wait()
+
+    def _hand_on_deletes(self) -> Iterator[None]:
+        local, removed, self._removed = self._homes.local, self._removed, set()
+        for deletion in deletions.recorded_after(local, 0):
+            if (server := deletions.server_of(deletion)).host in removed:
+                self._spread_soon(keepsakes.delete_of(local, server, deletion.revision, True))
+            yield
 
     def _saved_up_to(self) -> int:
         saved = self._homes.local.get(NotesSaved, self._homes.site)

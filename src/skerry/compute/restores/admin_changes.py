@@ -19,6 +19,7 @@ from skerry.runtime.errors import Invalid
 
 # What fits in an aggregate's name beside its UUID.
 _NAME_LENGTH = 218
+REMOVED = "removed"
 _OF_A_HOST = "disabled", "fenced", "bmc"
 # Its region keeps a site's network (`own_network.py`).
 _SETTINGS = "cpu_ratio", "ram_ratio", "disk_ratio", "confirm_resize_after_s"
@@ -44,6 +45,17 @@ def note_removal(tx: Transaction, name: str) -> None:
     """So that nothing passes to the next host of that name."""
     for topic in _OF_A_HOST:
         tx.put(_now(tx, topic, name))
+    tx.put(_now(tx, REMOVED, name), is_set=True)
+
+
+def note_joining(tx: Transaction, name: str) -> None:
+    if tx.row(AdminChange, REMOVED, name):
+        tx.put(_now(tx, REMOVED, name))
+
+
+def was_removed(reader: Reader, name: str) -> bool:
+    last = reader.get(AdminChange, REMOVED, name)
+    return last is not None and last.is_set
 
 
 def note_settings(tx: Transaction, change: SettingsChange) -> None:
@@ -84,7 +96,7 @@ def redo(tx: Transaction, site: str, change: AdminChange, aggregate: Aggregate |
             settings.take_back(tx, site, change.name, change.value)
     elif change.topic == "aggregate" and change.name.isdecimal():
         _redo_aggregate(tx, site, change, aggregate)
-    else:
+    elif change.topic != REMOVED:
         return
     tx.put(change)
 

@@ -133,6 +133,11 @@ class Reconciler:
             silence.put_host(tx, heard)
         return due, left
 
+    def miss(self, tx: Transaction, claim: Claim) -> None:
+        """Its host is known to have no guest for it, though that host has not been heard."""
+        adoption = Adoption(tx, self._books, claim.host, {})
+        self._check(tx, claim.host, claim.server_id, None, False, adoption)
+
     def _check(
         self,
         tx: Transaction,

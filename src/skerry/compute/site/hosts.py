@@ -75,6 +75,7 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
                 doubted_at=tx.revision if region_doubt(tx, site.name) else 0,
             )
             new = admin_changes.as_last_set(tx, new)
+            admin_changes.note_joining(tx, spec.name)
             host = tx.add(replace(new, tombstones=_revive_tombstones(tx, spec.name)))
         told = replace(host, real_guests=spec.real_guests, hypervisor=spec.hypervisor)
         told = replace(told, physical=spec.shape, ip=spec.ip or host.ip)
