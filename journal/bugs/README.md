@@ -193,7 +193,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A removed directory of images killed its node](lost-image-directory-killed-its-node.md)
 - [A removed host brought a deleted port back](removed-host-brought-a-deleted-port-back.md)
 - [A removed host came back with guests that had been deleted](removed-host-returns.md)
-- [A removed host takes its servers' deletes with it](removed-host-takes-its-deletes.md)
+- [A removed host took its servers' deletes with it](removed-host-takes-its-deletes.md)
 - [A renamed network or group makes a restore undo a server's edits](relabelling-undoes-later-edits.md)
 - [A repeated launch is refused once its hinted network is gone](keyed-repeat-refused-once-hinted-network-is-gone.md)
 - [A repeated launch with `near` gets 409 while its server runs](keyed-near-repeat-409-through-other-site.md)
