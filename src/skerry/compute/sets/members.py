@@ -1,10 +1,14 @@
 """Which of a site's servers belong to a set, and which of those have its template."""
 
 from collections.abc import Callable
+from operator import attrgetter
 
 from skerry.mapper import Reader, Transaction, replace
+from skerry.models.directory import Flavor
 from skerry.models.server_sets import SetMember, Template
 from skerry.models.servers import Server
+
+_sizes = attrgetter("vcpus", "ram_mb", "disk_gb", "ephemeral_gb", "swap_mb")
 
 
 def note(tx: Transaction, server: Server) -> None:
@@ -42,9 +46,14 @@ def is_altered(server: Server, template: Template) -> bool:
     return has != (template.flavor_id, template.image_id, template.key_name or None)
 
 
-def up_to_date_with(template: Template) -> Callable[[Server], bool]:
-    was_made = made_from(template)
-    return lambda server: was_made(server) and not is_altered(server, template)
+def has_former_size(server: Server, flavor: Flavor | None) -> bool:
+    """Tools edit a flavor by making it again with its id. That gives no disk up either."""
+    return flavor is not None and _sizes(server.flavor) != _sizes(flavor)
+
+
+def up_to_date_with(reader: Reader, template: Template) -> Callable[[Server], bool]:
+    was_made, flavor = made_from(template), reader.get(Flavor, template.flavor_id)
+    return lambda s: was_made(s) and not (is_altered(s, template) or has_former_size(s, flavor))
 
 
 def made_from(template: Template) -> Callable[[Server], bool]:

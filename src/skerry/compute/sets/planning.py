@@ -48,6 +48,10 @@ _ALTERED = (
     "Server {} was resized or rebuilt, and differs from the template. Change it back, or delete it "
     "to have it replaced."
 )
+_FORMER_SIZE = (
+    "Server {} has the size that its flavor had before that was made again. Delete it to have it "
+    "replaced, or give the template a flavor with another id."
+)
 _ROLLING = "It is replacing servers of an older template."
 _UNCONFIRMED = "The site waits for the set's region to confirm its latest change."
 
@@ -237,8 +241,11 @@ class SetAtSite:
             return Plan(f"Server {unwanted[0].id} is locked, so it cannot be deleted.")
         if unwanted:
             return Plan("It waits for its new servers to stay ACTIVE.")
-        altered = [s for s in counted if members.is_altered(s, wish.template)]
-        return Plan(_ALTERED.format(altered[0].id) if altered else None)
+        if altered := [s for s in counted if members.is_altered(s, wish.template)]:
+            return Plan(_ALTERED.format(altered[0].id))
+        flavor = self._reader.get(Flavor, wish.template.flavor_id)
+        outsized = [s for s in counted if members.has_former_size(s, flavor)]
+        return Plan(_FORMER_SIZE.format(outsized[0].id) if outsized else None)
 
     def _why(self, server: Server) -> str:
         if server.task == DELETING:

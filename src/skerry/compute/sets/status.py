@@ -77,7 +77,7 @@ def serve_status(homes: Homes, tokens: Tokens, keeper: SetKeeper) -> None:
             caller.require("reader", owned.project_id)
         status = SiteStatus(homes.site, found.wanted)
         known = found.wish.template if found.wish else Template()
-        has_it, is_known = up_to_date_with(known), known.digest() == question.template
+        has_it, is_known = up_to_date_with(reader, known), known.digest() == question.template
         for server in found.members:
             is_stamped = server.in_set is not None and server.in_set.template == question.template
             status = _counting(status, server, has_it(server) if is_known else is_stamped)
@@ -98,7 +98,7 @@ async def statuses(
     listed_at, amiss = clock.monotonic(), []
     # With no index in reach, the sites themselves may still be.
     with suppress(Unavailable):
-        (listed, dated_at), freshness = await fleet.answer(partial(_listed, wish, only))
+        (listed, dated_at), freshness = await fleet.answer(partial(_listed, homes, wish, only))
         listed_at = freshness.dated_at
         listed = {name: _aged(each, listed_at - dated_at) for name, each in listed.items()}
         found |= {name: SiteStatus(name, wish.per_site, age_ms=freshness.age_ms) for name in names}
@@ -136,10 +136,11 @@ async def statuses(
 
 
 async def _listed(
-    wish: ServerSet, only: str | None, fleet: FleetReader
+    homes: Homes, wish: ServerSet, only: str | None, fleet: FleetReader
 ) -> tuple[dict[str, SiteStatus], float]:
     """The sites that have members, and the moment that their ages count back from."""
-    has_it, after, found = up_to_date_with(wish.template), None, dict[str, SiteStatus]()
+    has_it = up_to_date_with(homes.local, wish.template)
+    after, found = None, dict[str, SiteStatus]()
     query = fleet.query(Server).where(project_id=wish.project_id, group_id=wish.id, site=only)
     first_read_at = math.inf
     while True:
