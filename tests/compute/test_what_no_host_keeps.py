@@ -101,3 +101,23 @@ def test_an_action_that_its_host_kept_but_never_did_shows_as_failed(site):
     assert site.admin.show(server_id).server["status"] == "ACTIVE"
     latest = site.store.get(History, server_id).actions[-1]
     assert (latest.action, latest.error) == ("stop", NOT_DONE)
+
+
+@pytest.mark.parametrize("is_former_host_first", [False, True])
+def test_no_action_shows_as_failed_because_its_server_moved_since_the_backup(
+    site, is_former_host_first
+):
+    (other := RackHost(site.fleet, site.name, 1, 16)).start()
+    site.world.run_for(5)
+    server_id, backup = boot(site), back_up(site)
+    do(site, server_id, "migrate", {"host": other.name}, "VERIFY_RESIZE")
+    do(site, server_id, "confirmResize")
+    site.world.run_for(2)
+    before, agents = actions_of(site, server_id), [other.agent, site.agent]
+    for agent in agents:
+        agent.kill()
+    restore(site, backup)
+    for agent in reversed(agents) if is_former_host_first else agents:
+        agent.start()
+        site.world.run_for(10)
+    assert actions_of(site, server_id) == before
