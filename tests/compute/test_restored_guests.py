@@ -3,6 +3,7 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
+from simulation.fleet.racks import RackHost
 from skerry.compute import claims
 from skerry.compute.restores import region_witness
 from skerry.compute.site.settings import region_doubt, unheard_hosts
@@ -690,47 +691,39 @@ def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatc
     assert not site.store.restored_at
 
 
-@pytest.mark.parametrize(
-    ("hosts", "dead", "status"), [(4, 1, 202), (8, 3, 202), (4, 2, 503), (8, 4, 503)]
+NOT_AWAITED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/cut-site-awaited-a-dead-host.md"
 )
-def test_most_hosts_outweigh_those_that_died_in_a_cut_sites_power_cut(
-    make_site, monkeypatch, hosts, dead, status
-):
-    site = make_site(hosts=hosts)
-    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
-    for host in site.store.query(Host).all()[:dead]:
-        site.switch_off(host.name)
-    power_cycle(site)
-    site.world.run_for(25)
-    site.admin.launch().expect(status)
-    assert not site.store.restored_at
 
 
-@pytest.mark.parametrize("others_go_back", [False, True])
-def test_a_cut_site_that_could_do_without_a_host_still_notices_its_loss(
-    make_site, monkeypatch, others_go_back
+@pytest.mark.parametrize("was_down", [False, pytest.param(True, marks=NOT_AWAITED)])
+def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
+    make_site, monkeypatch, was_down
 ):
+    """Only the nodes' disks go back."""
     site = make_site(hosts=4)
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
-    images = power_cycle(site, lambda node: node.drive.image())
+    (silent := RackHost(site.fleet, site.name, 1, 16)).start()
+    site.world.run_for(5)
+    if was_down:
+        silent.power_off()
+        site.world.run_for(30)
     site.agent.power_off()
-    memory = site.agent.drive.image()
-    site.agent.start()
-    site.world.run_for(10)
-    server_id = site.admin.boot(1, f"{site.name}:{HOST_1}")
+    images = {node: node.drive.image() for node in site.fleet.nodes(site.name)}
+    if was_down:
+        silent.start()
+    site.world.run_for(30)
+    server_id = site.admin.boot(1, f"{site.name}:{silent.name}")
     site.world.run_for(3)
-    site.switch_off(HOST_1)
-    site.agent.power_off()
-    if others_go_back:
-        site.agent.drive.restore(memory)
+    silent.power_off()
     power_cycle(site, lambda node: node.drive.restore(images[node]))
     site.agent.start()
-    site.world.run_for(25)
-    assert bool(site.store.restored_at) != others_go_back
-    site.switch_on(HOST_1)
+    site.world.run_for(30)
+    answers = site.admin.show(server_id).status, site.admin.launch().status
+    silent.start()
     site.world.run_for(20)
-    assert site.store.restored_at
     site.admin.show(server_id).expect(200)
+    assert answers == (503, 503)
 
 
 def test_a_cut_site_launches_once_a_host_that_died_in_its_power_cut_is_fenced(

@@ -28,8 +28,6 @@ _ITS_REGION = "its region"
 RETRY_S = 0.2
 # So many agents are given a note that no host of its own has saved.
 NOTE_KEEPERS = 3
-# After a blackout, a cut site needs so many hosts to do without one that it has lost in that.
-FEWEST_TO_OUTWEIGH = 3
 SERVERS = Resource("servers")
 
 
@@ -54,19 +52,16 @@ def doubted_hosts(reader: Reader, site: str) -> list[str]:
 
     A silent host is done without once the site's region has said that it has seen no more. For one
     that was down already, another host's word will do: its return would have been a write, and
-    every host is told of each within 2 s. For one that fell silent with the blackout it takes
-    most hosts, and at least three, whose disks would all have had to go back with the nodes'.
-    Either way it stays doubted until it is heard.
+    every host is told of each within 2 s. Either way it stays doubted until it is heard.
     """
     if not settings_of(reader, site).awaits_hosts_since_ms:
         return []
     hosts = reader.query(Host).all()
     is_alone = bool(region_doubt(reader, site))
-    heard = sum(not _is_doubted(reader, host) for host in hosts)
-    most = max(FEWEST_TO_OUTWEIGH, sum(not host.fenced for host in hosts) // 2 + 1)
+    has_heard_none = all(_is_doubted(reader, host) for host in hosts)
 
     def may_know_more(host: Host) -> bool:
-        return is_alone and _is_doubted(reader, host) and heard < (most if host.is_awaited else 1)
+        return is_alone and _is_doubted(reader, host) and (host.is_awaited or has_heard_none)
 
     return [
         host.name
