@@ -198,6 +198,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Pairing faults with the requests that they endanger](design/paired-faults.md)
 - [Model-checking recovery](design/recovery-model.md)
 - [Checking the promises from outside](design/chaos.md)
+- [Checks that were loosened](design/loosened-checks.md)
 - [A table of who may wait for whom](design/table-of-waits.md)
 - [Power cuts and a first install, on separate machines](design/separate-machines.md)
 - [The check of 0.5.0: aimed schedules, power cuts and new seeds](design/check-of-0.5.0.md)

@@ -222,6 +222,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore gives the spare a vote](restore-gives-the-spare-a-vote.md)
 - [A restore lost free ports, and brought deleted ones back](restore-lost-free-ports.md)
 - [A restore reused the numbers of instructions](restore-reuses-numbers.md)
+- [A restore showed an action that had succeeded as failed](restore-blamed-an-action-that-succeeded.md)
 - [A restore that asked a lagging site first erased what the other sites held](lagging-site-hid-later-changes.md)
 - [A restore that failed left its disks full](failed-restore-fills-disks.md)
 - [A restore undid a delete whose host was down, and forgot keys](restore-undid-a-delete-on-a-down-host.md)
