@@ -22,3 +22,15 @@ def require_unmistakable(request: Request, sent: str, labels: Iterable[str]) -> 
                 f"This client sends {held!r} as {sent!r}, so it is not known which to remove. "
                 f"Nothing was done. Give {held!r} as {quote(held, safe='')!r}, or replace them all."
             )
+
+
+def require_whole_path(request: Request) -> None:
+    """For a DELETE whose path ends with a slash, which such a client never means to send.
+
+    Its removal of the tag `#x` names all the tags, and that of `..` names their owner.
+    """
+    if may_be_mistaken(request):
+        raise Invalid(
+            "This path ends with a slash, so the client may have dropped a tag or key such as "
+            "'#x' or '..' from it. Nothing was done. To remove such a one, replace them all."
+        )

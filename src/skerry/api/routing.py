@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from enum import Enum
 from urllib.parse import unquote
 
+from skerry.api import odd_labels
 from skerry.api.errors import HttpRefusal
 from skerry.api.messages import Request, Response
 from skerry.directory.unconfirmed import showing
@@ -90,6 +91,8 @@ class Routes:
         """
         if method == "POST" and access is not Access.PUBLIC and not takes_key:
             handler = _refusing_keys(handler)
+        if method == "DELETE":
+            handler = _refusing_cut_paths(handler)
         checks_query = checks_query or method == "GET" or access is Access.PUBLIC
         branch = parent = self._root
         names = []
@@ -158,6 +161,15 @@ def _refusing_keys(handler: Handler) -> Handler:
                 "would not be recognised. Nothing was done. Send it without that header."
             )
         return await handler(request)
+
+    return handle
+
+
+def _refusing_cut_paths(handler: Handler) -> Handler:
+    def handle(request: Request) -> Awaitable[Response]:
+        if request.path.endswith("/"):
+            odd_labels.require_whole_path(request)
+        return handler(request)
 
     return handle
 

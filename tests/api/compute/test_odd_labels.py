@@ -52,3 +52,16 @@ def test_nor_does_a_tag_of_another_resource(fleet, kind):
     shown = admin.get(path).json
     assert shown.get(kind, shown)["tags"] == ["c"]
     admin.request("DELETE", f"{path}/tags/c", None, SDK).expect(204)
+
+
+@pytest.mark.parametrize("kind", ["server", "image", "project", "network"])
+def test_a_tag_that_its_client_drops_from_the_path_removes_nothing_else(fleet, kind):
+    """Removing `#x` arrives as the first of these, and `..` as the second."""
+    admin = fleet.admin
+    path = f"{COMPUTE}/servers/{admin.boot(2)}" if kind == "server" else path_of_one(kind, admin)
+    admin.put(f"{path}/tags/c").expect(204 if kind == "image" else 201)
+    admin.request("DELETE", f"{path}/tags/", None, SDK).expect(404 if kind == "image" else 400)
+    admin.request("DELETE", f"{path}/", None, SDK).expect(400)
+    shown = admin.get(path).expect(200).json
+    assert shown.get(kind, shown)["tags"] == ["c"]
+    admin.delete(f"{path}/tags/c/").expect(204)
