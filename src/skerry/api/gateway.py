@@ -31,6 +31,7 @@ from skerry.runtime.errors import (
     Unauthenticated,
     Unavailable,
 )
+from skerry.runtime.strain import MOST_SHED
 from skerry.runtime.workers import Workers
 
 # A handler that is still running this long after its deadline is cancelled.
@@ -52,6 +53,8 @@ class _Visit(msgspec.Struct):
     began_at: float
     route: Route | None = None
     turn: Ticket | None = None
+    # Whether a glance has its place in the window.
+    is_counted: bool = False
 
 
 class Gateway:
@@ -63,6 +66,7 @@ class Gateway:
         self._tokens, self._now = tokens, runtime.clock.monotonic
         self._random_bits, self._after_sync = runtime.random.getrandbits, homes.replica.after_sync
         self._strain, self._chance = runtime.strain, runtime.random.random
+        self._window = runtime.strain.window
         digits = f"{self._random_bits(60):015x}"
         # The first half of each request's UUID.
         self._id_stem = f"req-{digits[:8]}-{digits[8:12]}-4{digits[12:]}-8"
@@ -92,11 +96,12 @@ class Gateway:
         request.id = f"{self._id_stem}{self._random_bits(12):03x}-{self._random_bits(48):012x}"
         began_at = self._now() - request.waited_s
         if request.method == "GET" and not request.body:
-            may = False
+            may, window = False, self._window
             try:
                 route, request.params = self.routes.match("GET", request.path)
                 if route.glance:
-                    if (share := self._strain.refused_share) and self._chance() < share:
+                    is_short = self._strain.refused_share or window.unfinished >= window.width
+                    if is_short and (share := self._share_if_refused()):
                         return self._shed(_Visit(request, respond, began_at, route), share)
                     caller = self._tokens.check(request.headers["x-auth-token"])
                     request.authenticated = caller
@@ -105,7 +110,10 @@ class Gateway:
                     if may and (answer := route.glance(request)):
                         visit = _Visit(request, respond, began_at, route)
                         then = partial(self._answer_glance, visit, answer)
-                        return self._after_sync(then, TIMEOUT_S)
+                        visit.is_counted = True
+                        self._after_sync(then, TIMEOUT_S)
+                        window.unfinished += 1  # Not sooner, as that may raise.
+                        return None
             except NotFound as error:
                 if may:
                     visit = _Visit(request, respond, began_at, route)
@@ -130,15 +138,27 @@ class Gateway:
             if len(request.body) > MAX_BODY_BYTES:
                 raise too_large(request.path)
             route, request.params = self.routes.match(request.method, request.path)
-            visit.route, share = route, self._strain.refused_share
-            if share and _is_dear(request, route) and self._chance() < share:
-                return self._shed(visit, share)
+            visit.route, window = route, self._window
+            if self._strain.refused_share or window.unfinished >= window.width:
+                if _is_dear(request, route) and (share := self._share_if_refused()):
+                    return self._shed(visit, share)
+                is_delete = request.method == "DELETE" and route.access is not _PUBLIC
+                if is_delete and window.refuses(is_delete=True):
+                    return self._shed(visit, MOST_SHED / 2)
             visit.turn = self._admit(request, route, began_at)
         except InDoubt:
             pass
         except Exception as error:
             return self._finish(visit, self._response_to(error, request))
+        self._window.unfinished += 1
         self._workers.run(self._serve(visit))
+
+    def _share_if_refused(self) -> float:
+        """For want of CPU: 0 to let one request in, or else about how many are refused."""
+        if self._window.refuses():
+            return MOST_SHED
+        share = self._strain.refused_share
+        return share if share and self._chance() < share else 0.0
 
     def _shed(self, visit: _Visit, share: float) -> None:
         """For want of CPU. It reads no token and raises nothing, as either costs as much again."""
@@ -183,6 +203,7 @@ class Gateway:
         self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None
     ) -> None:
         request = visit.request
+        self._window.unfinished -= visit.is_counted
         if failure or not self.may_glance():
             return self.usual_way(request, visit.respond, visit.began_at)
         caller = request.caller
@@ -242,6 +263,7 @@ class Gateway:
                 self._admission.leave(visit.turn, error)
             response = self._response_to(error, request)
         finally:
+            self._window.unfinished -= 1
             self._deadlines.pop(task, None)
             if own_timer:
                 own_timer.cancel()

@@ -268,6 +268,8 @@ class Server:
         handler, turn = self._handler(peer, name), ticket.get()
         if not (turn and (handler.method.may_shed or self._is_paced_stranger(peer, turn))):
             return await self._run(handler, peer, _request_in(body, handler.method))
+        window = self.runtime.strain.window
+        window.unfinished += 1
         try:
             self.admission.enter(turn)
             if turn.granted:
@@ -280,6 +282,7 @@ class Server:
                 error.details.setdefault(SLOW, self.name)
             raise
         finally:
+            window.unfinished -= 1
             self.admission.leave(turn)
 
     def _is_paced_stranger(self, peer: Identity, turn: Ticket) -> bool:
@@ -293,15 +296,21 @@ class Server:
         if not handler.allow(peer):
             raise Forbidden(f"The certificate of {peer.name} does not allow {name}.")
         # A relay may be a call's only way, and passing it on costs little more than refusing it.
-        if self.runtime.strain.shed_share and handler.method.may_shed and name != RELAY.name:
+        strain = self.runtime.strain
+        is_short = strain.shed_share or strain.window.unfinished >= strain.window.width
+        if is_short and handler.method.may_shed and name != RELAY.name:
             self._shed_some(peer)
         return handler
 
     def _shed_some(self, peer: Identity) -> None:
         """A member of this group has nobody else to ask, and a delete frees more than it costs."""
+        if peer.role != "site" or self.own_group(peer):
+            return
         strain, turn = self.runtime.strain, ticket.get()
-        is_spared = peer.role != "site" or self.own_group(peer) or (turn and turn.is_delete)
-        if not is_spared and self.runtime.random.random() < strain.shed_share:
+        is_delete = turn is not None and turn.is_delete
+        if strain.window.refuses(is_delete) or (
+            not is_delete and self.runtime.random.random() < strain.shed_share
+        ):
             self.runtime.counts["calls_shed"] += 1
             message = f"{self.name} is overloaded. Nothing was done. Try again shortly."
             raise Overloaded(message, **{SLOW: self.name})

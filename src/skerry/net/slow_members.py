@@ -22,7 +22,9 @@ def slow_member_in(error: SkerryError) -> str | None:
 
 def may_ask_elsewhere(error: SkerryError, runtime: Runtime) -> bool:
     """A process that is refusing work itself adds to nobody else's."""
-    return slow_member_in(error) is not None and not runtime.strain.refused_share
+    strain = runtime.strain
+    is_refusing = strain.refused_share or strain.window.unfinished >= strain.window.width
+    return slow_member_in(error) is not None and not is_refusing
 
 
 class SlowMembers:

@@ -2,10 +2,11 @@
 
 Its queue is then in the kernel, where it cannot see it. But its timers wait in that queue too, so a
 *slow* process has late timers. One stall says nothing, so it goes by the median of several timers,
-which it sets often only while they are late. Nothing else makes it refuse work for want of CPU.
+which it sets often only while they are late. It then refuses a share of its work.
 
 A *crowded* one spends much of its time waiting for a core, and little of it running. That only
-makes it more patient with others (journal/design/refuse-only-for-a-queue.md).
+makes it more patient with others. One that is both, and has a queue, is *starved*. It also bounds
+the requests that it has begun (`window.py`, journal/design/refuse-only-for-a-queue.md).
 """
 
 import asyncio
@@ -16,6 +17,8 @@ from collections import deque
 from collections.abc import Callable
 from itertools import count
 from typing import NamedTuple
+
+from skerry.runtime.window import Window
 
 LATE_S = 0.05
 LOOK_EVERY_S = 0.1
@@ -37,6 +40,10 @@ FAIR_WAIT = 10
 # A share of its time that it waits beyond that.
 CROWDED = 0.1
 CROWDING_MEMORY_S = 2.0
+# With work for more than this share of its time, it has no room for more, though it is on time.
+SATURATED = 0.8
+# One look without crowding may be a lull. Below this, it shows that the shortage is over.
+HAS_CORES_AGAIN = 0.5
 # Stops that keep in step with its sleeps would never show, so now and then it wakes in between.
 LOOK_BETWEEN_EVERY, LOOK_BETWEEN_AFTER_S = 4, 0.55
 SCHEDULERS_TOTALS = "/proc/thread-self/schedstat"
@@ -55,6 +62,7 @@ class Strain:
         self.late_s = self.crowding = self._excess_s = 0.0
         # Of other nodes' calls for their clients, and of its own clients' new work.
         self.shed_share = self.refused_share = 0.0
+        self.window = Window()
         self._samples = deque([0.0] * SAMPLES, maxlen=SAMPLES)
         # When each of the latest late timers was due, and how late it was.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=STALLS)
@@ -74,6 +82,8 @@ class Strain:
         """In an operator's words, if it is short of CPU."""
         if self.shed_share:
             return f"It is short of CPU, and refuses {self.shed_share:.0%} of new work."
+        if not self.window.is_open:
+            return f"It is short of CPU, and takes on {self.window.width:.0f} requests at a time."
         # One that runs well between long stops refuses nothing.
         if len(self._stalls) == STALLS:
             usual_s = sorted(late_s for _, late_s in self._stalls)[STALLS // 2]
@@ -88,7 +98,7 @@ class Strain:
         while (left_s := ends_at - now()) > 0:
             is_watchful = looks_between or self.was_late_lately
             nap_s = min(left_s, LOOK_BETWEEN_AFTER_S) if is_watchful else left_s
-            nap_s = LOOK_EVERY_S if any(self._samples) else nap_s
+            nap_s = LOOK_EVERY_S if any(self._samples) or not self.window.is_open else nap_s
             due = now() + nap_s
             await asyncio.sleep(nap_s)
             late_s = now() - due
@@ -118,6 +128,20 @@ class Strain:
             ran_s, waited_s = total.ran_s - before[1].ran_s, total.waited_s - before[1].waited_s
             latest = _how_far(waited_s - FAIR_WAIT * ran_s, 0.0, span_s)
             self.crowding += (latest - self.crowding) * -math.expm1(-span_s / CROWDING_MEMORY_S)
+            self._fit_window(span_s, latest > CROWDED, ran_s + waited_s > SATURATED * span_s)
+
+    def _fit_window(self, span_s: float, is_crowded: bool, is_saturated: bool) -> None:
+        window, excess_s = self.window, self._samples[-1] - SHED_FROM_S
+        window.age(span_s)
+        if is_crowded and excess_s > 0:
+            # One stall says nothing.
+            if self._samples[-2] > SHED_FROM_S and self.crowding > CROWDED:
+                window.close_on_a_queue()
+            window.narrow(excess_s)
+        elif not is_crowded and self.crowding < HAS_CORES_AGAIN:
+            window.widen(2)
+        elif not (is_crowded and is_saturated):
+            window.widen()
 
 
 def _how_far(value: float, start: float, end: float) -> float:
