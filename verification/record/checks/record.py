@@ -207,12 +207,15 @@ class Record:
             elif (
                 is_cut
                 and fault["t0"] < moment < fault["t1"]
-                and self.is_headless(site, moment, moment)
-                and self.is_headless(site, fault["t0"], fault["t0"])
+                and self._stayed_headless(site, fault["t0"], moment)
                 and set(fault["targets"]) & set(self.groups[site])
             ):
                 moment = fault["t0"]
         return moment - 5
+
+    def _stayed_headless(self, site: str, t0: float, t1: float):
+        returns = [math.nextafter(f["t1"], INF) for f in self.faults if t0 <= f["t1"] < t1]
+        return all(self.is_headless(site, t, t) for t in (t0, *returns))
 
     def hosts_worked_on(self, t0: float, t1: float):
         return any(f["kind"] == "rough" and f["t0"] < t1 and f["t1"] > t0 for f in self.faults)

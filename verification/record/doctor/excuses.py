@@ -31,7 +31,9 @@ def usage_lost_with_a_regions_clock(sample: Sample) -> None:
     lost_usage(sample)
 
 
-def use_ended_access_in_a_cut(sample: Sample, nodes_down: int, back_before_cut_s: float) -> None:
+def use_ended_access_in_a_cut(
+    sample: Sample, nodes_down: int, back_before_cut_s: float, last_is_back_for_s: float = 0
+) -> None:
     """Nodes of its site die before the access ends, and the site is cut long after that."""
     ends = {c["key"]: c for c in sample.pick("x", 204, kind="access", verb="end")}
     call = next(
@@ -41,6 +43,10 @@ def use_ended_access_in_a_cut(sample: Sample, nodes_down: int, back_before_cut_s
     )
     site, ended_at = site_of(call), ends[call["key"]]["t0"]
     cut_at, nodes = ended_at + 500, sample.groups[site][:nodes_down]
+    if last_is_back_for_s:
+        *nodes, last = nodes
+        sample.add_fault("kill", [last], ended_at - 2, cut_at - 1 - last_is_back_for_s)
+        sample.add_fault("kill", [last], cut_at - 1, cut_at - back_before_cut_s)
     sample.add_fault("kill", nodes, ended_at - 1, cut_at - back_before_cut_s)
     sample.add_fault("cut", [site], cut_at, cut_at + 20)
     sample.lines.append(call | dict(status=200, t0=cut_at + 10, t1=cut_at + 10.1))
@@ -54,6 +60,11 @@ def ended_access_works_though_most_nodes_ran(sample: Sample) -> None:
 @shows("I8")
 def ended_access_works_though_the_site_was_back(sample: Sample) -> None:
     use_ended_access_in_a_cut(sample, nodes_down=3, back_before_cut_s=1)
+
+
+@shows("I8")
+def ended_access_works_though_the_site_was_back_between_two_outages(sample: Sample) -> None:
+    use_ended_access_in_a_cut(sample, nodes_down=2, back_before_cut_s=-1, last_is_back_for_s=100)
 
 
 @shows("T1 limit got 401")
