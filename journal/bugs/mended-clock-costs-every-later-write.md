@@ -27,6 +27,11 @@ A replica takes that stamp from its own log, and needs no refusal. A receipt car
 | Remember the forgotten stamps as ranges, so that true ones pass again | It changes snapshots, and the rule by which a request runs once. |
 | Run a request with a low stamp if it is within its deadline | That rule would then rest on clocks. |
 
-**What remains.** Until the true time has caught up, a process with no replica of the group is refused once, which costs a round trip. If the leader fails during that very write, it gets 504, as with any wrong clock.
+**The first fix made one case worse.** A model that tested it on real processes kept one site writing three times a second. That writer had learnt the fast clock, was
+never refused, and so pulled the stamps on at the full pace. A second site was told the slow pace, and fell below the floor within 35 s. Its write got 504 when the leader froze, where 0.7.0 gave 200.
+A replica's own flood pulled them too, as each stamp was 1 ms past the last. That millisecond is gone, and while stamps are being pulled, a writer that is below the floor is told the full pace.
+To refuse the busy writer instead would also refuse every right clock under a leader whose clock is slow.
+
+**What remains.** Until the true time has caught up, a process with no replica of the group is refused once for each pace, which costs a round trip. If the leader fails during that very write, it gets 504, as with any wrong clock.
 
 **Test.** `tests/store/test_mended_clock.py`, where that last case is expected to fail.

@@ -6,6 +6,7 @@ label: a wrong clock costs its owner one round trip, in which the home says what
 
 A leader's fast clock leaves the floor ahead of every right one. Stamps then move on from the
 highest at a slow pace, the same at the home and at each writer, until the true time has caught up.
+But a busy writer that still goes by the fast clock pulls them on at the full pace, until it pauses.
 """
 
 import math
@@ -23,12 +24,14 @@ OUTCOME_OVERHEAD_BYTES = 200
 # Without this limit, one fast clock would raise the floor above everybody else's stamps.
 MAX_STAMP_AHEAD_MS = 3000
 SLOW_MS_PER_S = 100
+# A writer that goes at the full pace is refused after a longer pause.
+PULL_LASTS_S = MAX_STAMP_AHEAD_MS / (1000 - SLOW_MS_PER_S)
 
 
 class Told(NamedTuple):
     """What a writer has kept of a home's refusal of its stamp."""
 
-    # Of the home's wall clock from the writer's.
+    # From the writer's wall clock: of the home's, or of stamps that move on at the full pace.
     offset_ms: int
     stamp_ms: int
     # By the writer's monotonic clock.
@@ -102,6 +105,8 @@ class Outcomes:
         self._current_since = now
         # The highest that any recorded stamp would be by the slow pace, less the pace since zero.
         self._slow_from_ms = floor_ms - int(now * SLOW_MS_PER_S)
+        # That number when it last gained noticeably, and when a writer's pace last caused that.
+        self._marked_ms, self._pulled_at = self._slow_from_ms, -math.inf
 
     def __len__(self) -> int:
         return len(self._current) + len(self._older)
@@ -111,7 +116,7 @@ class Outcomes:
 
     def present_ms(self, wall_ms: int, now: float) -> int:
         """A stamp that is timely here, and at any leader that has applied about as much."""
-        return max(wall_ms, self._slow_from_ms + int(now * SLOW_MS_PER_S) + 1)
+        return max(wall_ms, self._slow_from_ms + int(now * SLOW_MS_PER_S), self.floor_ms + 1)
 
     def is_timely(self, stamp_ms: int, wall_ms: int, now: float) -> bool:
         return self.floor_ms < stamp_ms and (
@@ -120,11 +125,14 @@ class Outcomes:
 
     def check_stamp(self, stamp_ms: int, wall_ms: int, now: float) -> None:
         if not self.is_timely(stamp_ms, wall_ms, now):
+            present_ms = self.present_ms(wall_ms, now)
+            # At the slow pace, this writer would fall below the floor again and again.
+            must_keep_up = stamp_ms <= self.floor_ms and now < self._pulled_at + PULL_LASTS_S
             raise Overloaded(
                 "The request is too old for its home to run, or the two clocks disagree."
                 " It was not run this time.",
-                stamp_ms=self.present_ms(wall_ms, now),
-                wall_ms=wall_ms,
+                stamp_ms=present_ms,
+                wall_ms=present_ms if must_keep_up else wall_ms,
             )
 
     def record(self, request_id: bytes, stamp_ms: int, outcome: Outcome, now: float) -> None:
@@ -140,3 +148,8 @@ class Outcomes:
         if stamp_ms > self.highest_ms:
             self.highest_ms = stamp_ms
             self._slow_from_ms = max(self._slow_from_ms, stamp_ms - int(now * SLOW_MS_PER_S))
+            if (gain_ms := self._slow_from_ms - self._marked_ms) > SLOW_MS_PER_S:
+                self._marked_ms = self._slow_from_ms
+                # More is the jump of a leader's clock.
+                if gain_ms <= MAX_STAMP_AHEAD_MS + SLOW_MS_PER_S:
+                    self._pulled_at = now
