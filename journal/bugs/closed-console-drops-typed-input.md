@@ -15,3 +15,4 @@ The relay now makes another call whenever a send is slow.
 **Cost.** A close takes as long as the guest needs to read. Input that a guest has still not read gives way to a later console, as `docs/reference/serial-console.md` says.
 
 **Tests.** `test_a_slow_guest_gets_all_that_was_typed_before_a_close` and the two after it in `tests/api/compute/test_serial_consoles.py`, `tests/agent/test_serial_ports.py`, and the real guests in `tests/lab/test_serial_consoles.py`.
+The input that gives way is expected to fail in `tests/api/compute/test_open_consoles.py`.

@@ -19,3 +19,4 @@ A like refusal came if the leader changed just after a cut during a project's fi
 
 **Test.** `test_a_cut_site_lists_groups_after_its_only_server_is_replaced` in `tests/networks/test_deletions_in_faults.py`, and
 `test_a_new_leader_knows_that_the_last_plan_was_empty` in `tests/networks/test_lent_plans.py`.
+Both open cases are expected to fail in `tests/networks/test_open_reads.py`.

@@ -13,3 +13,4 @@ so each also goes last to the hosts that later ones need for pins, an aggregate 
 **Cost.** Each batch first looks for hosts for each kind of server. It is still a heuristic, and a very tight site can leave one behind.
 
 **Test.** `test_an_evacuation_leaves_the_last_devices_to_the_server_that_needs_one` in `tests/compute/test_scarce_room.py`.
+A tight case is expected to fail in `tests/compute/test_open_rare_cases.py`: servers of 4, 3 and 3 cores, for hosts with 6 and 4 free.

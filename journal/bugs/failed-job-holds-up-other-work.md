@@ -1,6 +1,6 @@
 # A failed job holds up other work
 
-**Partly open.** Its cases in `tests/monitoring/test_failed_jobs.py` pass. What is left has no test.
+**Partly open.** Its cases in `tests/monitoring/test_failed_jobs.py` pass. What is left is expected to fail in `tests/monitoring/test_open_failed_jobs.py`.
 
 **Found by** a model, testing [the change](../design/failed-jobs.md) by which a failed job no longer ends its node. Each case took a planted error in the simulator. No real trigger is known.
 

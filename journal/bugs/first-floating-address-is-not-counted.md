@@ -20,3 +20,4 @@ Their rows in `tests/waits/table.toml` were changed to allow that. Just after a 
 **Still open.** An admin's list of all projects' ports goes by the copy, so it can miss the first stored port of the whole fleet for a moment.
 
 **Test.** `tests/networks/test_first_ports.py`.
+The admin's list is expected to fail in `tests/networks/test_open_reads.py`.

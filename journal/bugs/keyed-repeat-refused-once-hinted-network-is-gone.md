@@ -13,3 +13,4 @@
 **Left.** A launch from before the upgrade has no claim, so its repeat is found only while its network exists.
 
 **Test.** `test_a_launch_is_repeated_after_its_hinted_network_is_deleted` in `tests/compute/test_ways_of_launching.py`.
+What is left is expected to fail in `tests/compute/test_open_rare_cases.py`.

@@ -1,6 +1,6 @@
 # A new port can wait 7 s and blame a healthy site
 
-**Open,** as a lead. It has not been reproduced on purpose, and has no test. No fix has been tried.
+**Open.** No fix has been tried.
 
 **Found by** a model, running the check from outside.
 
@@ -15,3 +15,6 @@ or whether it happens on idle cores.
 
 **To try.** Have the site answer just before the caller's deadline, and say whom it awaits. That would mend the message, but not the wait.
 `verification/record/checks/service.py` takes this refusal for crowding once it has lasted over 4 s, and reports it only as a note.
+
+**Test.** `tests/networks/test_open_slow_region.py` is expected to fail. Another site has the project's only allowance, and each answer of the region comes 2.5 s late.
+The port gets that refusal after 7.0 s, and with answers 2 s late it is made after 6.3 s. So a slow region is enough, though it may not have been the cause in those runs.

@@ -25,3 +25,4 @@ A site that stays behind for a second makes one more small call to the region.
 **Still open.** If no site got the plan, added rules and other edits, such as a network's `admin_state_up`, wait for the region, and reads get 503.
 
 **Test.** `test_a_deleted_rule_leaves_every_site_though_its_region_dies` in `tests/networks/test_deletions_in_faults.py`, and `tests/networks/test_lent_plans.py`.
+What is still open is expected to fail in `tests/networks/test_open_reads.py`.

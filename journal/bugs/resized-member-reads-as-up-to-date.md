@@ -9,3 +9,4 @@ A member resized one of a set's servers and confirmed that. The set kept the ser
 **Fix.** The status also compares a server's flavor, image and key name, and the reason names the server. The planner keeps it, as nobody gave its disk up. A rebuild that changes only the user data is not seen, as listings do not carry that.
 
 **Test.** `test_a_resized_server_is_kept_and_is_not_up_to_date` in `tests/compute/sets/test_kept_disks.py`.
+The rebuild that is not seen is expected to fail in `tests/compute/sets/test_open_members.py`.

@@ -11,3 +11,4 @@
 **Cost.** A guest that was moved since the backup, and crashed before the restore, stays off: its host shows the same as for one that was stopped and then moved. At a site that was ever restored, so does one that crashed and was moved before its set could start it.
 
 **Test.** `test_a_restore_starts_no_server_that_was_stopped_and_then_moved` in `tests/compute/sets/test_stalls.py`.
+The guest that stays off is expected to fail in `tests/compute/sets/test_open_members.py`.

@@ -11,3 +11,5 @@
 **Cost.** A host that was removed after the region last heard of the site's hosts is awaited again, until it is fenced and removed once more.
 
 **Test.** `tests/compute/test_usage_of_new_hosts.py`.
+
+**Still open.** If no other host heard of the lost writes, a cut site notices no loss, and its report gets 200 without that host's usage. That is expected to fail in `tests/compute/test_open_rare_cases.py`.
