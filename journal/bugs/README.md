@@ -324,6 +324,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A staged copy is not asked while both keepers are cut](staged-copy-is-never-asked.md)
 - [A stand-in that 0.7.0 launched can cost another server its disk](unmarked-stand-in.md)
 - [A starved follower went on calling its dead leader](late-follower-kept-a-dead-leader.md)
+- [A starved node took on more than it could finish](starved-node-took-on-too-much.md)
 - [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
 - [A stolen site reads the images of projects that never used it](stolen-site-reads-images.md)
 - [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
@@ -451,6 +452,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Reads did not wait for hosts after a power cut](reads-did-not-wait-after-a-power-cut.md)
 - [Real guests took disk that no claim counted](disk-that-no-claim-counted.md)
 - [Removing a role twice ended the tokens of the role that was left](repeated-removal-ended-new-tokens.md)
+- [Removing an odd tag deletes a server](removing-an-odd-tag-deletes-a-server.md)
 - [Replacing a site's nodes in turn loses an upload that awaits its second site](re-addressing-loses-a-stored-upload.md)
 - [Retiring a region can give a tenant 403](retiring-a-region-gives-tenants-403.md)
 - [Retiring a region ends some members' tokens](region-retire-ends-members-tokens.md)
