@@ -12,7 +12,12 @@ Once every other host is heard, the restored site takes the note for an empty in
 
 We did not take every server that is left there for deleted. It may have been evacuated with no room, or have moved to a host that then lost its disk.
 
-**What is left.** A site remembers its last 10,000 deletions. A server that was deleted before those comes back in ERROR with no host, and its fault says to delete it. Nothing starts it.
+At first the notes alone decided. A model that tested this on real processes let a host rejoin while the only one with the note of its removal was down.
+The restored site removed it again, and answered 404 for its running server. So the site now also waits until the operator's restore, or else its region, has named its hosts, and removes none that is named.
+
+**What is left.** If a site notices a loss by itself, and neither its region nor any other host was told that a host had rejoined, it removes that host until it returns.
+
+A site remembers its last 10,000 deletions. A server that was deleted before those comes back in ERROR with no host, and its fault says to delete it. Nothing starts it.
 
 **Cost.** A paced read of those deletions at each removal.
 

@@ -7,7 +7,9 @@ import pytest
 from simulation.fleet.racks import add_rack
 from skerry.compute.agents import safekeeping
 from skerry.compute.restores.removed_hosts import HOST_REMOVED
+from skerry.compute.site import rosters
 from skerry.models.hosts import Host
+from skerry.runtime.errors import Unavailable
 from tests.compute.sites import HOST_1
 from tests.compute.test_recalled_deletes import delete
 from tests.compute.test_restore import back_up, restore
@@ -101,6 +103,31 @@ def test_a_host_that_rejoined_under_its_name_is_awaited(site, in_a_restore):
     restore(site, backup)
     site.world.run_for(30)
     site.admin.launch().expect(503)
+    host.start()
+    site.world.run_for(10)
+    assert site.host_of(server_id) == host.name
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_host_is_awaited_though_no_other_was_told_that_it_rejoined(site, monkeypatch, is_cut):
+    async def never(*_):
+        raise Unavailable("The region is out of reach.")
+
+    (host,) = add_rack(site.fleet, site.name, 1)
+    backup = back_up(site)
+    remove(site, host)
+    site.agent.kill()
+    host.start()
+    site.world.run_for(30)
+    server_id = site.admin.boot(1, f"{site.name}:{host.name}")
+    site.world.run_for(5)
+    host.power_off()
+    if is_cut:
+        monkeypatch.setattr(rosters, "_take_back_hosts", never)
+    restore(site, backup)
+    site.agent.start()
+    site.world.run_for(30)
+    site.admin.show(server_id).expect(503)
     host.start()
     site.world.run_for(10)
     assert site.host_of(server_id) == host.name

@@ -53,6 +53,13 @@ def note_joining(tx: Transaction, name: str) -> None:
         tx.put(_now(tx, REMOVED, name))
 
 
+def note_enrolled(tx: Transaction, name: str) -> None:
+    """As of the restore. It outranks any earlier removal, as a note of a rejoining may be lost."""
+    last = tx.get(AdminChange, REMOVED, name)
+    if last is None or last.changed_at < tx.restored_at:
+        tx.put(AdminChange(topic=REMOVED, name=name, changed_at=tx.restored_at))
+
+
 def was_removed(reader: Reader, name: str) -> bool:
     last = reader.get(AdminChange, REMOVED, name)
     return last is not None and last.is_set

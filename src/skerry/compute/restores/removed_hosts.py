@@ -15,6 +15,7 @@ from skerry.compute.steps.stage import in_error
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.deletions import AdminChange
 from skerry.models.hosts import Claim, Host
+from skerry.models.restores import Briefed
 from skerry.models.servers import Server
 
 HOST_REMOVED = (
@@ -24,8 +25,11 @@ HOST_REMOVED = (
 
 
 def due(reader: Reader) -> list[str]:
-    """None while another host is unheard. It may have their servers, or know of a rejoining."""
-    if not reader.restored_at:
+    """None while another host is unheard. It may have their servers, or know of a rejoining.
+
+    So may the operator or the region, who name the site's hosts (`hosts.expect`).
+    """
+    if not (reader.restored_at and reader.row(Briefed, reader.restored_at)):
         return []
     unheard = [host.name for host in reader.query(Host) if claims.is_unheard(reader, host.name)]
     return unheard if all(admin_changes.was_removed(reader, name) for name in unheard) else []

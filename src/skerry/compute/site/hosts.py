@@ -97,6 +97,8 @@ def note_restart(tx: Transaction, names: list[str]) -> None:
 def expect(tx: Transaction, site: Group, enrolled: list[HostSpec]) -> None:
     """Add the hosts that a restored site has forgotten, so that it waits for them too."""
     register(tx, site, [spec for spec in enrolled if tx.row(Host, spec.name) is None])
+    for spec in enrolled:
+        admin_changes.note_enrolled(tx, spec.name)
 
 
 def _revive_tombstones(tx: Transaction, host: str) -> int:

@@ -10,6 +10,7 @@ from skerry.compute.site.hosts import expect
 from skerry.compute.site.settings import region_doubt
 from skerry.directory import Caller
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.models.deletions import AdminChange
 from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.hosts import Host, SiteSettings
 from skerry.models.restores import Briefed, HeardRestore
@@ -82,7 +83,8 @@ def on_new_region(homes: Homes, notify: Callable[[], None]) -> None:
 
 
 def keep_roster_told(homes: Homes) -> None:
-    """For site nodes. Every launch changes a host, so they watch for a new serial instead."""
+    """For site nodes. Every launch changes a host, so they watch for a new serial instead,
+    and for an operator's change, which may be a removal."""
     changed, clock = asyncio.Event(), homes.runtime.clock
 
     async def tell() -> None:
@@ -111,6 +113,7 @@ def keep_roster_told(homes: Homes) -> None:
     homes.while_leading(tell)
     if not homes.is_worker:
         homes.watch(SiteSettings, lambda _: changed.set())
+        homes.watch(AdminChange, lambda _: changed.set())
         homes.watch(HeardRestore, lambda _: changed.set())
         on_new_region(homes, changed.set)
 
