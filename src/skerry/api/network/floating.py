@@ -1,5 +1,6 @@
 """/floatingips. Each is an address of one site's own network, and binds only at that site."""
 
+import re
 from functools import partial
 
 from msgspec import UNSET, UnsetType
@@ -24,9 +25,10 @@ from skerry.mapper.ages import Freshness
 from skerry.models.ports import Floating, FloatingRow
 from skerry.networks import edits, subnets
 from skerry.networks.ids import EXTERNAL_NETWORK
-from skerry.runtime.errors import Invalid
+from skerry.runtime.errors import Invalid, Unavailable
 
 KIND, NOUN = "floatingip", "floating address"
+_ADDRESS = re.compile(r"[0-9]{1,3}(\.[0-9]{1,3}){3}")
 
 
 class _Changes(Fields):
@@ -98,15 +100,47 @@ async def of_project(services: Services, request: Request) -> tuple[list[Bound],
     pages = dict.fromkeys(await canvass.sites_of(caller.project_id), "")
     for page in await canvass.ask(pages, orders.FLOATING, Scan(caller.token, caller.project_id)):
         found += page.floating
-        while page.reached and (home := model.site_of_id(services.homes.topology, page.reached)):
+        if page.reached and (home := model.site_of_id(services.homes.topology, page.reached)):
             scan = Scan(caller.token, caller.project_id, after=page.reached)
-            page = await services.homes.read(home.name, orders.FLOATING, scan)
-            found += page.floating
+            found += await _all_at(services, home.name, scan)
     return found, canvass.freshness
 
 
 async def show(services: Services, request: Request) -> Response:
-    return json_response({KIND: trim(request, await current(services, request))})
+    own = await _unlistable(services, request, request.params["id"])
+    row = _row(own) if own else await current(services, request)
+    return json_response({KIND: trim(request, row)})
+
+
+async def _unlistable(services: Services, request: Request, address: str) -> Bound | None:
+    """The one with that address at this site, if a list that has it would be refused.
+
+    Stock clients try an address as an id, and then list them all, which a cut site cannot do. While
+    the list works they go by that, as only it shows whether another site has the same address.
+    """
+    if not _ADDRESS.fullmatch(address):
+        return None
+    homes, caller = services.homes, request.caller
+    project_id = None if caller.is_admin else caller.project_id
+    scan = Scan(caller.token, project_id, needles=((address,),))
+    own, canvass = None, Canvass(services, request)
+    try:
+        here = await _all_at(services, homes.site, scan)
+        if own := next((each for each in here if each.row.floating.address == address), None):
+            await canvass.ask(await canvass.sites_of(project_id), orders.FLOATING, scan)
+    except Unavailable:
+        return own
+    return None
+
+
+async def _all_at(services: Services, site: str, scan: Scan) -> list[Bound]:
+    found: list[Bound] = []
+    while True:
+        page = await services.homes.read(site, orders.FLOATING, scan)
+        found += page.floating
+        if not page.reached:
+            return found
+        scan = replace(scan, after=page.reached)
 
 
 async def current(services: Services, request: Request) -> Row:
