@@ -37,20 +37,6 @@ def test_a_refused_launch_leaves_its_port_where_it_was(fleet, port):
     far.launch(site=FAR, **on(port)).expect(202)
 
 
-@still_open("refused-port-leaves-its-site-joined")
-def test_a_refused_first_port_joins_no_site_though_its_leader_then_dies(fleet, neutron):
-    network, web = neutron.network(), neutron.make(GROUP, name="web")
-    fleet.tenant.boot(site=FAR)
-    fleet.world.run_for(6)
-    outside = [{"ip_address": "10.9.9.9"}]
-    neutron.at(FAR).post("port", network_id=network["id"], fixed_ips=outside).expect(400)
-    (leader := fleet.leader(FAR)).kill()
-    leader.start()
-    fleet.world.run_for(30)
-    fleet.cut(FAR)
-    neutron.delete(GROUP, web).expect(204)
-
-
 @still_open("group-is-deleted-under-a-first-launch")
 def test_a_group_is_not_deleted_under_a_launch_that_was_accepted(fleet, neutron):
     web, far = neutron.make(GROUP, name="web"), fleet.tenant.at(FAR)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import takewhile
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -16,6 +17,8 @@ from skerry.mapper import Homes, Reader, Record, RecordChange, Transaction, repl
 from skerry.mapper.ages import some_of
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
+from skerry.models.filters import MAC_BLOCKS, mac_block
+from skerry.models.hosts import MacBlock
 from skerry.models.plans import (
     Allowed,
     ChangedItem,
@@ -112,6 +115,7 @@ class Copier:
         homes.rpc.serve(protocol.JOIN, self._join, homes.rpc.own_group)
         homes.while_leading(self._run)
         homes.while_leading(self._sweep)
+        homes.while_leading(self._take_over_first_ports)
 
     async def _prepare(self, _: Identity, asked: tuple[str, Readiness, float]) -> str | None:
         token, readiness, left_s = asked
@@ -131,6 +135,17 @@ class Copier:
         if refusal is None or isinstance(refusal, Unavailable):
             return refusal.message if refusal else None
         raise refusal
+
+    async def _take_over_first_ports(self) -> None:
+        """The last leader may have been waiting to see if they come."""
+        runtime, local = self._homes.runtime, self._homes.local
+        awaiting = (
+            s if _awaits_first_port(local, s) else None for s in resumable(local.query(Share))
+        )
+        for share in await runtime.long_work.collect("", awaiting):
+            was_joined = share.joined_at < share.ports_at
+            before = share if was_joined else replace(share, joined_at=0)
+            runtime.spawn(self._undo_if_unused(before), "await a first port")
 
     async def _undo_if_unused(self, before: Share) -> None:
         """Lists must ask a site before it stores a first port, and that port may yet be refused."""
@@ -523,6 +538,14 @@ def _owed(share: Share) -> list[Allowed]:
 def _holding(reader: Reader, project_id: str, kind: Allowed) -> Holding:
     share = shares.share_of(reader, project_id)
     return Holding(share.used.get(kind, 0), share.freed.get(kind, 0))
+
+
+def _awaits_first_port(reader: Reader, share: Share) -> bool:
+    """A project's first port at a site takes a block of MAC addresses for good."""
+    if not share.ports_at or share.used or share.freed:
+        return False
+    blocks = (reader.get(MacBlock, mac_block(share.project_id, step)) for step in range(MAC_BLOCKS))
+    return not any(each and each.project_id == share.project_id for each in takewhile(bool, blocks))
 
 
 def _must_stay(names: NetworkNames, site: str) -> bool:

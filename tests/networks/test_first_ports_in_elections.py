@@ -1,0 +1,28 @@
+"""A new leader takes back a join for a first port that never came, and no other."""
+
+from tests.networks.neutron import on
+
+FAR, GROUP = "site-004", "security_group"
+
+
+def test_a_refused_first_port_joins_no_site_though_its_leader_then_dies(fleet, neutron):
+    network, web = neutron.network(), neutron.make(GROUP, name="web")
+    fleet.tenant.boot(site=FAR)
+    fleet.world.run_for(6)
+    outside = [{"ip_address": "10.9.9.9"}]
+    neutron.at(FAR).post("port", network_id=network["id"], fixed_ips=outside).expect(400)
+    (leader := fleet.leader(FAR)).kill()
+    leader.start()
+    fleet.world.run_for(30)
+    fleet.cut(FAR)
+    neutron.delete(GROUP, web).expect(204)
+
+
+def test_a_site_whose_ports_have_gone_is_still_ready_for_a_cut(fleet, neutron):
+    network, far = neutron.network(), fleet.tenant.at(FAR)
+    neutron.destroy(far.boot(site=FAR, **on(network)))
+    (leader := fleet.leader(FAR)).kill()
+    leader.start()
+    fleet.world.run_for(30)
+    fleet.cut(FAR)
+    far.launch(site=FAR, **on(network)).expect(202)
