@@ -1,13 +1,24 @@
-# A full site network cuts a guest off in silence
+# A full site network cut a guest off in silence
+
+This is partly open.
 
 **Found by** a model, testing on real processes.
 
-**How it shows.** The site's network is full when a router's first guest lands on a host. The guest has no way out until an address is freed. The server and router are ACTIVE, and the doctor finds nothing.
+**How it showed.** The site's network was full when a router's first guest landed on a host. The guest had no way out until an address was freed. The server and router were ACTIVE, and the doctor found nothing.
 
-**Cause,** by reading. `set_outlets` in `compute/filters/outlets.py` finds no free address after the launch, and tells nobody.
+**Cause.** The router's outlet was claimed only when the host next asked for its filters, by when the launch had been accepted.
 
-**Fix.** Only the silence is mended: the doctor names each such server as `no_way_out`. The launch is still accepted, and the tenant is not told.
-To refuse it, each launch, move, attachment and new gateway would have to claim the outlet. That has not been tried.
+**Fix.** A launch, an attachment and a move claim the outlet in their own transaction, and get 409 if no address is free. The host's poll no longer frees one that a server there needs, as its list may be older than the launch.
+An earlier fix only had the doctor say `no_way_out`.
 
-**Test.** `test_a_guest_gets_a_way_out_or_somebody_is_told` in `tests/networks/test_floating_on_real_hosts.py`.
-`test_a_launch_on_a_full_network_is_refused_or_has_a_way_out`, in `tests/networks/test_open_outlets.py`, is expected to fail.
+**Cost.** Such a request on a real host reads one row more. The host is chosen first, so it can be refused though another host already has an outlet. A drain waits for an address too.
+
+**Still open.** These leave a guest with no way out while the network is full, and only the doctor says so.
+
+| Case | Why it is not refused |
+|---|---|
+| A router gets its gateway or subnet after the guest came | The region decides that, and would have to wait for every site with a guest. |
+| An evacuation, or a boot or move that goes on to a second host | A guest that runs with no way out serves better than none. |
+| A floating address is taken off its port | That must always work, as it closes a way in. |
+
+**Test.** `tests/networks/test_outlets.py`, whose last test is an expected failure for the first of those cases.

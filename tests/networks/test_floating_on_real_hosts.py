@@ -47,20 +47,16 @@ def test_a_floating_address_can_leave_a_fenced_host(site, neutron, network):
     neutron.put("floatingip", floating, port_id=standby["id"]).expect(200)
 
 
-def test_a_guest_gets_a_way_out_or_somebody_is_told(site, neutron):
+def test_the_doctor_names_a_guest_whose_new_router_has_no_way_out(site, neutron):
     site.configure(network="192.0.2.0/29")
-    router = neutron.router(network := neutron.network())
+    host = site.host_of(boot(site, network := neutron.network()))
     for _ in range(5):
         neutron.floating().expect(201)
-    image, before = real_image(site), troubles(site.fleet)
-    launch = site.tenant.launch(1, site.name, imageRef=image, **on(network)).expect(202, 409)
-    if launch.status == 202:
-        site.tenant.wait_for(launch.id, "ACTIVE")
-        told(site, host := site.host_of(launch.id))
-        site.world.run_for(30)
-        (copy,) = told(site, host).filters.routers.values()
-        is_shown = neutron.show("router", router)["status"] != "ACTIVE"
-        assert copy.outside or is_shown or troubles(site.fleet) - before
+    before = troubles(site.fleet)
+    neutron.router(network)
+    told(site, host)
+    site.world.run_for(30)
+    assert "no_way_out" in str(troubles(site.fleet) - before)
 
 
 def test_a_floating_address_shows_the_server_that_has_it(site, neutron, network):

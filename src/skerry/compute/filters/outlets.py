@@ -1,7 +1,7 @@
 """The addresses from which real hosts' routers send, each claimed on the site's own network."""
 
 from skerry.compute.attachments.interface import SiteFacts
-from skerry.compute.attachments.ports import making, rows
+from skerry.compute.attachments.ports import making, rows, ways_out
 from skerry.compute.restores.kept_outlets import claim, keep
 from skerry.compute.site.settings import reconciled_settings
 from skerry.mapper import Homes, Procedure, Reader, Transaction
@@ -30,8 +30,12 @@ def serve_outlets(homes: Homes) -> None:
         site = SiteFacts(number, reconciled_settings(tx, homes.site))
         held = outlets_on(tx, host)
         kept = {key: held[mac] for key in router_ids if (mac := router_mac(key, host)) in held}
+        unwanted = held.keys() - set(router_ids)
+        if unwanted:
+            # A launch or a move may have claimed one since the list was made.
+            unwanted -= ways_out.needed_on(tx, host)
         for outlet in tx.query(Outlet).where(host=host).all():
-            if outlet.router_id not in router_ids or outlet.router_id in kept:
+            if outlet.router_id in unwanted or outlet.router_id in kept:
                 rows.delete_outlet(tx, outlet)
         for router_id, address in kept.items():
             claim(tx, number, host, router_id, address)

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from skerry.compute import claims
 from skerry.compute.attachments.pins.wishes import wish_of
+from skerry.compute.attachments.ports import ways_out
 from skerry.compute.kept_room import places
 from skerry.compute.launching import drivers
 from skerry.compute.launching.placement import Need, suitable
@@ -69,6 +70,7 @@ def start(
                 f"{refusal.message} The project's reserve keeps this server's room for flavor "
                 f"{server.flavor.name}, so the new flavor needs room of its own."
             ) from None
+        ways_out.secure(tx, server, target.name, server.ports)
     move = Move(server.host, target.name, server.flavor, new, confirms_itself)
     moving = replace(starting(server, "resize"), move=move, host_was_named=named_host is not None)
     if growth := moving.charge - server.charge:

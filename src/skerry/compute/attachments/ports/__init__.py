@@ -7,7 +7,7 @@ from typing import NamedTuple
 from skerry.compute.agents.protocol import Blueprint
 from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.attachments.interface import SiteFacts
-from skerry.compute.attachments.ports import making, memberships, rows
+from skerry.compute.attachments.ports import making, memberships, rows, ways_out
 from skerry.compute.attachments.ports.checks import check as check
 from skerry.compute.attachments.ports.recovery import recover as recover
 from skerry.compute.orders import LaunchOrder
@@ -32,6 +32,7 @@ class _Offer(NamedTuple):
     ports: tuple[Port, ...] | None
     groups: memberships.Groups
     is_sure_of_groups: bool
+    outlets: ways_out.Outlets
 
 
 def offer(
@@ -46,9 +47,14 @@ def offer(
         groups = {name: name for name in order.security_groups if name in FIXED_GROUPS} | own
         groups = groups or {DEFAULT_GROUP: DEFAULT_GROUP}
         if plan is None:
-            return [_Offer(known, None, groups, is_sure)] * len(hosts)
+            return [_Offer(known, None, groups, is_sure, {})] * len(hosts)
         columns = _ports_for(tx, site, order, known, plan, groups, len(hosts))
-    return [_Offer(known, ports, groups, is_sure) for ports in zip(*columns, strict=False)]
+    guests = list(zip(hosts, zip(*columns, strict=False), strict=False))
+    outlets = ways_out.offer(tx, site, known.project_id, guests, order.min_count)
+    return [
+        _Offer(known, ports, groups, is_sure, new)
+        for (_, ports), new in zip(guests, outlets, strict=False)
+    ]
 
 
 def _ports_for(
@@ -118,6 +124,7 @@ def reserve(tx: Transaction, server: Server, offered: _Offer) -> Server:
             shares.look_again(tx, project_id, group_id)
     if offered.ports is None:
         return memberships.put_first_port_in(tx, server, offered.groups)
+    ways_out.reserve(tx, server, server.host or "", offered.outlets)
     ports = tuple(attach(tx, server, port) for port in offered.ports)
     return replace(memberships.put_first_port_in(tx, server, {}), ports=ports)
 

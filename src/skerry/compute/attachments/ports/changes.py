@@ -7,7 +7,15 @@ from msgspec import UNSET
 from skerry.compute.attachments import ports
 from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.attachments.interface import SiteFacts
-from skerry.compute.attachments.ports import floating, making, memberships, moving, orders, rows
+from skerry.compute.attachments.ports import (
+    floating,
+    making,
+    memberships,
+    moving,
+    orders,
+    rows,
+    ways_out,
+)
 from skerry.compute.attachments.ports.guards import labelled, own_row, require_changeable
 from skerry.compute.attachments.ports.orders import Done, PortFields, PortOrder
 from skerry.compute.launching import drivers
@@ -162,6 +170,7 @@ def _attach(
         raise shares.unready(Readiness(server.project_id), message, Invalid, tries=1)
     else:
         port = memberships.new_port_in(port, memberships.for_next_nic(server))
+    ways_out.secure(tx, server, server.host or "", [port])
     if not server.has_nic:
         server = memberships.put_first_port_in(tx, server, {})
     return replace(server, ports=(*server.ports, ports.attach(tx, server, port)))

@@ -5,14 +5,13 @@ from collections.abc import Iterator
 from skerry.compute.attachments.addresses import is_held_for
 from skerry.compute.attachments.addresses.network import free_by_block, network_of
 from skerry.compute.attachments.ports.rows import uses_of
+from skerry.compute.attachments.ports.ways_out import lacking
 from skerry.compute.orders import Finding
 from skerry.compute.site.settings import settings_of
 from skerry.mapper import Reader
-from skerry.models.hosts import Host
 from skerry.models.plans import Use
-from skerry.models.ports import FloatingRow, Outlet, PortRow
+from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import Server, site_number_of
-from skerry.networks import shares
 
 
 def check(reader: Reader) -> Iterator[Finding | None]:
@@ -63,14 +62,7 @@ def _without_way_out(reader: Reader) -> Iterator[Finding | None]:
 
 def _lacks_outlet(reader: Reader, row: PortRow) -> bool:
     server = reader.get(Server, row.server_id)
-    host = reader.get(Host, server.host) if server and server.host else None
-    if host is None or not host.real_guests or row.port.floating:
-        return False
-    plan = shares.copy_of(reader, row.project_id)
-    router = plan.router_of(row.network_id) if plan else None
-    if not (router and router.is_up and router.has_gateway and router.has_snat):
-        return False
-    return not reader.row(Outlet, host.name, router.id)
+    return bool(server and lacking(reader, row.project_id, server.host or "", [row.port]))
 
 
 def _unclaimed(address: str, holder_id: str) -> Finding:
