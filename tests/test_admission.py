@@ -112,6 +112,22 @@ def test_a_flood_whose_clients_ask_again_at_once_is_refused_at_a_bounded_rate(wo
     assert 0 < sum(not fate.is_served for fate in fates) < 4 * limits.EARLY_REFUSALS_A_SECOND
 
 
+def test_dear_refusals_of_a_flood_do_not_get_a_modest_project_paced(world):
+    site, ends_at, others = Site(world), world.now + 6, []
+
+    async def client():
+        while world.now < ends_at:
+            if not (await site.request(0, "one", "flood")).is_served:
+                site.charges.charge(None, 0.0003)
+
+    async def everyone():
+        modest = (site.request(*each) for each in steady(150, 6, "launch", ["other"]))
+        others.extend(await asyncio.gather(*modest, *(client() for _ in range(1000))))
+
+    site.process.run(everyone())
+    assert all(fate.is_served for fate in others if fate)
+
+
 def test_a_few_heavy_requests_are_a_flood_too_and_another_project_waits_for_one_at_most(world):
     fates = Site(world).serve(steady(40, 4, "heavy") + steady(100, 4, "launch", ["other"]))
     others = [fate for fate in fates if fate.kind == "launch"]

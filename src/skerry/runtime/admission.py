@@ -23,6 +23,7 @@ import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextvars import Context
+from functools import partial
 
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
@@ -41,6 +42,9 @@ STANDING_S = 1.0
 SHORT_QUEUE = 4 * MAX_TURNS
 # Of a flood's queue. Its clients may ask again at once, and refusing them would then fill the core.
 EARLY_REFUSALS_A_SECOND = 2000
+# Nobody pays for reading a request, so on a slow core that many would have other projects paced.
+# While more than this share of the core is unpaid, each refusal counts as several.
+MOST_UNPAID, DEAR_REFUSAL = 0.1, 4
 # For workers to start, and then to work off what has gathered.
 RELIEF_S = 3.0
 # Most requests end sooner than this, and then no marker is needed.
@@ -211,7 +215,8 @@ class Admission:
 
     def _trim(self, tickets: deque[Ticket], before: float) -> None:
         """A few clients that each await their answer are only slowed."""
-        permit = self._early_refusals.take
+        permits = DEAR_REFUSAL if self._charges.unpaid_share() > MOST_UNPAID else 1
+        permit = partial(self._early_refusals.take, permits=permits)
         while len(tickets) > MAX_TURNS_A_PROJECT and tickets[0].since < before and permit():
             self._shed_first(tickets)
 

@@ -98,6 +98,10 @@ class Charges:
         """Whether it is paced, or has lately taken more than that share of the core."""
         return project_id in self.paced or self._shares.get(project_id, 0.0) > share
 
+    def unpaid_share(self) -> float:
+        """Of the core, for work that no project was charged for."""
+        return self._busy - sum(self._shares.values())
+
     def note_leader(self, leader: str | None) -> None:
         if leader and leader != self._leader:
             if self._leader:
