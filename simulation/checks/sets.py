@@ -92,10 +92,11 @@ class SetSteps:
         era = max((wish.changed for wish in copies), default=0), max(went_back_at, default=0)
         known, most = self._most.get((server.site, set_id), (era, 0))
         wanted = min((wish.wanted_at(server.site) for wish in copies), default=0)
-        count = min(wanted, len(self._members(server.site, set_id)))
-        most = max(most if known == era else 0, count)
+        count = len(self._members(server.site, set_id))
+        # Only the memory is capped, as the site may rightly go down to any copy's number.
+        most = max(most if known == era else 0, min(wanted, count))
         self._most[server.site, set_id] = era, most
-        return most
+        return max(most, count)
 
     def _places(self, server: Server, wish: ServerSet, fullest: int) -> int:
         """Places that were never filled do not count, if this larger server may be in their way."""
