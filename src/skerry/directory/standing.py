@@ -73,8 +73,10 @@ class Standing:
 
     def is_level_for_errand(self) -> bool:
         """As of the request's arrival, so that one on a slow node needs just one confirmation."""
+        if self.is_level():
+            return True
         waited_s = max(0.0, self._now() - errand.get().began_at)
-        return self.is_level() or (self._age_s() - waited_s <= TRUST_S and self._has_looked())
+        return self._age_s() - waited_s <= TRUST_S and self._has_looked()
 
     def renew(self) -> None:
         """Confirm ahead of time, so that a busy node's requests never wait for it."""

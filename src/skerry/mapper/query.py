@@ -8,7 +8,8 @@ import base64
 import binascii
 from collections.abc import Callable, Iterator
 from copy import copy
-from itertools import compress, count, islice
+from itertools import compress, count, filterfalse, islice
+from operator import itemgetter
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
 from skerry.mapper.conditions import Condition
@@ -95,7 +96,7 @@ class Query(Generic[R]):
 
     def __iter__(self) -> Iterator[R]:
         """Lazy: do not write or await before it ends."""
-        return (row for _, row in islice(self._scan(*self._plan()), self._limit))
+        return map(itemgetter(1), islice(self._scan(*self._plan()), self._limit))
 
     def all(self) -> list[R]:
         return list(self)
@@ -171,14 +172,14 @@ class Query(Generic[R]):
 
     def _is_answered_by(self, index: Index) -> bool:
         fixed, rest = index.fields[: len(self._equal)], index.fields[len(self._equal) :]
-        order = tuple(field for field in self._order if field not in self._equal)
+        order = tuple(filterfalse(self._equal.__contains__, self._order))
+        bounded = set(map(itemgetter(0), self._bounds))
         # An index leaves out rows with None in it, so it may serve only queries that do too.
-        named = {*order, *(field for field, _, _ in self._bounds)}
         return (
             set(fixed) == self._equal.keys()
-            and all(rest[:1] == (field,) for field, _, _ in self._bounds)
+            and bounded.issubset(rest[:1])
             and rest[: len(order)] == order
-            and self._schema.optional.intersection(rest) <= named
+            and self._schema.optional.intersection(rest) <= bounded.union(order)
         )
 
     def _pairs(self, start: bytes, end: bytes) -> Iterator[tuple[bytes, bytes]]:

@@ -7,7 +7,7 @@ a version that does not know them carries them through a rewrite.
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
-from typing import Any, ClassVar, Literal, TypeVar, cast
+from typing import Any, ClassVar, Literal, TypeVar
 
 import msgspec
 
@@ -36,7 +36,8 @@ _decode_fields = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 
 
 def decode_record(kind: type[R], row: bytes) -> R:
-    return cast(R, kind.schema.decode(row))
+    record: R = kind.schema.decode(row)
+    return record
 
 
 def carried_over(row: bytes, old_row: bytes) -> bytes:

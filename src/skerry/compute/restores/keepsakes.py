@@ -41,8 +41,9 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
     claim = reader.get(Claim, host, server_id)
     if claim is None or not is_kept(claim) or (server := reader.get(Server, server_id)) is None:
         return None
-    key = setup = None
+    key = setup = past = None
     if not claim.is_removal:
+        past = reader.get(History, server_id)
         key = recalled_keys.key_of(reader, server)
         if server.has_setup and (setup := reader.get(GuestSetup, server_id)):
             setup = replace(setup, sealed_password=None)
@@ -51,7 +52,6 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
         deleted = delete_of(
             reader, server, claim.revision, bool(server.evacuated_from or server.move)
         )
-    past = None if claim.is_removal else reader.get(History, server_id)
     used = meter.earlier_spans(reader, server)
     kept = Kept(server, key, setup, used, past.actions if past else ())
     return Keepsake(host, server_id, claim.revision, _encode(kept), deleted)

@@ -56,7 +56,8 @@ def take_report(tx: Transaction, books: Books, report: Report) -> None:
     claim = tx.get(Claim, report.host, report.server_id)
     if claim is None or claim.guest is None or claim.guest.generation != report.generation:
         return
-    if claim.is_removal and (report.error or report.power != "absent"):
+    is_removal = claim.is_removal
+    if is_removal and (report.error or report.power != "absent"):
         return
     if claim.tombstone:
         if report.power == "absent":
@@ -73,7 +74,7 @@ def take_report(tx: Transaction, books: Books, report: Report) -> None:
         if image_id != wanted.image_id:
             claim = tx.put(replace(claim, guest=replace(wanted, image_id=image_id)))
         event: Event = "done" if report.error is None else "failed"
-        if claim.is_removal:
+        if is_removal:
             event = "removed"
         elif wanted.task == operations.ARRIVE.code and (
             report.has_taken_effect if report.error else report.power != wanted.power
