@@ -35,3 +35,6 @@ A note goes to three hosts, so while three are unheard the site takes no key for
 - A key still makes a twin if the site was lost within half a second of the launch, and its server's host is fenced. The last case of the key's test is expected to fail.
   In one history only that host has the key, and in the other the key is new. Every machine that answers holds the same in both.
   So a fix must either refuse every keyed launch while any fenced host is unheard, or hold each keyed boot until other hosts have saved its note. We built neither.
+
+**A second reader's verdict on the twin: a design can mend it.** The two histories look alike only because the guest boots before its key's note goes out, and either fix above ends the twin.
+Holding the boot is the cheaper: it adds a round trip to three agents to each keyed boot, and the 202 need not wait. Where no other host is in reach, the boot must wait for one, or take the old risk.

@@ -27,6 +27,8 @@ A host that has joined a set which no vouched disk knows counts as told, and hea
 B, C and every host hold the same bytes in both. A site that resumes in the second loses the write in the first. Telling the region of the vouch would not help a cut site, which must resume without it.
 So only refusing the option, or never resuming, would close it. `test_a_vouch_that_every_witness_missed_loses_no_write_to_an_old_disk` is expected to fail.
 
+**A second reader's verdict: it holds,** for a cut site that must resume with a node dead. A site that reaches its region could tell the two apart, if the vouch had been stored there.
+
 We had listed a restore as having the same hole, as it does not wait for witnesses either. It has none: every node of a site takes part in one, so a majority lacks it only if most disks go back.
 `test_a_restore_that_every_witness_missed_loses_no_write_to_an_old_disk` passes with no change to the store.
 

@@ -35,4 +35,8 @@ A repeat at another site after the heal is not caught either, as the note stays 
 Two remedies would refuse honest uploads. Taking a pipe only on the connection that made its image refuses every pipe behind such a proxy. Refusing every `raw` upload of no stated size
 leaves Ansible with openstacksdk 4.13 no way to upload one.
 
+**A second reader's verdict: it holds** for a proxy's own 503, and for a first try that no node in reach has stored, as long as an honest `raw` pipe of no stated size must be taken.
+It does not hold for a repeat at another site after the heal, as the first site could have passed its note to the region by then.
+Refusing only a stock client's `raw` pipes, which come in chunks, would end the pipes' case and spare Ansible's files, which have a length. Every such pipe would then need `--size`.
+
 **Tests.** `tests/images/test_repeated_pipes.py`, where the proxy's case is expected to fail.

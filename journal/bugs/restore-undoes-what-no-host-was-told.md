@@ -36,4 +36,8 @@ Meanwhile the site listed the backup's aggregates and disabled hosts as current.
 A new free port is lost if all its hosts are fenced and its address is given out. In one history those hosts have its note, and in the other no such port was made. The machines that answer hold the same in both,
 so only giving out no address would close it, and fencing three hosts would then end a site's launches. The second case of `test_a_new_port_comes_back_with_its_fenced_hosts` is expected to fail.
 
+**A second reader's verdict: it holds only for a port that was made in a cut, with no other host in reach.** Otherwise the region, or more hosts, could have had the note.
+Nor need launches end to mend the tested case. It asks for that very address, at a site whose hosts are all fenced. Refusing a chosen address while three hosts are unheard, as `require_notes_heard` does
+a key, would leave only an address that the site picks itself. And a late port could come back with no address, where it is now dropped. None of these is built.
+
 The tests are in `tests/networks/test_notes_of_ports.py`, `tests/compute/test_what_no_host_keeps.py` and `tests/compute/test_restored_settings.py`.
