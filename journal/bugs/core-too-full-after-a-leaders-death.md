@@ -19,6 +19,10 @@ A few hundred calls in a million were enough to shift every later batch. The met
 That case is now 96.2% busy in every run, and seeds 0 to 11 range from 88 to 96%. Four seeds of 0.7.0 had 85 to 90%. The rest of the difference is work that fixes need, such as the notes for a restore.
 The load is drawn from the simulated time at which it begins, so a change to a fleet's start draws it anew.
 
+**It came back.** A second reader found it at 97.08% on 78cd566c, alone or after other tests, and at 96.5% on the next commit, which changed only a check of paths.
+So one commit always gives one figure, but any change of a few calls shifts every batch, and moves it by up to a point. We dropped about 1.5% more of the leader's calls:
+a generator in each query's rows and plan, a cast in each decoding, a clock's reading on a level node, and repeated looks at whether a claim is a removal. The margin is still thin, so run this case on each commit that is released.
+
 **Cost.** None.
 
 **Tests.** That test, with its limit, load and seeds unchanged, and `test_a_count_of_calls_does_not_depend_on_what_ran_before` in `tests/simulation/test_cores.py`.

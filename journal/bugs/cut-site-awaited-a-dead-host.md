@@ -29,6 +29,9 @@ A model that tested the change on real processes, at a cut site of four hosts, n
 Both times an ACTIVE server got 404, and its key made a second server, which was the third under a quota of two. 0.7.0 answers 503 in the first case, which is the one that we ran on it.
 No number of hosts would help in that case. A refusal that a fence ends is better than those answers.
 
+**A second reader's verdict: it holds,** as long as a site must boot guests on the only host that it can reach. That is the table's second row, which looks just like a power cut at the moment when the other hosts went off.
+The first row could be mended, by holding each boot until another host has saved its revision. Doing without one silent host would then be safe, but a site with one host in reach could boot nothing.
+
 **Tests**, in `tests/compute/test_restored_guests.py`. The second case of each is expected to fail.
 
 - `test_a_cut_site_with_a_dead_host_launches_after_a_power_cut` shows the fix, and what is open.

@@ -47,6 +47,20 @@ Where it could, it put that bug in and saw whether a check failed. [An earlier p
 Most tests that were deleted since 0.6.0 went with their mechanism. Of those about listings, hosts, keys and vouches, 39 cases still load, and were run on this code.
 Of the 31 that did not plainly pass, 14 were traced. Three are [a stolen site's limits](../../docs/guarantees.md#access), and none of the others gave a wrong answer.
 
+## A second reading
+
+Another model read each change to a check from 56f9af65 to 81708ab6.
+
+| Change | Verdict |
+|---|---|
+| A roll's count of members | It was looser than before while a set had two copies, as the smaller one's number capped the present count too. Now it caps only what is remembered. No planted bug shows that case. |
+| Stand-ins, a backup's fence, and the mark on old rows | Stricter. The three planted bugs are caught. |
+| The operator who gives up an awaited site | It allows one more way out, only for a region that once stood at two sites or fewer, and excuses no loss. |
+| A record's cut site that had no majority | A new excuse. At first it covered a majority that came back between two outages, which 84f85de7 ended. |
+| A record's wrong clocks | They excuse nothing in the older profiles. In their own, one site's wrong clock ends the check of the whole fleet's past usage for the rest of the run. |
+| An admin's 401, and the chaos run's 501 | Stricter. The text that is looked for is 0.6.0's. |
+| The test of a leader's death | Its file is as in 0.7.0. Its meter no longer counts finalizers, which moved one of four cases by 0.1 of a point. The meter's own test fails without either change. |
+
 ## Still wider than their promises
 
 - **A chaos run excuses a 429 while under 15% of its cores are idle,** and a record only notes late answers under 10%. On a busy machine they say nothing of time.
