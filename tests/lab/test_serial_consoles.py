@@ -137,7 +137,11 @@ class Chatter:
         return int(re.findall(r"(\d{10})\n", self._guests.console(self._id))[-1])
 
     def _log_size(self):
-        return sum(path.stat().st_size for path in self._guests.directory.glob("*/console.log*"))
+        logs = self._guests.directory.glob("*/console.log*")
+        try:
+            return sum(path.stat().st_size for path in logs)
+        except FileNotFoundError:  # The log rotates once in this test.
+            return self._log_size()
 
     def outwrite_every_buffer(self):
         enough = self._log_size() + (400 << 10)
