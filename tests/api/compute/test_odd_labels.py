@@ -65,3 +65,19 @@ def test_a_tag_that_its_client_drops_from_the_path_removes_nothing_else(fleet, k
     shown = admin.get(path).expect(200).json
     assert shown.get(kind, shown)["tags"] == ["c"]
     admin.delete(f"{path}/tags/c/").expect(204)
+
+
+@pytest.mark.parametrize("odd", ["c#", "/c", "./c"])
+@pytest.mark.parametrize("kind", ["metadata", "extra_specs"])
+def test_nor_does_a_key_that_its_client_tidies(fleet, kind, odd):
+    admin = fleet.admin
+    if kind == "metadata":
+        path = f"{COMPUTE}/servers/{admin.boot(2)}/metadata"
+    else:
+        flavor = {"flavor": {"name": "new", "vcpus": 1, "ram": 512, "disk": 1}}
+        flavor_id = admin.post(f"{COMPUTE}/flavors", flavor).json["flavor"]["id"]
+        path = f"{COMPUTE}/flavors/{flavor_id}/os-extra_specs"
+    admin.post(path, {kind: {"c": "1", odd: "2"}}).expect(200)
+    admin.request("DELETE", f"{path}/c", None, SDK).expect(400)
+    admin.request("DELETE", f"{path}/{quote(odd, safe='')}", None, SDK).expect(200, 204)
+    assert admin.get(path).json == {kind: {"c": "1"}}

@@ -9,6 +9,7 @@ from urllib.parse import quote
 
 from msgspec import UNSET, Meta, UnsetType, field
 
+from skerry.api import odd_labels
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import (
     Count,
@@ -203,6 +204,7 @@ async def delete_spec(call: Call) -> Response:
     key = call.request.params["key"]
 
     def remove(old: Flavor) -> Flavor:
+        odd_labels.require_unmistakable(call.request, key, old.extra_specs)
         _spec(old, key)
         return replace(old, extra_specs={k: v for k, v in old.extra_specs.items() if k != key})
 
