@@ -98,3 +98,19 @@ def test_the_key_of_a_server_that_came_and_went_since_the_backup_is_kept(make_si
         latest = boot(site, key="a")
     go_back(site, backup)
     assert site.admin.launch(1, f"{site.name}:{HOST_1}", key="a").expect(202).id == latest
+
+
+def test_hosts_that_were_down_at_a_launch_are_given_its_key_when_they_return(make_site):
+    site = make_site()
+    (host,) = add_rack(site.fleet, site.name, 1)
+    backup = back_up(site)
+    site.agent.kill()
+    launch = partial(site.admin.launch, 1, f"{site.name}:{host.name}", key="a")
+    site.admin.wait_for(first := launch().expect(202).id, "ACTIVE")
+    site.world.run_for(30)
+    site.agent.start()
+    site.world.run_for(10)
+    host.power_off()
+    go_back(site, backup)
+    site.change(host.name, fenced=True)
+    assert launch().expect(202).id == first

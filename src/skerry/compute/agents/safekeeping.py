@@ -23,15 +23,15 @@ from skerry.listing import deletions
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.deletions import AdminChange, GonePort, NotesSaved
-from skerry.models.hosts import Claim
+from skerry.models.hosts import Claim, Host
 from skerry.models.ports import FloatingRow, PortRow
 from skerry.models.servers import LaunchKey, Server
 from skerry.runtime.errors import SkerryError
 
 # An agent has this long to say that it has saved one.
 PATIENCE_S = 0.5
-# A note that only agents of 0.7.0 are left for stays owed, and is looked at again so often.
-AWAIT_UPGRADE_S = 2.0
+# A note that only absent agents, or those of 0.7.0, are left for is looked at again so often.
+AWAIT_KEEPERS_S = 2.0
 # While no agent saves any, so many of the newest wait.
 MAX_OWED = 100_000
 # A new leader hands the notes of about this long out a second time.
@@ -214,11 +214,17 @@ class Safekeeping:
         attached = (each for each in sessions if each.run and each.polls)
         return [each for each in attached if each.contact.due_by > now and not each.has_unsaved]
 
+    def _are_all(self, listeners: list[Session]) -> bool:
+        """Whether no other agent is likely to return, and keep what these are too few for."""
+        present = {name for session in listeners for name in session.hosts}
+        return all(host.fenced or host.name in present for host in self._homes.local.query(Host))
+
     def _hand_out_overdue(self) -> None:
         now, listeners = self._now(), self._listeners()
+        are_all = len(listeners) < NOTE_KEEPERS and self._are_all(listeners)
         for note_id, owed in list(self._owed.items()) if listeners else ():
             if owed.due_at <= now:
-                self._hand_out(note_id, owed, listeners)
+                self._hand_out(note_id, owed, listeners, are_all)
         self._timer = None
         self._large_edits = {
             id for id in self._large_edits if free_ports.id_of_edit(id) in self._owed
@@ -228,19 +234,21 @@ class Safekeeping:
         elif self._owed:
             self._timer = self._loop.call_later(PATIENCE_S, self._hand_out_overdue)
 
-    def _hand_out(self, note_id: str, owed: _Owed, listeners: list[Session]) -> None:
+    def _hand_out(
+        self, note_id: str, owed: _Owed, listeners: list[Session], are_all: bool = False
+    ) -> None:
         if owed.note is None:
             keepsake = keepsakes.keepsake_of(self._homes.local, owed.host, note_id)
             if keepsake and keepsake.deleted:
                 owed.note = replace(keepsake.deleted, may_have_copy=True)
         others = [session for session in listeners if session.agent not in owed.savers]
-        if owed.note is None or (owed.savers and not others):
+        if owed.note is None or (owed.savers and not others and are_all):
             del self._owed[note_id]
             return
         if owed.note.port:
             others = [session for session in others if session.keeps_every_note]
         is_for_later = bool(listeners) and not others
-        owed.due_at = self._now() + (AWAIT_UPGRADE_S if is_for_later else PATIENCE_S)
+        owed.due_at = self._now() + (AWAIT_KEEPERS_S if is_for_later else PATIENCE_S)
         first = owed.turn % len(others) if others else 0
         for session in (others[first:] + others[:first])[: NOTE_KEEPERS - len(owed.savers)]:
             # With no host, so that it takes the place of no guest's keepsake.
