@@ -33,6 +33,7 @@ class OneReplicaStore:
     def __init__(self) -> None:
         self.replica = self.view = self
         self.is_leader, self.has_stalled, self.now_ms = False, False, 0
+        self.is_in_doubt = False
         self.duties, self.other_writes = [], 0
         self.revision, self.restored_at, self.synced_from = 0, 0, -math.inf
         self._procedures = {}

@@ -54,10 +54,27 @@ With every node rebooted at 8, 12 or 14 s, the mark came at 23.7, 27.7 or 29.7 s
 After a break in the site's work, the servers of a host that is not heard within 3.5 s now get the mark, and the host stays up. The simulator's rule is as exact as before, with that case added.
 The cost is two writes of each server on a host that boots more slowly than the nodes. `test_nor_does_a_reboot_of_every_node` and `test_nor_does_a_time_without_a_leader` show it.
 
-## Still open
+## And the first moments after a break
 
-For those 3.5 s after a break, a host that died long before still shows its power. Very short terms also put the mark off.
-These are single runs in the simulator. The site was answering reads before each of these marks.
+For those 3.5 s after a break, a host that had died long before still showed its power.
+
+| Option | Verdict |
+|---|---|
+| Mark every server as the break ends | Not built. Two writes of each server after each break, and reads can still come before the first. |
+| Each replica hides power for 4 s after its own break | Not built. It cannot tell its own restart from its site's. |
+| The leader's first entry notes every host as unheard | Not built. A break by full disks can end with no new leader. |
+| Each replica asks the leader, and hides power until it is told that all hosts are heard or marked | Built, and dropped. A follower that restarted alone would deny the power of a live host. |
+| The same, but its reads wait | Chosen. It stores nothing. |
+
+A leader that has had no break answers at once, so a lone restart costs one call within the site. After the site's own break, reads and listings of its servers wait
+until its hosts are heard, which is noticed every 0.5 s. If one is dead they wait about 4 s, and a listing may name the site as unavailable meanwhile.
+`test_no_power_is_shown_in_the_first_moments_after_a_long_break` and the three tests after it show this.
+
+A replica does not ask before its site has finished the upgrade to 0.8.0, or if its own copy has no guests.
+
+## And very short terms
+
+These are no break, but they put the mark off too. These were single runs in the simulator.
 
 | During the silence | Seconds until the mark |
 |---|---|
@@ -66,11 +83,5 @@ These are single runs in the simulator. The site was answering reads before each
 | It is killed at 12, 15 and 18 s | 20.1 |
 | It is killed every 3 s, six times | 20.6 |
 
-`tests/compute/test_silent_hosts.py` has an expected failure for the first moments after a break.
-These ways to close them were weighed, and none was built.
-
-| Option | What stands against it |
-|---|---|
-| Mark every server as the break ends | Two writes of each server after each break, and reads can still come before the first. |
-| Each replica hides power for 4 s after its own break | It cannot tell its own restart from its site's, and its listings would name a healthy site for those 4 s. |
-| The leader's first entry notes every host as unheard, and reads go by that | The one to try. Listings have no host records, so they would wait: for 3.5 s if a host is dead. |
+Power is now hidden at a count of 17 s, though such terms keep the host up until 18.5 s. `test_nor_do_terms_that_are_too_short_to_find_the_leader_in` shows it.
+Elections that take over 3 s between them, with none long enough to be a break, can still put the mark past 20 s.

@@ -265,7 +265,10 @@ class Compute:
     async def show(self, caller: Caller, server_id: str) -> Server:
         while self.may_read_here(server_id):
             try:
-                server = actions.visible_server(await self._homes.sync(), caller, server_id)
+                reader = await self._homes.sync()
+                if self._homes.replica.is_in_doubt:
+                    await self._homes.outwait_doubt(actions.ROLL_CALL_S)
+                server = actions.visible_server(reader, caller, server_id)
                 return actions.as_known(self._homes, server)
             except Unavailable:
                 if self._homes.replica.is_stuck:

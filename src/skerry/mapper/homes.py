@@ -207,6 +207,13 @@ class Homes:
         await self.replica.sync(time_left(self.runtime.clock, timeout_s))
         return self.local
 
+    async def outwait_doubt(self, timeout_s: float) -> None:
+        """After a `sync`. The doubt may outlast it."""
+        deadline = deadline_within(clock := self.runtime.clock, timeout_s)
+        while self.replica.is_in_doubt and clock.monotonic() + 2 * FIRST_PAUSE_S < deadline:
+            await asyncio.sleep(FIRST_PAUSE_S)
+            await self.sync(deadline - clock.monotonic())  # Only so does a worker get news.
+
     def was_deleted(self, kind: type[Record], *key: KeyPart) -> bool:
         """Whether this replica lately applied that record's deletion. False proves nothing."""
         prefix = kind.schema.primary.prefix

@@ -189,6 +189,8 @@ class LocalReplica(Protocol):
 
     # `view` has all that was acknowledged before this time, as anybody's latest read has shown.
     synced_from: float
+    # Its user sets this from the end of a break until the records allow for what happened in it.
+    is_in_doubt: bool
 
     @property
     def view(self) -> AppliedView:

@@ -93,6 +93,7 @@ class Replica:
         self._break_s = BREAK_IN_ELECTIONS * timing.election_s[1]
         self._worked_at, self._resumed_at, self._awaited_index = -math.inf, math.inf, 0
         self._on_resuming: list[Callable[[], None]] = []
+        self.is_in_doubt = False
         # It cannot keep up with its group just now, so requests should go to the others.
         self.is_unfit = self.is_recovering
         # It leads, but a write that it proposed now would get no definite answer.

@@ -40,6 +40,7 @@ RIGHTS = {
     "compute.room": NODES,
     "compute.region_room": NODES,
     "compute.recheck": NODES | OPERATOR,
+    "compute.roll_call_has_ended": PEER,
     # Idempotency keys. These can hold or prolong a key, but never give or forget a launch's answer.
     "compute.keys_held": NODES,
     "compute.withdraw_key": PEER | SITES,

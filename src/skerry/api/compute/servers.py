@@ -20,7 +20,7 @@ from skerry.api.messages import Response, json_response
 from skerry.api.network import groups
 from skerry.api.routing import Access
 from skerry.compute.orders import Action, Edit
-from skerry.compute.servers.actions import as_known, visible_server
+from skerry.compute.servers.actions import as_known, require_roll_called, visible_server
 from skerry.compute.service import SHOW_TIMEOUT_S
 from skerry.compute.site.settings import stays_current
 from skerry.mapper.ages import BOUND_MS, EXACT, Age, Freshness
@@ -103,6 +103,7 @@ def glance(call: Call) -> Callable[[], Response] | None:
         return json_response({"server": row}).body
 
     def answer() -> Response:
+        require_roll_called(homes)
         if not (commons := homes.runtime.commons) or homes.replica.has_stalled:
             return Response(200, render(), _CURRENT.copy())
         local = homes.local

@@ -13,13 +13,15 @@ from collections.abc import Iterable
 from skerry.compute import claims
 from skerry.compute.site.silence import mark_servers
 from skerry.mapper import Reader, Transaction
-from skerry.models.hosts import Host, QuietHost
+from skerry.models.hosts import Host, QuietHost, UnmarkedHost
 
 TICK_S = 0.5
 # A healthy agent speaks at least every four ticks.
 OVERDUE_TICKS, DOWN_TICKS = 6, 30
 # In so many, a live agent's call to the last leader times out, and it finds the new one.
 FINDING_TICKS = 7
+# Short terms can put off a host's being down, but its power is not known after so many.
+UNKNOWN_TICKS = 34
 
 
 class Silences:
@@ -52,14 +54,18 @@ class Silences:
         silent = self._silent_for(reader, DOWN_TICKS)
         return [host.name for host in silent if self._has_had_its_chance(reader, host)]
 
+    def has_accounted_for_all(self, reader: Reader) -> bool:
+        """Whether each host with guests has been heard since the last break, or shows no power."""
+        hidden = {each.name for each in reader.query(QuietHost) if each.hides_power}
+        hosts = (reader.get(Host, name) for name in self._since_break.keys() - hidden)
+        is_any_left = any(host and host.up and host.guests for host in hosts)
+        return not (is_any_left or reader.query(UnmarkedHost).first())
+
     def unsaved(self, reader: Reader) -> list[QuietHost]:
         """The counts that the next leader would not find. Zero ends one."""
         # A host that has yet to reach this leader is overdue too, or short terms would not add up.
         overdue = self._silent_for(reader, min(OVERDUE_TICKS, max(self.ticks_led, 2)))
-        wanted = {
-            h.name: (self._ticks[h.name], self._since_break.get(h.name, 0) >= FINDING_TICKS)
-            for h in overdue
-        }
+        wanted = {h.name: (self._ticks[h.name], self._hides_power(h.name)) for h in overdue}
         stored = {each.name: (each.ticks, each.hides_power) for each in reader.query(QuietHost)}
         return [
             QuietHost(name=name, ticks=ticks, hides_power=hides_power)
@@ -79,6 +85,9 @@ class Silences:
             if quiet.hides_power != bool(stored and stored.hides_power):
                 mark_servers(tx, quiet.name)
         return next(rest, None) is not None
+
+    def _hides_power(self, name: str) -> bool:
+        return self._since_break.get(name, 0) >= FINDING_TICKS or self._ticks[name] >= UNKNOWN_TICKS
 
     def _silent_for(self, reader: Reader, least: int) -> list[Host]:
         names = sorted(name for name, ticks in self._ticks.items() if ticks >= least)

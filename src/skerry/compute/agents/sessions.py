@@ -33,6 +33,7 @@ from skerry.compute.agents.protocol import (
     Welcome,
 )
 from skerry.compute.agents.reports import Reports
+from skerry.compute.agents.roll_call import RollCall
 from skerry.compute.agents.session import Session, has_ended
 from skerry.compute.prepared.reports import Rehearsers
 from skerry.compute.restores import keepsakes, kept_outlets, recalled_deletes
@@ -99,6 +100,7 @@ class Sessions:
         # Whether a host's agent answered, while the transaction that asked is run again.
         self._probed: dict[str, bool] = {}
         self._next_recheck = 0.0
+        self._roll_call = RollCall(homes)
         self._feed = Feed(homes, self.boots, self._sessions, self._of_host, self._end_all)
         homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
         homes.rpc.serve(GIVE_BACK, self._take_back, is_agent_of(homes.site))
@@ -420,6 +422,7 @@ class Sessions:
         silences, ticked_at = Silences(homes.local), loop.time()
         # An earlier leader has dealt with any break before this time.
         noted_at = homes.runtime.clock.monotonic() - 2 * FINDING_TICKS * TICK_S
+        self._roll_call.covers = noted_at
         try:
             while True:
                 await asyncio.sleep(ticked_at + TICK_S - loop.time())
@@ -433,6 +436,9 @@ class Sessions:
                     session.is_heard = False
                 with suppress(SkerryError):
                     await self._write_silences(silences)
+                is_calling = self._roll_call.covers < noted_at
+                if is_calling and silences.has_accounted_for_all(homes.local):
+                    self._roll_call.covers = noted_at
                 if silences.ticks_led % round(ROUND_S / TICK_S) == 0:
                     silences.follow_hosts(homes.local)
                     with suppress(SkerryError):

@@ -1,5 +1,7 @@
 """Reads of one server and actions on it, as its home runs them: who may, and in what state."""
 
+from functools import partial
+
 import msgspec
 
 from skerry.compute import claims
@@ -41,7 +43,7 @@ from skerry.compute.steps import (
 )
 from skerry.compute.steps.books import Books
 from skerry.directory import Caller, Tokens
-from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
+from skerry.mapper import Homes, Lagging, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.hosts import Host, Stranded
 from skerry.models.servers import GuestSetup, PastAction, Server, ServerFlavor, Shape
@@ -93,6 +95,8 @@ _FOR_ADMINS = (Migrate, Evacuate, ResetState)
 _RESCUES = ("evacuate", "rebuild", "hard_reboot")
 # A real guest takes a new size only when it boots.
 _KEEP_THE_SIZE = ("pause", "unpause", "suspend", "resume", "snapshot")
+# By then after a break, each host has been heard, or its servers are marked.
+ROLL_CALL_S = 4.5
 
 
 def no_such_server(server_id: str, revision: int | None = None) -> NotFound:
@@ -105,8 +109,16 @@ def visible_server(reader: Reader, caller: Caller, server_id: str) -> Server:
     return server
 
 
+def require_roll_called(homes: Homes) -> None:
+    """Just after a break, a host may have been dead for long, and yet have no mark."""
+    if homes.replica.is_in_doubt and not homes.replica.has_stalled:
+        message = f"{homes.site} has just come back, and has yet to hear its hosts. Try again."
+        raise Lagging(message, partial(homes.outwait_doubt, ROLL_CALL_S))
+
+
 def as_known(homes: Homes, server: Server) -> Server:
     """A site that stores nothing cannot mark a dead host's servers, so it shows none's power."""
+    require_roll_called(homes)
     return replace(server, silent_host=server.host) if homes.replica.has_stalled else server
 
 

@@ -65,16 +65,20 @@ class Mirror:
         """A time before which all that was acknowledged is now applied here. None without a quorum.
 
         A recent read that somebody else began after `since` serves as well as a new one. A site
-        that stores nothing vouches for no row, as it could not have marked a dead host's.
+        that stores nothing vouches for no row, as it could not have marked a dead host's. Nor does
+        one that has yet to account for its hosts after a break.
         """
         now, shared = self._clock.monotonic(), self._homes.replica.synced_from
-        if shared <= max(since, now - SHARE_READ_FOR_S):
-            try:
+        replica = self._homes.replica
+        try:
+            if shared <= max(since, now - SHARE_READ_FOR_S):
                 await self._homes.sync(SYNC_TIMEOUT_S)
-            except Unavailable:
-                return None
-            shared = now
-        return None if self._homes.replica.has_stalled else shared
+                shared = now
+            if replica.is_in_doubt:
+                await self._homes.outwait_doubt(now + SYNC_TIMEOUT_S - self._clock.monotonic())
+        except Unavailable:
+            return None
+        return None if replica.has_stalled or replica.is_in_doubt else shared
 
     async def refresh(self, since: float = math.inf, query: ListQuery | None = None) -> bool:
         """Make it hold all that was acknowledged before `since` or now. False without a quorum.

@@ -122,6 +122,7 @@ class Condition(Struct, array_like=True, gc=False):
     has_standing: bool
     is_short_handed: bool
     has_stalled: bool = False
+    is_in_doubt: bool = False
 
 
 class Lent(_Message):

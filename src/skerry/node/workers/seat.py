@@ -199,9 +199,8 @@ def condition_of(node: SiteNode) -> messages.Condition:
     assert isinstance(replica, Replica)
     has_standing = standing.is_level() and standing.acceptance.is_current()
     state = replica.leader, replica.is_stuck, replica.is_served, has_standing
-    return messages.Condition(
-        *state, node.homes.runtime.charges.is_short_handed(), replica.has_stalled
-    )
+    is_short_handed = node.homes.runtime.charges.is_short_handed()
+    return messages.Condition(*state, is_short_handed, replica.has_stalled, replica.is_in_doubt)
 
 
 @lru_cache
