@@ -1,6 +1,6 @@
 # A large unconfirmed deletion hid a confirmed record
 
-Known in 0.7.0, and taken for fixed until its test failed again in CI. It has been seen only in the simulator.
+Known in 0.7.0, and taken for fixed until its test failed again in CI. It was first seen in the simulator.
 
 A site was cut while a user made a key pair, which got 201. The user's deletion then got 504. After the heal that site listed no key pair,
 though it must go on showing one [until the deletion is confirmed](../design/shown-once-confirmed.md).
@@ -24,7 +24,10 @@ It answers 503 to a read that meets that record, until the cascade is confirmed.
 **A preview did the same.** A small unconfirmed edit could overtake a large confirmed one, which was then dropped as superseded when its turn came.
 The site now takes it for the version that the unconfirmed edit has replaced.
 
+**So did a preview of a deletion.** A model that tested this fix on real processes made 100 large key pairs during a cut. After the user's unconfirmed deletion, the healed site listed 48 with a 200.
+The other 52 deletions had come in a preview. To delete a record that the site never had left no former version, so the key pair had no place to go when its turn came. The site now makes that place then.
+
 **Cost.** Those 503s, and a few dozen bytes for each record past a cascade's first 2 MiB.
 
-**Tests.** `test_an_unconfirmed_cascade_hides_no_confirmed_record` and `test_a_preview_of_an_unconfirmed_edit_hides_no_larger_one_before_it`, in `tests/operations/test_confirmed_changes_show.py`.
+**Tests.** `test_an_unconfirmed_cascade_hides_no_confirmed_record` and the two `test_a_preview_of_an_unconfirmed_*`, in `tests/operations/test_confirmed_changes_show.py`.
 The first one's small case used to ask for the key pair, and now asks for that 503, and for another user's key pairs to be listed.

@@ -12,6 +12,7 @@ from skerry.directory.feed import FeedSource
 from skerry.models.directory import Former, Project, ReplacedEntry
 from skerry.runtime.batches import BATCH_BYTES
 from skerry.runtime.errors import Unavailable
+from tests.api.things import PUBLIC_KEY
 from tests.directory.test_missed_changes import PATCH
 from tests.operations.simulated import by_restore
 from tests.operations.test_confirmed_changes import KEY_PAIRS, OTHER, THIRD, bring_back, store_of
@@ -223,3 +224,37 @@ def test_a_preview_of_an_unconfirmed_edit_hides_no_larger_one_before_it(
     bring_back(office, OTHER, SITE)
     office.world.run_for(5)
     assert "bulk" not in owner.get(url).expect(200).json
+
+
+@pytest.mark.parametrize("is_made_again", [False, True])
+def test_a_preview_of_an_unconfirmed_deletion_hides_no_record_that_the_site_missed(
+    make_office, monkeypatch, is_made_again
+):
+    office = make_office(sites=4)
+    owner = office.fleet.new_tenant("web").at(SITE)
+    office.world.run_for(3)
+    office.fleet.cut(PLAIN)
+    # It is too large for a preview, and the others put it behind a full batch.
+    names, key = ["a", "b", "laptop"], f"{PUBLIC_KEY} {'x' * log.PREVIEW_BYTES_A_TENANT}"
+    for name in names:
+        owner.post(KEY_PAIRS, {"keypair": {"name": name, "public_key": key}}).expect(201)
+    office.world.run_for(3)
+    office.stop(OTHER, THIRD)
+    owner.delete(f"{KEY_PAIRS}/laptop").expect(504)
+    if is_made_again:
+        owner.post(KEY_PAIRS, {"keypair": {"name": "laptop", "public_key": f"{key}y"}}).expect(504)
+        owner.delete(f"{KEY_PAIRS}/laptop").expect(504)
+    monkeypatch.setattr(log, "MAX_BATCH_BYTES", 1000)
+    office.stop(SITE)
+    office.fleet.heal()
+    office.world.run_for(8)
+
+    def listed():
+        pairs = (each["keypair"] for each in owner.at(PLAIN).get(KEY_PAIRS).json["keypairs"])
+        return {pair["name"]: pair["public_key"] for pair in pairs}
+
+    assert listed() == dict.fromkeys(names, key)
+    bring_back(office, OTHER, SITE)
+    office.world.run_for(5)
+    assert listed().keys() == {"a", "b"}
+    assert not store_of(office, PLAIN).query(Former).all()

@@ -357,7 +357,7 @@ def _note_missed(tx: Transaction, batch: LogBatch, entry: LogEntry, confirmed: i
         # A source that knows less might send one that a confirmed change has since replaced.
         is_known = batch.horizon >= early.sequence and batch.confirmed >= confirmed
         if is_known and entry.sequence < early.sequence:
-            unconfirmed.slip_in(tx, entry, kind, entry_key(entry), confirmed)
+            unconfirmed.slip_in(tx, entry, early, kind, entry_key(entry), confirmed)
 
 
 def _keep_replaced(tx: Transaction, old: LogEntry, replaced_at: int) -> None:

@@ -16,7 +16,7 @@ from typing import TypeVar
 from skerry.mapper import Homes, Reader, Transaction, View, decode_record
 from skerry.mapper.keys import pack, range_end
 from skerry.mapper.large_tables import resumable
-from skerry.models.directory import DirectoryRecord, Former, LogEntry
+from skerry.models.directory import DirectoryRecord, EarlyEntry, Former, LogEntry
 from skerry.runtime.errors import Unavailable
 
 R = TypeVar("R", bound=DirectoryRecord)
@@ -70,6 +70,7 @@ def keep_former(
 def slip_in(
     tx: Transaction,
     entry: LogEntry,
+    early: EarlyEntry,
     kind: type[DirectoryRecord],
     key: tuple[str, ...],
     confirmed_to: int,
@@ -77,6 +78,9 @@ def slip_in(
     """A change comes in its turn, after a preview has brought a later one that is unconfirmed."""
     stored_at = kind.schema.primary.prefix + pack(key)
     later = tx.query(Former).where(key=stored_at, sequence__gt=entry.sequence).first()
+    if later is None and early.body is None and early.sequence > confirmed_to:
+        # To delete a record that was never here changed nothing, and so left no former version.
+        later = Former(key=stored_at, sequence=early.sequence, origin=early.origin, value=None)
     if later is None or later.origin != entry.origin:
         return
     old, new = (decode_record(kind, row) if row else None for row in (later.value, entry.body))
