@@ -33,7 +33,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A cut site awaited a dead host after a power cut](cut-site-awaited-a-dead-host.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A cut site drops a project's plan with its last server](cut-site-dropped-its-plan-with-its-last-server.md)
-- [A cut site finds a floating address only by its id](cut-site-needs-a-floating-id.md)
+- [A cut site found a floating address only by its id](cut-site-needs-a-floating-id.md)
 - [A cut site refused `GET /limits` for a project that was busy elsewhere](cut-site-refuses-a-busy-projects-use.md)
 - [A cut site refused its own servers' groups and networks](cut-site-refused-its-own-servers-groups.md)
 - [A cut site that never learnt the fleet's time hid changes from a poller](site-without-the-fleets-time-hides-changes.md)
@@ -71,7 +71,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A frozen QEMU hung its stop, and five hung their host](frozen-guests-hung-their-host.md)
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
 - [A full endpoint named healthy sites as unavailable](full-endpoint-named-healthy-sites.md)
-- [A full site network cuts a guest off in silence](full-site-network-silently-cuts-a-guest-off.md)
+- [A full site network cut a guest off in silence](full-site-network-silently-cuts-a-guest-off.md)
 - [A gap in usage closed over a wrong bill](usage-gap-closed-over-a-wrong-bill.md)
 - [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
 - [A guest that died before its move was confirmed read as running](dead-guest-awaits-confirmation.md)
@@ -146,6 +146,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A node that missed an upgrade came to lead](old-release-came-to-lead.md)
 - [A node trusted its copy of the directory however stale it was](stale-directory.md)
 - [A node with no leader signed for its site's quota notes, and dropped them](leaderless-node-drops-quota-notes.md)
+- [A note stayed with one host, though the others returned](note-stayed-with-one-host.md)
 - [A page named a site, but showed its servers as current](named-site-has-current-rows.md)
 - [A page of a deposit that just missed its time was sent again and again](deposit-page-missed-its-time-for-ever.md)
 - [A page's ages left out the time that it took to render](ages-left-out-the-rendering.md)
