@@ -6,7 +6,7 @@
 
 **Fix.** A node that is late, waits for a core and has a queue takes on a request only as it finishes another (`runtime/window.py`). [The design](../design/refuse-only-for-a-queue.md#a-window) has the figures and the tries.
 
-**Cost.** Such a node may refuse deletes, and gives its window to whoever comes first.
+**Cost.** Such a node may refuse deletes. As first written, the window also [refused too much](full-window-refused-neighbours-and-revocations.md).
 
 **Open.** Calls of the first seconds can still get 503 or 504, and a fleet needs 8 s or more to recover. The two expected failures in `tests/overload/test_short_of_cpu.py` remain.
 

@@ -139,7 +139,7 @@ These labs ran as those of the last table did. Rows with the same seed and wait 
 Closing it sooner serves a starved fleet a little better, but refuses at crowded nodes that keep up: of those 39 simulated cases, 3 failed from 12 requests and 9 from 8.
 We chose its rates from six earlier runs on seed 913207, in which it closed with no queue. Those served 29 to 48% with 0 to 96 late steps, and we took the best.
 
-**Cost.** A starved node now refuses deletes too, once twice its window is taken. The window goes to whoever comes first, so at such a node a busy project can crowd out a quiet one.
+**Cost.** A starved node now refuses deletes too, once twice its window is taken. The window goes to whoever comes first, unless [one project fills it alone](../bugs/full-window-refused-neighbours-and-revocations.md). The table was measured without that exception.
 
 ## What remains
 

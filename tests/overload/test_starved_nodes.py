@@ -2,11 +2,14 @@
 
 import pytest
 
+from simulation.fleet import COMPUTE
 from simulation.world.cores import CallMeter, Core
+from skerry.runtime.window import NARROWEST, QUEUE
 from tests.overload.loads import refused, share, steadily, took_s
 
 SITE, CALL_S, RIVALS = "site-001", 2e-6, 50
 LAUNCHES_PER_S, STARVED_S = 50, 20
+TOKENS = "/identity/v3/auth/tokens"
 
 
 @pytest.mark.slow
@@ -45,3 +48,59 @@ def test_it_builds_no_queue_finishes_what_it_accepts_and_recovers(make_fleet, se
     world.run_for(10)
     for node in nodes:
         assert node.runtime.strain.window.is_open and not node.runtime.strain.window.unfinished
+
+
+def narrow_window(node, monkeypatch):
+    """As a second or two of lateness on a crowded machine leaves it."""
+    monkeypatch.setattr(node.runtime.strain, "_fit_window", lambda *_: None)
+    node.runtime.strain.window.width = NARROWEST
+
+
+def test_calls_that_wait_for_a_cut_site_get_no_other_project_refused(make_fleet, monkeypatch):
+    fleet = make_fleet(1)
+    node = fleet.leader(SITE)
+    waiter, neighbour = (fleet.new_tenant(name).at(node) for name in ("a", "b"))
+    far, near = waiter.boot(site="site-002"), neighbour.boot(site=SITE)
+    fleet.cut("site-002")
+    for _ in range(QUEUE):
+        waiter.begin("GET", f"{COMPUTE}/servers/{far}")
+    fleet.world.run_for(0.1)
+    narrow_window(node, monkeypatch)
+    neighbour.show(near).expect(200)
+    neighbour.destroy(near).expect(204)
+    waiter.show(far).expect(429)
+    burst = [neighbour.begin_launch(1, "site-002") for _ in range(2 * NARROWEST)]
+    assert len(refused(burst)) == NARROWEST
+
+
+@pytest.mark.parametrize("at", ["entry", "home"])
+def test_a_full_window_refuses_no_end_of_access(make_fleet, monkeypatch, at):
+    fleet = make_fleet(1)
+    entry = fleet.leader(SITE)
+    admin = fleet.new_tenant("boss", role="admin").at(entry)
+    tenant = fleet.new_tenant("web").at(entry)
+    subject = {"x-subject-token": tenant.token}
+    user = tenant.get(TOKENS, subject).expect(200).json["token"]["user"]["id"]
+    regions = [node for group in fleet.groups.keys() - fleet.sites for node in fleet.nodes(group)]
+    for node in [entry] if at == "entry" else regions:
+        narrow_window(node, monkeypatch)
+        for number in range(QUEUE):
+            node.runtime.strain.window.unfinished[number] = f"project-{number}"
+    admin.post("/identity/v3/projects", {"project": {"name": "new"}}).expect(429)
+    tenant.delete(TOKENS, subject).expect(204)
+    admin.request("PATCH", f"/identity/v3/users/{user}", {"user": {"enabled": False}}).expect(200)
+    admin.delete(f"/identity/v3/users/{user}").expect(204)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only one project is set aside.")
+def test_waiting_calls_of_two_projects_get_no_third_refused(make_fleet, monkeypatch):
+    fleet = make_fleet(1)
+    node = fleet.leader(SITE)
+    *waiters, neighbour = (fleet.new_tenant(name).at(node) for name in "abc")
+    far, near = [each.boot(site="site-002") for each in waiters], neighbour.boot(site=SITE)
+    fleet.cut("site-002")
+    for waiter, id in list(zip(waiters, far, strict=True)) * QUEUE:
+        waiter.begin("GET", f"{COMPUTE}/servers/{id}")
+    fleet.world.run_for(0.1)
+    narrow_window(node, monkeypatch)
+    neighbour.show(near).expect(200)

@@ -53,8 +53,6 @@ class _Visit(msgspec.Struct):
     began_at: float
     route: Route | None = None
     turn: Ticket | None = None
-    # Whether a glance has its place in the window.
-    is_counted: bool = False
 
 
 class Gateway:
@@ -100,8 +98,8 @@ class Gateway:
             try:
                 route, request.params = self.routes.match("GET", request.path)
                 if route.glance:
-                    is_short = self._strain.refused_share or window.unfinished >= window.width
-                    if is_short and (share := self._share_if_refused()):
+                    is_short = self._strain.refused_share or len(window.unfinished) >= window.width
+                    if is_short and (share := self._share_if_refused(request)):
                         return self._shed(_Visit(request, respond, began_at, route), share)
                     caller = self._tokens.check(request.headers["x-auth-token"])
                     request.authenticated = caller
@@ -110,9 +108,8 @@ class Gateway:
                     if may and (answer := route.glance(request)):
                         visit = _Visit(request, respond, began_at, route)
                         then = partial(self._answer_glance, visit, answer)
-                        visit.is_counted = True
+                        window.unfinished[request.id] = caller.project_id
                         self._after_sync(then, TIMEOUT_S)
-                        window.unfinished += 1  # Not sooner, as that may raise.
                         return None
             except NotFound as error:
                 if may:
@@ -123,6 +120,7 @@ class Gateway:
                     return self._answer_gone(visit, error)
                 request.authenticated = None
             except Exception:
+                window.unfinished.pop(request.id, None)
                 request.authenticated = None
         self.usual_way(request, respond, began_at)
 
@@ -139,23 +137,24 @@ class Gateway:
                 raise too_large(request.path)
             route, request.params = self.routes.match(request.method, request.path)
             visit.route, window = route, self._window
-            if self._strain.refused_share or window.unfinished >= window.width:
-                if _is_dear(request, route) and (share := self._share_if_refused()):
+            if self._strain.refused_share or len(window.unfinished) >= window.width:
+                if _is_dear(request, route) and (share := self._share_if_refused(request)):
                     return self._shed(visit, share)
                 is_delete = request.method == "DELETE" and route.access is not _PUBLIC
-                if is_delete and window.refuses(is_delete=True):
+                whose = partial(self.project_of, request.headers)
+                if is_delete and not _may_end_access(route) and window.refuses(whose, True):
                     return self._shed(visit, MOST_SHED / 2)
             visit.turn = self._admit(request, route, began_at)
         except InDoubt:
             pass
         except Exception as error:
             return self._finish(visit, self._response_to(error, request))
-        self._window.unfinished += 1
+        self._window.unfinished[request.id] = visit.turn.project_id if visit.turn else ""
         self._workers.run(self._serve(visit))
 
-    def _share_if_refused(self) -> float:
+    def _share_if_refused(self, request: Request) -> float:
         """For want of CPU: 0 to let one request in, or else about how many are refused."""
-        if self._window.refuses():
+        if self._window.refuses(partial(self.project_of, request.headers)):
             return MOST_SHED
         share = self._strain.refused_share
         return share if share and self._chance() < share else 0.0
@@ -182,7 +181,10 @@ class Gateway:
             project_id += route.payer(request)
         if request.query and not route.checks_query:
             request.take_only()
-        turn = Ticket(project_id, request.method == "DELETE", began_at)
+        is_urgent = request.method == "DELETE" or (
+            request.method == "PATCH" and _may_end_access(route)
+        )
+        turn = Ticket(project_id, is_urgent, began_at)
         self._admission.enter(turn)
         return turn
 
@@ -203,7 +205,7 @@ class Gateway:
         self, visit: _Visit, answer: Callable[[], Response], failure: SkerryError | None
     ) -> None:
         request = visit.request
-        self._window.unfinished -= visit.is_counted
+        self._window.unfinished.pop(request.id, None)
         if failure or not self.may_glance():
             return self.usual_way(request, visit.respond, visit.began_at)
         caller = request.caller
@@ -263,7 +265,7 @@ class Gateway:
                 self._admission.leave(visit.turn, error)
             response = self._response_to(error, request)
         finally:
-            self._window.unfinished -= 1
+            self._window.unfinished.pop(request.id, None)
             self._deadlines.pop(task, None)
             if own_timer:
                 own_timer.cancel()
@@ -358,7 +360,13 @@ def _is_dear(request: Request, route: Route) -> bool:
 def _is_spared(route: Route) -> bool:
     """Refusing a health check would only move the load, and an operator must see the overload."""
     is_for_operators = route.method == "GET" and route.pattern.startswith("/fleet/")
-    return route.access is _PUBLIC or route.method == "DELETE" or is_for_operators
+    is_like_a_delete = route.method == "DELETE" or _may_end_access(route)
+    return route.access is _PUBLIC or is_like_a_delete or is_for_operators
+
+
+def _may_end_access(route: Route) -> bool:
+    """A revocation, a removal, or an edit that may disable an account or set its password."""
+    return route.method in ("DELETE", "PATCH") and route.pattern.startswith("/identity/")
 
 
 def out_of_time(request: Request) -> SkerryError:

@@ -268,8 +268,8 @@ class Server:
         handler, turn = self._handler(peer, name), ticket.get()
         if not (turn and (handler.method.may_shed or self._is_paced_stranger(peer, turn))):
             return await self._run(handler, peer, _request_in(body, handler.method))
-        window = self.runtime.strain.window
-        window.unfinished += 1
+        window, call = self.runtime.strain.window, object()
+        window.unfinished[call] = turn.project_id
         try:
             self.admission.enter(turn)
             if turn.granted:
@@ -282,7 +282,7 @@ class Server:
                 error.details.setdefault(SLOW, self.name)
             raise
         finally:
-            window.unfinished -= 1
+            del window.unfinished[call]
             self.admission.leave(turn)
 
     def _is_paced_stranger(self, peer: Identity, turn: Ticket) -> bool:
@@ -297,7 +297,7 @@ class Server:
             raise Forbidden(f"The certificate of {peer.name} does not allow {name}.")
         # A relay may be a call's only way, and passing it on costs little more than refusing it.
         strain = self.runtime.strain
-        is_short = strain.shed_share or strain.window.unfinished >= strain.window.width
+        is_short = strain.shed_share or len(strain.window.unfinished) >= strain.window.width
         if is_short and handler.method.may_shed and name != RELAY.name:
             self._shed_some(peer)
         return handler
@@ -308,9 +308,11 @@ class Server:
             return
         strain, turn = self.runtime.strain, ticket.get()
         is_delete = turn is not None and turn.is_delete
-        if strain.window.refuses(is_delete) or (
-            not is_delete and self.runtime.random.random() < strain.shed_share
-        ):
+        # At a region a delete may end access, and a call for no one client may be confirming that.
+        is_exempt = self.identity.role == "region" and (is_delete or turn is None)
+        whose = turn.project_id if turn else ""
+        is_full = not is_exempt and strain.window.refuses(lambda: whose, is_delete)
+        if is_full or (not is_delete and self.runtime.random.random() < strain.shed_share):
             self.runtime.counts["calls_shed"] += 1
             message = f"{self.name} is overloaded. Nothing was done. Try again shortly."
             raise Overloaded(message, **{SLOW: self.name})

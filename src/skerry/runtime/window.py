@@ -3,9 +3,14 @@
 With a fiftieth of a core, a hundred requests take many seconds each. Their callers then repeat
 them, and the work that it has acknowledged waits behind them all. So it takes on a request only as
 it finishes another, and refuses the rest at once (journal/design/refuse-only-for-a-queue.md).
+
+One project can fill it alone, as with a flood, or with calls that wait for a cut site. Its requests
+then count only against itself. That holds for one project at a time, so the total stays bounded.
 """
 
 import math
+from collections import Counter
+from collections.abc import Callable, Hashable
 
 # Fewer than this are no queue, so the window then stays open however late the process is.
 QUEUE = 20
@@ -22,22 +27,30 @@ ROOM_FOR_DELETES = 2
 
 class Window:
     def __init__(self) -> None:
-        self.unfinished, self.width = 0, math.inf
-        self._unused_s = 0.0
+        # Each request's project. Callers add and remove their own, as every request passes here.
+        self.unfinished: dict[Hashable, str] = {}
+        self.width, self._unused_s = math.inf, 0.0
 
     @property
     def is_open(self) -> bool:
         return self.width == math.inf
 
-    def refuses(self, is_delete: bool = False) -> bool:
-        if self.unfinished < self.width * (ROOM_FOR_DELETES if is_delete else 1):
+    def refuses(self, whose: Callable[[], str], is_delete: bool = False) -> bool:
+        """`whose` is asked only if it matters, as reading a token costs as much as a refusal."""
+        room = self.width * (ROOM_FOR_DELETES if is_delete else 1)
+        if len(self.unfinished) < room:
+            return False
+        held = Counter(self.unfinished.values())
+        most = max(held.values())
+        has_room_for_others = most >= self.width and len(self.unfinished) - most < room
+        if has_room_for_others and held[whose()] < most:
             return False
         self._unused_s = 0.0
         return True
 
     def close_on_a_queue(self) -> None:
-        if self.is_open and self.unfinished >= QUEUE:
-            self.width, self._unused_s = min(self.unfinished, WIDEST), 0.0
+        if self.is_open and len(self.unfinished) >= QUEUE:
+            self.width, self._unused_s = min(len(self.unfinished), WIDEST), 0.0
 
     def narrow(self, excess_s: float) -> None:
         self.width = max(self.width / 2 ** min(excess_s / HALVED_BY_S, 1.0), NARROWEST)
