@@ -198,6 +198,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Pairing faults with the requests that they endanger](design/paired-faults.md)
 - [Model-checking recovery](design/recovery-model.md)
 - [Checking the promises from outside](design/chaos.md)
+- [What the fixes of 0.8.0 cost the main job](design/cost-of-0.8.0.md)
 - [Checks that were loosened](design/loosened-checks.md)
 - [A table of who may wait for whom](design/table-of-waits.md)
 - [Power cuts and a first install, on separate machines](design/separate-machines.md)

@@ -72,6 +72,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A frozen worker gave a page that was older than it said](frozen-worker-aged-a-page.md)
 - [A full endpoint named healthy sites as unavailable](full-endpoint-named-healthy-sites.md)
 - [A full site network cut a guest off in silence](full-site-network-silently-cuts-a-guest-off.md)
+- [A full window refused a tenant's neighbours, and revocations](full-window-refused-neighbours-and-revocations.md)
 - [A gap in usage closed over a wrong bill](usage-gap-closed-over-a-wrong-bill.md)
 - [A group that ran 0.6.0 lacked the tick and the quota class](records-passed-over-in-an-upgrade.md)
 - [A guest that died before its move was confirmed read as running](dead-guest-awaits-confirmation.md)

@@ -21,3 +21,12 @@
 
 The false alarms came once lists from the directory's copy began to name silent regions. The checker took such a list for a partial one, and also stopped checking it for missing records.
 It now ignores that header for those lists, and so judges them as it did in 0.7.0. A second model read that change, and found it as strict.
+
+## Ten later runs
+
+Another model that wrote none of the fixes ran seeds 930101 to 930110, on six cores of its own. It ran `all` twice, the new `clocks` three times, and `five`, a split index, `many_disks`, `resume` and dates that were decades behind.
+The median of idle CPU was 36% to 58%, but 29% for the split index and 7% for the first run of `clocks`.
+
+Seven held as they ran. Two held after changes to the checker, which [other models then read](loosened-checks.md). The run with dates decades behind had five 401s. The two that were read fit tokens that a slow node had signed, which look expired elsewhere.
+Wrong clocks led to [a low bill](../bugs/slow-replica-lowers-a-bill.md) and [a revived credential](../bugs/expired-credential-works-at-a-slow-clock.md). The checker's earlier labs had three hosts a site, and so never had witnesses.
+Real guests, images, pins, consoles, upgrades, packets and full disks were not judged.
