@@ -334,6 +334,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A tenant's large records failed other users' changes](large-records-failed-others-changes.md)
 - [A tenant's refused requests hide a node's audit trail](refused-requests-blind-the-audit.md)
 - [A test expected a search to work at the instant of a heal](search-refused-just-after-a-heal.md)
+- [A test met a site that was still rejoining](next-test-met-a-healing-site.md)
 - [A test of dated certificates failed once on crowded cores](restart-left-a-regions-certificates.md)
 - [A test's port was taken before its node started](test-lost-its-port.md)
 - [A token could not be revoked while its user's slot was stuck in a move](revocation-refused-in-a-stuck-move.md)

@@ -35,8 +35,10 @@ def real_fleet(_shared_fleet: RealFleet) -> Iterator[RealFleet]:
     """Three sites that tests share, so use a new tenant. Cuts, kills and pauses are undone."""
     yield _shared_fleet
     lab = _shared_fleet.lab
+    were_cut = lab.cuts
     lab.heal()
     names = [process.name for process in lab.processes()]
     lab.start(*names)
     lab.resume(*names)
     _shared_fleet.wait_until_healthy()
+    _shared_fleet.wait_until_rejoined(were_cut)

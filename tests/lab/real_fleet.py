@@ -1,5 +1,6 @@
 """A lab as a test sees it: real processes, reached through the public API."""
 
+from functools import partial
 from typing import Any
 
 from skerry.directory.claims import parse
@@ -53,6 +54,12 @@ class RealFleet:
     def wait_until_healthy(self) -> None:
         eventually(lambda: all(node["health"] == "ok" for node in lab_status(self.lab)["nodes"]))
 
+    def wait_until_rejoined(self, sites: list[str]) -> None:
+        """A site that was cut may refuse calls for 10 s more, which the next test must not meet."""
+        for node in lab_status(self.lab)["nodes"] if sites else ():
+            if node["role"] == "site" and node["site"] in sites and node["health"] == "ok":
+                eventually(partial(_reaches_the_fleet, self.admin.at(self.api(node["name"]))))
+
     def new_tenant(self, name: str, **limits: int) -> "Tenant":
         """A project of its own, in which the demo user is a member."""
         admin, demo = self.admin, self.lab.cluster["demo"]
@@ -64,6 +71,12 @@ class RealFleet:
             quota = f"/compute/v2.1/os-quota-sets/{project}"
             admin.send("PUT", quota, {"quota_set": limits}).expect(200)
         return Tenant(self, demo | {"project": name})
+
+
+def _reaches_the_fleet(admin: Client) -> Reply:
+    """Only a region says that a project does not exist."""
+    admin.get(f"/identity/v3/projects/{'0' * 32}").expect(404)
+    return admin.get(f"{SERVERS}?complete=true").expect(200)
 
 
 class Tenant:

@@ -73,7 +73,9 @@ def console(real):
         yield Console(browser, real)
         # A broken script and a breach of the policy end up here. A refused request is no fault.
         assert [line for line in browser.get_log("browser") if line["source"] != "network"] == []
+    were_cut = real.lab.cuts
     real.lab.heal()
+    real.wait_until_rejoined(were_cut)
 
 
 @pytest.mark.slow
