@@ -72,6 +72,14 @@ until its hosts are heard, which is noticed every 0.5 s. If one is dead they wai
 
 A replica does not ask before its site has finished the upgrade to 0.8.0, or if its own copy has no guests.
 
+A model that tested this found two more costs in the simulator.
+
+- A node that leads within 7 s of its own restart takes that for a break of its site. If a host has just died, reads at the next node to restart wait about 4 s.
+  With another election meanwhile they can get 503: 10 reads did, in five runs of 14 faults of one node each, and none without the roll call.
+  `test_a_rolling_restart_is_no_break_though_a_host_has_just_died` is expected to fail.
+  We let such a node keep its predecessor's answer, which ended those errors. But six short terms then showed a dead host's power after 20 s, so we took that out.
+- While every disk takes 4 to 5 s to sync, each commit ends a break. In a minute of that, at a site of eight hosts, 107 reads got 503, and none without the roll call.
+
 ## And very short terms
 
 These are no break, but they put the mark off too. These were single runs in the simulator.

@@ -251,6 +251,24 @@ def test_no_endpoint_shows_the_wrong_power_meanwhile(make_fleet, agent_dies, wor
     assert {row["OS-EXT-STS:power_state"] for row in current} == {int(not agent_dies)}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/down-hosts-server-showed-its-power.md"
+)
+def test_a_rolling_restart_is_no_break_though_a_host_has_just_died(site):
+    leader, (heir, _) = site.fleet.leader(site.name), site.fleet.followers(site.name)
+    site.agent.kill()
+    heir.kill()
+    heir.start()
+    site.world.run_for(2)
+    assert leader.run(leader.program.store.replica.hand_over(heir.name))
+    leader.kill()
+    leader.start()
+    site.world.run_until(lambda: leader.name not in site.fleet.not_serving())
+    began_at = site.world.now
+    site.tenant.at(leader).show(site.ids[0]).expect(200)
+    assert site.world.now - began_at < 1
+
+
 @pytest.mark.parametrize(("after_s", "then_s"), [(8, 6), (14, 3)])
 def test_a_new_leader_calls_no_host_down_early(site, after_s, then_s):
     """The host has its 15 s, and then time to find that leader."""

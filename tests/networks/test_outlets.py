@@ -95,11 +95,21 @@ def test_so_is_a_move(site, neutron, network, free, status):
     neutron.floating().expect(409)
 
 
-@pytest.mark.xfail(
+STILL_OPEN = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="journal/bugs/full-site-network-silently-cuts-a-guest-off.md",
 )
+
+
+@STILL_OPEN
+def test_a_launch_on_a_full_network_goes_to_the_host_that_has_one(site, neutron, network):
+    leave_free(neutron, 1)
+    boot(site, network)
+    launch(site, network).expect(202)
+
+
+@STILL_OPEN
 def test_a_guest_that_gets_its_router_later_has_a_way_out(site, neutron):
     site.configure(network="192.0.2.0/29")
     server_id = boot(site, network := neutron.network())
