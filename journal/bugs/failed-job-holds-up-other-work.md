@@ -15,5 +15,5 @@ A listing index's rebuild, archive and shedding now begin again too, as do six s
 dead hosts' boots, endings, uploads and plans have `Runtime.isolated` around each item. Only the rebuild, the archive and the sweep of keys have a test.
 
 **Still open.**
-- A duty that writes many rows in one transaction, as the directory's cascades do, is held up by a row that always fails. Not every other duty was read.
+- A duty that writes many rows in one transaction is held up by a row whose write always fails. The directory's cascades pass over a row that cannot be judged, and come back to it. Not every other duty was read.
 - A few jobs still run only once, such as the undoing of a refused first port in `networks/copier.py`.

@@ -8,11 +8,14 @@ import pytest
 from skerry.compute.idempotency import key_life
 from skerry.compute.sets.keeper import SetKeeper
 from skerry.compute.upkeep import ROUND_S, Upkeep
+from skerry.directory import rules
+from skerry.directory.cascades import Cascades
 from skerry.directory.feed import FeedReader
 from skerry.listing.endpoint.keeper import Keeper as RowKeeper
 from skerry.listing.indexing.archive import Archive
 from skerry.listing.indexing.collection import Collection
 from skerry.listing.indexing.tenant_file import TenantFile
+from skerry.models.directory import Grant
 from skerry.models.servers import LaunchKey
 from skerry.recovery.deposits.sender import Sender
 from skerry.runtime import failed_jobs
@@ -200,3 +203,25 @@ def test_the_simulator_stops_at_any_such_failure(fleet, way):
     node.call(node.loop.call_later, 0.1, begin)
     fleet.world.run_for(1)
     assert crashes == [KeyError]
+
+
+def test_one_row_holds_up_no_other_users_cascade(make_fleet, monkeypatch):
+    def is_ended_unless_bad(cascades, reader, due, record):
+        if record.user_id == bad:
+            raise KeyError("planted")
+        return is_ended(cascades, reader, due, record)
+
+    fleet, is_ended = make_fleet(sites=1), Cascades._is_ended
+    bad, other = (fleet.new_tenant(name).user_id for name in ("bad", "other"))
+    as_in_production(node := fleet.leader("region-01"), monkeypatch)
+    monkeypatch.setattr(rules, "MAX_CASUALTIES", 0)  # Or the deletions themselves erase the roles.
+    monkeypatch.setattr(Cascades, "_is_ended", is_ended_unless_bad)
+    for user_id in bad, other:
+        fleet.admin.delete(f"/identity/v3/users/{user_id}").expect(204)
+        fleet.world.run_for(2)
+    fleet.world.run_for(60)
+    assert other not in [grant.user_id for grant in node.program.homes.local.query(Grant)]
+    assert bad in [grant.user_id for grant in node.program.homes.local.query(Grant)]
+    monkeypatch.setattr(Cascades, "_is_ended", is_ended)
+    fleet.world.run_for(2)
+    assert bad not in [grant.user_id for grant in node.program.homes.local.query(Grant)]

@@ -2,36 +2,15 @@
 
 import pytest
 
-from skerry.directory import rules
-from skerry.directory.cascades import Cascades
-from skerry.models.directory import Grant
 from skerry.networks.copier import Copier
 from tests.monitoring.test_failed_jobs import as_in_production, fail
 from tests.networks.neutron import Neutron
 
-REGION, FAR = "region-01", "site-004"
+FAR = "site-004"
 OPEN = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/failed-job-holds-up-other-work.md"
 )
 pytestmark = pytest.mark.parametrize("fails", [False, pytest.param(True, marks=OPEN)])
-
-
-def test_one_row_holds_up_no_other_users_cascade(make_fleet, monkeypatch, fails):
-    def is_ended_unless_bad(cascades, reader, due, record):
-        if fails and record.user_id == bad:
-            raise KeyError("planted")
-        return is_ended(cascades, reader, due, record)
-
-    fleet, is_ended = make_fleet(sites=1), Cascades._is_ended
-    bad, other = (fleet.new_tenant(name).user_id for name in ("bad", "other"))
-    as_in_production(node := fleet.leader(REGION), monkeypatch)
-    monkeypatch.setattr(rules, "MAX_CASUALTIES", 0)  # Or the deletions themselves erase the roles.
-    monkeypatch.setattr(Cascades, "_is_ended", is_ended_unless_bad)
-    for user_id in bad, other:
-        fleet.admin.delete(f"/identity/v3/users/{user_id}").expect(204)
-        fleet.world.run_for(2)
-    fleet.world.run_for(60)
-    assert other not in [grant.user_id for grant in node.program.homes.local.query(Grant)]
 
 
 def test_a_refused_first_port_is_undone_after_one_failure(make_fleet, monkeypatch, fails):

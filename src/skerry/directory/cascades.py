@@ -102,19 +102,22 @@ class Cascades:
             return
         to_erase, to_read = ERASED_A_STEP, READ_A_STEP
         for due in tx.query(DueCascade).limit(log.MAX_BATCH_ENTRIES).all():
-            ended = []
-            for record in _suspects(tx, due, _is_deleted(tx, due)):
-                to_read -= 1
-                if self._is_own(tx, record) and self._is_ended(tx, due, record):
-                    ended.append(record)
-                    if len(ended) == to_erase:
-                        break
+            ended, is_read = [], False
+            with self._homes.runtime.isolated("find what a change has ended"):
+                for record in _suspects(tx, due, _is_deleted(tx, due)):
+                    to_read -= 1
+                    if self._is_own(tx, record) and self._is_ended(tx, due, record):
+                        ended.append(record)
+                        if len(ended) == to_erase:
+                            break
+                is_read = True
             for record in tx.while_room(ended):
                 self.erase(tx, record)
                 to_erase -= 1
             if not (to_erase and tx.has_room):
                 return
-            tx.delete(due)
+            if is_read:
+                tx.delete(due)
             if to_read <= 0:
                 return
 
