@@ -3,12 +3,12 @@
 import asyncio
 import os
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import pytest
 
 pytest.importorskip("libvirt")
 
+from skerry.agent.driver import GuestFailure
 from skerry.agent.libvirt import serial
 from skerry.agent.libvirt.serial import LibvirtPort
 from skerry.agent.serial_port import Backlog
@@ -26,6 +26,8 @@ virConnect = virDomain = Mock
 
 def send(data):
     time.sleep(0.01)
+    while pathlib.Path(__file__).with_name("paused").exists():
+        time.sleep(0.01)
     with pathlib.Path(__file__).with_name("typed").open("ab") as file:
         return file.write(data[:100])
 
@@ -46,7 +48,7 @@ def make_port(tmp_path, monkeypatch):
 
     relays = {}
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    monkeypatch.setattr(LibvirtPort, "_find_run", AsyncMock(return_value=1))
+    monkeypatch.setattr(serial, "_Consoles", lambda _: SimpleNamespace(require_port=lambda *_: 1))
     return make
 
 
@@ -88,5 +90,44 @@ def test_the_next_console_shares_the_relay_that_still_has_input(make_port, tmp_p
         await second.write(b"2")
         second.close()
         await until_typed(tmp_path, b"1" * 10_000 + b"2")
+
+    asyncio.run(run())
+
+
+def test_no_console_cuts_off_a_released_relay_that_has_input(make_port, tmp_path, monkeypatch):
+    monkeypatch.setattr(serial, "LINGER_S", 0)
+    monkeypatch.setattr(serial, "EXITS_WITHIN_S", 0.1)
+    (tmp_path / "paused").touch()
+
+    async def run():
+        await (first := make_port(stream_lasts_s=60)).open(Backlog())
+        await first.write(b"1")
+        first.close()
+        await asyncio.sleep(0.01)
+        with pytest.raises(GuestFailure, match="yet to read"):
+            await make_port(stream_lasts_s=60).open(Backlog())
+        (tmp_path / "paused").unlink()
+        await until_typed(tmp_path, b"1")
+        monkeypatch.setattr(serial, "EXITS_WITHIN_S", 60)
+        await (second := make_port(stream_lasts_s=60)).open(Backlog())
+        await second.write(b"2")
+        second.close()
+        await until_typed(tmp_path, b"12")
+
+    asyncio.run(run())
+
+
+def test_a_later_consoles_close_leaves_an_earlier_one_its_relay(make_port, tmp_path, monkeypatch):
+    monkeypatch.setattr(serial, "LINGER_S", 0)
+
+    async def run():
+        first, second = make_port(stream_lasts_s=30), make_port(stream_lasts_s=30)
+        await first.open(Backlog())
+        await second.open(Backlog())
+        second.close()
+        await asyncio.sleep(0.01)
+        await first.write(b"1")
+        first.close()
+        await until_typed(tmp_path, b"1")
 
     asyncio.run(run())

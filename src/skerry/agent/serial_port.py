@@ -8,6 +8,9 @@ from skerry.compute.serial.end import Closed
 MAX_BACKLOG_BYTES = 256 << 10
 GAP = b"\r\n[Skerry dropped some output here, as it came faster than it was read.]\r\n"
 NOT_RUNNING = "The guest is not running, so it has no console."
+UNREAD = (
+    "The guest has yet to read what was typed at an earlier console. Wait for that, or reboot it."
+)
 STOPPED = "The guest has stopped or left its host."
 
 

@@ -22,7 +22,7 @@ from skerry.agent.libvirt import serial_relay
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
 from skerry.agent.libvirt.settings import LibvirtSettings
-from skerry.agent.serial_port import GAP, NOT_RUNNING, STOPPED, Backlog
+from skerry.agent.serial_port import GAP, NOT_RUNNING, STOPPED, UNREAD, Backlog
 
 T = TypeVar("T")
 
@@ -30,6 +30,7 @@ READ_BYTES = 64 << 10
 WRITE_AGAIN_S = 0.02
 # A new relay would cut off the input that the last still holds. So the next console shares it.
 LINGER_S = 30.0
+EXITS_WITHIN_S = 1.5
 _NO_DAEMON = "The hypervisor of the server's host does not answer."
 _ONLY_A_LOG = (
     "The guest was started before its host had serial consoles. Reboot the server to give it one."
@@ -66,6 +67,7 @@ class _Relay:
         self.run, self.input = run, process.stdin
         self._process, self._pipe = process, process.stdout
         self.output: Backlog | None = None
+        self.ports, self.has_ended = 0, asyncio.Event()
         self.release: asyncio.TimerHandle | None = None
 
     def follow(self, on_end: Callable[[], None]) -> None:
@@ -76,6 +78,8 @@ class _Relay:
                 self.output.put(data)
 
         def end(code: int) -> None:
+            self.input.close()
+            self.has_ended.set()
             on_end()
             if self.output:
                 self.output.end(_ENDINGS.get(code, _NO_DAEMON))
@@ -98,7 +102,6 @@ class LibvirtPort:
     ) -> None:
         self._settings, self._daemon, self._relays, self._key = settings, daemon, relays, key
         self._relay: _Relay | None = None
-        self._output: Backlog | None = None
         self._is_closed = False
 
     async def check(self) -> None:
@@ -109,10 +112,10 @@ class LibvirtPort:
         if (relay := self._relays.get(self._key)) is None or relay.run != run:
             relay = await self._call(partial(_Relay, socket, self._key[1], run))
             self._relays[self._key] = relay
-            relay.follow(partial(self._release, relay))
+            relay.follow(partial(self._forget, relay))
         if relay.release:
             relay.release.cancel()
-        self._relay, self._output, relay.output = relay, output, output
+        self._relay, relay.output, relay.ports = relay, output, relay.ports + 1
         if self._is_closed:
             self.close()
 
@@ -128,17 +131,25 @@ class LibvirtPort:
     def close(self) -> None:
         self._is_closed = True
         relay, self._relay = self._relay, None
-        if relay and relay.output is self._output:
-            relay.output = None
-            relay.release = asyncio.get_running_loop().call_later(LINGER_S, self._release, relay)
+        if relay:
+            relay.ports -= 1
+            if not relay.ports:
+                relay.output = None
+                relay.release = asyncio.get_running_loop().call_later(LINGER_S, relay.input.close)
 
-    def _release(self, relay: _Relay) -> None:
-        relay.input.close()
+    def _forget(self, relay: _Relay) -> None:
         if self._relays.get(self._key) is relay:
             del self._relays[self._key]
 
     async def _find_run(self) -> int:
-        return await self._call(lambda: _Consoles(self._settings).require_port(*self._key))
+        run = await self._call(lambda: _Consoles(self._settings).require_port(*self._key))
+        # One that was released can be neither shared nor, with no loss, cut off.
+        if (relay := self._relays.get(self._key)) and relay.run == run and relay.input.closed:
+            try:
+                await asyncio.wait_for(relay.has_ended.wait(), EXITS_WITHIN_S)
+            except TimeoutError:
+                raise GuestFailure(UNREAD) from None
+        return run
 
     async def _call(self, work: Callable[[], T]) -> T:
         def run() -> T:
