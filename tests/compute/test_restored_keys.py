@@ -44,15 +44,7 @@ def test_a_restored_entry_site_does_not_end_an_attempt_that_it_has_forgotten(fle
     assert launch().expect(202).id == first
 
 
-NOT_YET_NOTED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/fence-made-old-rows-current.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("lost_after_s", "fenced_for_s"),
-    [(1, 0), (1, 2 * KEY_LIFE_S), pytest.param(0, 0, marks=NOT_YET_NOTED)],
-)
+@pytest.mark.parametrize(("lost_after_s", "fenced_for_s"), [(1, 0), (1, 2 * KEY_LIFE_S), (0, 0)])
 def test_the_key_of_a_fenced_hosts_server_makes_no_second_one(
     make_site, lost_after_s, fenced_for_s
 ):
@@ -67,7 +59,23 @@ def test_the_key_of_a_fenced_hosts_server_makes_no_second_one(
     assert again.status == 503 or again.id == first
 
 
-def test_no_key_counts_as_new_while_three_fenced_hosts_are_unheard(make_site):
+def test_a_key_that_only_a_fenced_host_has_goes_to_no_other_site(fleet):
+    site, tenant = Site(fleet, "site-002"), fleet.tenant.at("site-001")
+    fill(fleet, "site-001")
+    spare = fill(fleet, "site-003")
+    backup = back_up(site)
+    first = tenant.boot(1, key="a")
+    site.switch_off(host := site.host_of(first))
+    go_back(site, backup)
+    fence(site, host)
+    delete(site, spare[0])
+    for _ in range(3):
+        tenant.launch(1, key="a").expect(503)
+    for number in range(8):
+        tenant.launch(1, key=f"new-{number}").expect(202)
+
+
+def test_no_key_counts_as_new_while_a_fenced_host_is_unheard(make_site):
     site = make_site()
     rack = add_rack(site.fleet, site.name, 3)
     backup = back_up(site)
@@ -85,8 +93,13 @@ def test_no_key_counts_as_new_while_three_fenced_hosts_are_unheard(make_site):
     site.admin.post(f"{COMPUTE}/os-aggregates", {"aggregate": {"name": "a"}}).expect(503)
     rack[1].start()
     site.world.run_for(10)
-    site.admin.launch(1, site.name, key="b").expect(202)
+    site.admin.post(f"{COMPUTE}/os-aggregates", {"aggregate": {"name": "a"}}).expect(200)
     assert launch().expect(202).id == first
+    site.admin.launch(1, site.name, key="b").expect(503)
+    rack[0].start()
+    site.run(site.hosts.remove(None, site.host(rack[2].name)))
+    site.world.run_for(10)
+    site.admin.launch(1, site.name, key="b").expect(202)
 
 
 @pytest.mark.parametrize("is_used_again", [False, True])

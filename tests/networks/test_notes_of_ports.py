@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from simulation.fleet.racks import RackHost
+from simulation.fleet.racks import RackHost, add_rack
 from skerry.agent import deletes
 from skerry.compute.agents.feed import Feed
 from skerry.compute.agents.protocol import Deleted
@@ -103,29 +103,39 @@ def test_a_new_leader_hands_out_the_notes_that_the_last_one_owed(
     assert sorted(each["name"] for each in neutron.listed("port")) == ["edited", "new"]
 
 
-TAKEN = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/restore-undoes-what-no-host-was-told.md",
-)
-
-
-@pytest.mark.parametrize("asks_for_its_address", [False, pytest.param(True, marks=TAKEN)])
-def test_a_new_port_comes_back_with_its_fenced_hosts(site, neutron, flat, asks_for_its_address):
-    backup, port = back_up(site), neutron.port(flat)
+@pytest.mark.parametrize("is_flat", [True, False])
+def test_no_address_is_given_out_while_only_fenced_hosts_may_know_of_a_port(
+    site, neutron, flat, is_flat
+):
+    network = flat if is_flat else neutron.network(cidr="192.168.1.0/29", site=FAR)
+    neutron.port(network)
+    (spare := RackHost(site.fleet, FAR, 3, 16)).start()
+    keepers = add_rack(site.fleet, FAR, 2)
+    backup = back_up(site)
+    spare.power_off()
+    site.world.run_for(30)
+    port = neutron.port(network)
     site.world.run_for(2)
     site.agent.kill()
+    for host in keepers:
+        host.power_off()
     restore(site, backup)
+    spare.start()
     site.world.run_for(40)
-    for host in site.store.query(Host).all():
+    for host in site.store.query(Host).keep(lambda host: host.name != spare.name).all():
         site.change(host.name, fenced=True)
-    if asks_for_its_address:
-        neutron.post("port", network_id=flat["id"], fixed_ips=port["fixed_ips"])
-    else:
-        neutron.port(flat)
+    neutron.post("port", network_id=network["id"], fixed_ips=port["fixed_ips"]).expect(503)
+    neutron.post("port", network_id=network["id"]).expect(503)
+    site.tenant.launch(1, FAR, **on(network)).expect(503)
+    site.tenant.launch(1, FAR, networks="none").expect(202)
+    if not is_flat:
+        neutron.delete("port", neutron.listed("port")[0])
+        neutron.delete("network", network).expect(503)
     site.agent.start()
+    keepers[0].start()
     site.world.run_for(30)
-    assert neutron.get("port", port).status == 200
+    assert neutron.show("port", port)["fixed_ips"] == port["fixed_ips"]
+    neutron.port(network)
 
 
 @pytest.mark.parametrize("is_heard_between", [False, True])

@@ -14,10 +14,11 @@ from skerry.compute.launching.needs import need_of
 from skerry.compute.launching.placement import Scheduler
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
+from skerry.compute.restores.unheard_notes import require_keys_heard
 from skerry.compute.server_groups import affinity
 from skerry.compute.sets import members
 from skerry.compute.site import silence
-from skerry.compute.site.settings import reconciled_settings, require_notes_heard
+from skerry.compute.site.settings import reconciled_settings
 from skerry.compute.steps.boot import CREATING
 from skerry.compute.steps.stage import guest_of, hold_for
 from skerry.directory import Tokens
@@ -133,7 +134,7 @@ class Launches:
     def _require_keys_known(self, tx: Transaction) -> None:
         """A host may yet bring a key back."""
         reconciled_settings(tx, self._site)
-        require_notes_heard(tx, self._site)
+        require_keys_heard(tx)
 
     def _first_answer(
         self, tx: Transaction, seen: LaunchKey, order: LaunchOrder, fingerprint: bytes

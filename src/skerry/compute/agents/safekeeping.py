@@ -18,7 +18,8 @@ from typing import Any
 from skerry.compute.agents.protocol import Deleted, Keepsake
 from skerry.compute.agents.session import Session
 from skerry.compute.restores import admin_changes, free_ports, keepsakes
-from skerry.compute.site.settings import NOTE_KEEPERS, holder_of_later_record
+from skerry.compute.restores.unheard_notes import NOTE_KEEPERS
+from skerry.compute.site.settings import holder_of_later_record
 from skerry.listing import deletions
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.mapper.large_tables import resumable

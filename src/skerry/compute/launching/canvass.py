@@ -19,6 +19,7 @@ from skerry.compute.launching import placement
 from skerry.compute.launching.drivers import RunsOn
 from skerry.compute.launching.needs import need_of
 from skerry.compute.launching.placement import Scheduler
+from skerry.compute.restores.unheard_notes import may_lack_keys
 from skerry.compute.site.settings import unheard_host
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.mapper.long_reads import serve_long_read
@@ -49,6 +50,8 @@ class Question(msgspec.Struct, frozen=True, array_like=True):
     # For a tenant's survey: every site is awaited, and counts all that fit on any kind of host.
     is_survey: bool = False
     has_stored_image: bool = False
+    # A site that would refuse a new key names no room, as the key could then go to no other.
+    has_key: bool = False
 
 
 # For each site that answered, how many such servers fit; 0 if fewer than `count` do.
@@ -83,8 +86,11 @@ def serve_room(homes: Homes) -> None:
 
     def answer(reader: Reader, questions: list[Question]) -> list[Room] | Awaitable[list[Room]]:
         is_unsure = unheard_host(reader, homes.site) is not None
+        lacks_keys = may_lack_keys(reader)
         rooms = [
-            {} if question.is_survey and is_unsure else {homes.site: room_for(reader, question)}
+            {}
+            if (question.is_survey and is_unsure) or (question.has_key and lacks_keys)
+            else {homes.site: room_for(reader, question)}
             for question in questions
         ]
         return survey(questions, rooms) if any(each.is_survey for each in questions) else rooms

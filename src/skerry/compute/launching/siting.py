@@ -143,4 +143,5 @@ def _is_final(refusal: Refused, is_from_home: bool) -> bool:
 
 def _question(launch: Launch, project_id: str) -> canvass.Question:
     asked = project_id, launch.flavor, launch.group, launch.order.min_count, launch.runs_on
-    return canvass.Question(*asked, has_stored_image=launch.has_stored_image)
+    has_key = launch.order.idempotency_key is not None
+    return canvass.Question(*asked, has_stored_image=launch.has_stored_image, has_key=has_key)

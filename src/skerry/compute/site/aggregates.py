@@ -5,6 +5,7 @@ from contextlib import suppress
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.compute.orders import AggregateChange
 from skerry.compute.restores import admin_changes
+from skerry.compute.restores.unheard_notes import require_notes_heard
 from skerry.compute.site import hosts, outlines
 from skerry.compute.site.admin_calls import (
     AdminCalls,
@@ -14,7 +15,7 @@ from skerry.compute.site.admin_calls import (
     read_at_regions,
 )
 from skerry.compute.site.host_admin import HostAdmin
-from skerry.compute.site.settings import require_all_known, require_notes_heard, unheard_hosts
+from skerry.compute.site.settings import require_all_known, unheard_hosts
 from skerry.directory import Caller
 from skerry.directory.copy import Copy
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
@@ -123,7 +124,7 @@ def _create(tx: Transaction, site: Group, name: str) -> Aggregate:
     if tx.query(Aggregate).count() >= MAX_AGGREGATES:
         raise Invalid(f"A site has at most {MAX_AGGREGATES} aggregates.")
     _require_notes_heard(tx)
-    require_notes_heard(tx, site.name)
+    require_notes_heard(tx)
     admin_changes.note_aggregate(tx, number := hosts.new_number(tx, site))
     return tx.add(Aggregate(id=number, name=name, site=site.name, created_at=tx.now_ms))
 

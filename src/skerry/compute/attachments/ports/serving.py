@@ -7,9 +7,10 @@ from skerry.compute.attachments.ports.moving import settle
 from skerry.compute.attachments.ports.reads import serve_reads
 from skerry.compute.attachments.ports.relabelling import relabel
 from skerry.compute.far_ports import serve_far_ports
+from skerry.compute.restores.unheard_notes import require_notes_heard
 from skerry.compute.site.settings import require_all_known
 from skerry.directory import Tokens
-from skerry.mapper import Homes
+from skerry.mapper import Homes, Reader
 from skerry.networks.copier import Copier, Holders
 from skerry.networks.doubts import await_moved_ports
 from skerry.networks.recovery import serve_shares
@@ -19,12 +20,14 @@ def serve_ports(homes: Homes, tokens: Tokens) -> None:
     serve_changes(homes, tokens)
     serve_reads(homes, tokens)
     number = homes.topology.group(homes.site).number
-    holders = Holders(
-        partial(require_all_known, site=homes.site),
-        partial(relabel, number),
-        partial(settle, homes.site),
-    )
-    serve_shares(homes, holders.require_all_known)
+
+    def require_ports_known(reader: Reader) -> None:
+        """Before the site gives up what a port that only fenced hosts know of would need."""
+        require_all_known(reader, homes.site)
+        require_notes_heard(reader)
+
+    holders = Holders(require_ports_known, partial(relabel, number), partial(settle, homes.site))
+    serve_shares(homes, partial(require_all_known, site=homes.site))
     Copier(homes, tokens, holders)
     await_moved_ports(homes)
     serve_far_ports(homes)
