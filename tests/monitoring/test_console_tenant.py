@@ -114,6 +114,22 @@ def test_a_refusal_gives_its_cause_and_a_lost_answer_is_unknown(real, console):
     console.wait_for("#outcome .critical", "The start was refused", "locked")
 
 
+@pytest.mark.parametrize("status", [429, 503])
+def test_a_refusal_that_may_be_of_the_browsers_own_repeat_keeps_the_key(real, console, status):
+    tenant = real.new_tenant(f"repeated-{status}")
+    open_launch(console, tenant)
+    replace_next_answer(console, status, {})
+    console.type(name="db\n")
+    assert "not known whether db was launched" in console.wait_for("#outcome .banner")
+    press(console, "Try again")
+    console.wait_for(".badge", "ACTIVE")
+    assert len(servers_of(tenant)) == 1
+
+    replace_next_answer(console, status, {})
+    press(console, "Stop")
+    assert "not known whether the stop" in console.wait_for("#outcome .banner")
+
+
 def test_a_name_metadata_and_a_log_stay_text(real, console):
     tenant = real.new_tenant("marked")
     launch(tenant, SITE, MARKUP, metadata={"motto": MARKUP})

@@ -19,8 +19,9 @@ export class ApiError extends Error {
   constructor(status, message) {
     super(OWN_WORDS.reduce((text, words) => text.replace(...words), message));
     this.status = status;
-    // Whether the request may have had an effect. The API promises none only with these statuses.
-    this.isUnknown = !((status >= 400 && status < 500) || status === 501 || status === 503);
+    // Whether the request may have had an effect. A browser repeats it unseen if its connection
+    // breaks, and a 429 or a 503 is given without a look at what the first attempt did.
+    this.isUnknown = !((status >= 400 && status < 500 && status !== 429) || status === 501);
   }
 }
 
