@@ -1,28 +1,210 @@
-"""What a site's certificate alone reads of images."""
+"""A site's keys read only the images that it has a reason to hold, and it keeps those."""
 
 from contextlib import suppress
 
 import pytest
 
-from skerry.images import transfer
+from simulation.fleet import PASSWORD
+from simulation.fleet.images import IMAGES, staging_url
+from simulation.fleet.sets import template
+from skerry.directory import claims
+from skerry.images import readers, transfer, vouchers
+from skerry.images.protocol import READ_OWN, Range
+from skerry.mapper import replace
 from skerry.models.directory import Image
-from skerry.runtime.errors import SkerryError
-from tests.images.owner import settled, uploaded
+from skerry.models.images import ImageVoucher
+from skerry.runtime.errors import Forbidden, SkerryError
+from tests.compute.sets.owner import OwnedSet
+from tests.images.owner import download, holders, settled, uploaded
+from tests.images.test_ended_transfers import revoke_the_token
+
+DATA = b"a secret"
 
 
-class WasRead(AssertionError):
-    pass
+class Stranger:
+    """The site that has no copy of a tenant's new image."""
+
+    def __init__(self, fleet, owner=None):
+        self.fleet, self.image_id = fleet, uploaded(owner or fleet.tenant, DATA)
+        self.site = settled(fleet, self.image_id)
+        fleet.world.run_for(3)
+
+    @property
+    def homes(self):
+        return self.fleet.leader(self.site).program.homes
+
+    def reads(self, token=""):
+        """Whether any node gives it the data."""
+        homes, got = self.homes, set()
+        file = homes.local.get(Image, self.image_id).file
+
+        async def read(names):
+            for name in names:
+                with suppress(Forbidden):
+                    got.add(await homes.rpc.call(name, READ_OWN, Range(file, 0, 1, token), 10))
+            with suppress(SkerryError):
+                got.update([part async for part in transfer.read(homes.rpc, file, 0, token)])
+
+        names = [node.name for node in holders(self.fleet, self.image_id)]
+        self.fleet.leader(self.site).run(read(names))
+        return DATA in got
+
+    def set_visibility(self, visibility):
+        patch = [{"op": "replace", "path": "/visibility", "value": visibility}]
+        kind = {"content-type": "application/openstack-images-v2.1-json-patch"}
+        self.fleet.admin.request("PATCH", f"{IMAGES}/{self.image_id}", patch, kind).expect(200)
+        self.fleet.world.run_for(3)
+
+    def restart_keepers(self):
+        """They forget the tokens that they were shown."""
+        for node in holders(self.fleet, self.image_id):
+            node.kill()
+            node.start()
+        self.fleet.world.run_for(20)
 
 
-@pytest.mark.xfail(raises=WasRead, strict=True, reason="journal/bugs/stolen-site-reads-images.md")
-def test_a_site_reads_no_image_of_a_project_that_never_used_it(fleet):
-    node = fleet.leader(settled(fleet, image_id := uploaded(fleet.tenant)))
-    homes = node.program.homes
+@pytest.fixture
+def stranger(fleet):
+    return Stranger(fleet)
 
-    async def read():
-        with suppress(SkerryError):
-            return [part async for part in transfer.read(homes.rpc, file)]
 
-    file = homes.local.get(Image, image_id).file
-    if node.run(read()):
-        raise WasRead
+def lose_the_region(fleet):
+    for node in (nodes := fleet.nodes(fleet.regions[0])):
+        node.kill()
+    fleet.world.run_for(5)
+    return nodes
+
+
+def test_a_site_reads_no_image_of_a_project_that_never_used_it(fleet, stranger):
+    assert not stranger.reads()
+    fleet.cut(fleet.regions[0])
+    assert not stranger.reads()
+
+
+def test_another_projects_use_of_the_site_opens_nothing(fleet, stranger):
+    other = fleet.new_tenant("other", instances=5, cores=5, ram=1 << 16)
+    other.boot(site=stranger.site, imageRef=uploaded(other))
+    OwnedSet(other, sites=[stranger.site]).whole()
+    assert not stranger.reads(other.token)
+
+
+@pytest.mark.parametrize("forged", [("project_id",), ("project_id", "user_id")])
+def test_a_token_that_the_site_signs_for_the_project_opens_nothing(fleet, stranger, forged):
+    node = fleet.leader(stranger.site)
+    seen = claims.parse(fleet.new_tenant("other").token).claims
+    made = replace(seen, signer=node.name, **{key: getattr(fleet.tenant, key) for key in forged})
+    assert not stranger.reads(node.program.tokens.sign(made))
+
+
+def test_a_site_can_admit_neither_itself_nor_another(fleet, stranger):
+    other = next(site for site in fleet.sites if site != stranger.site)
+    for site, token in (stranger.site, ""), (other, fleet.tenant.token):
+        asking = readers.admit(stranger.homes, readers.Admission(stranger.image_id, site, token))
+        with pytest.raises(Forbidden):
+            fleet.leader(stranger.site).run(asking)
+
+
+def test_an_admins_token_opens_an_image_only_while_it_is_good(fleet, stranger):
+    ended = fleet.anonymous.login("admin", PASSWORD, "admin").token
+    fleet.admin.delete("/identity/v3/auth/tokens", {"x-subject-token": ended}).expect(204)
+    fleet.world.run_for(5)
+    assert not stranger.reads(ended)
+    assert download(fleet.admin.at(stranger.site), stranger.image_id).expect(200).body == DATA
+
+
+def test_an_operator_admits_a_site_whose_hosts_are_to_keep_the_image(fleet, stranger):
+    admission = readers.Admission(stranger.image_id, stranger.site)
+    fleet.operator.run(readers.admit(fleet.operator.program, admission))
+    assert stranger.reads()
+
+
+def test_an_image_that_was_ever_public_stays_open(stranger):
+    stranger.set_visibility("private")
+    assert not stranger.reads()
+    stranger.set_visibility("public")
+    stranger.set_visibility("private")
+    assert stranger.reads()
+
+
+def launch(fleet, stranger):
+    fleet.tenant.boot(site=stranger.site, imageRef=stranger.image_id)
+
+
+def rebuild(fleet, stranger):
+    server_id = fleet.tenant.boot(site=stranger.site)
+    fleet.tenant.act(server_id, "rebuild", {"imageRef": stranger.image_id}).expect(202)
+    fleet.tenant.wait_for(server_id, "ACTIVE")
+
+
+def run_a_set(fleet, stranger):
+    owned = OwnedSet(
+        fleet.tenant, sites=[stranger.site], server=template(imageRef=stranger.image_id)
+    ).whole()
+    fleet.tenant.delete(owned.url).expect(202, 204)
+
+
+def launch_while_it_is_staged(fleet, stranger):
+    fleet.tenant.put(url := staging_url(stranger.image_id, stranger.site)).expect(202)
+    fleet.world.run_until(lambda: len(holders(fleet, stranger.image_id)) == 9)
+    launch(fleet, stranger)
+    fleet.tenant.delete(url).expect(204)
+
+
+@pytest.mark.parametrize("use", [launch, rebuild, run_a_set, launch_while_it_is_staged])
+def test_a_site_that_built_a_server_reads_its_image_for_good_with_no_token(fleet, stranger, use):
+    unused = uploaded(fleet.tenant, DATA)
+    use(fleet, stranger)
+    stranger.set_visibility("private")
+    revoke_the_token(fleet)
+    fleet.world.run_for(vouchers.KEPT_FOR_S + 20)
+    assert stranger.homes.local.query(ImageVoucher).all() == []
+    stranger.restart_keepers()
+    assert stranger.reads()
+    stranger.image_id = unused
+    assert not stranger.reads()
+
+
+def test_keepers_see_no_token_while_the_region_answers(fleet, stranger, monkeypatch):
+    shown, require = set(), readers.Gate.require
+
+    def noting(self, site, name, token):
+        shown.add(token)
+        return require(self, site, name, token)
+
+    monkeypatch.setattr(readers.Gate, "require", noting)
+    launch(fleet, stranger)
+    assert download(fleet.tenant.at(stranger.site), uploaded(fleet.tenant, DATA)).body == DATA
+    assert shown == {""}
+
+
+def test_a_first_download_needs_no_region(fleet, stranger):
+    lose_the_region(fleet)
+    assert download(fleet.tenant.at(stranger.site), stranger.image_id).expect(200).body == DATA
+
+
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_a_first_launch_needs_no_region_and_outlasts_its_token(fleet, stranger, leader_dies):
+    fleet.tenant.boot(site=stranger.site)  # For quota rights.
+    nodes = lose_the_region(fleet)
+    server_id = fleet.tenant.launch(site=stranger.site, imageRef=stranger.image_id).expect(202).id
+    if leader_dies:
+        fleet.leader(stranger.site).kill()
+    fleet.tenant.wait_for(server_id, "ACTIVE", 60)
+    fleet.cut(stranger.site)
+    for node in nodes:
+        node.start()
+    fleet.world.run_for(30)
+    revoke_the_token(fleet)
+    fleet.world.run_for(vouchers.KEPT_FOR_S + 20)
+    fleet.heal()
+    fleet.world.run_for(vouchers.KEPT_FOR_S + 60)
+    assert stranger.homes.local.query(ImageVoucher).all() == []
+    stranger.restart_keepers()
+    assert stranger.reads()
+
+
+def test_a_launchs_token_is_stored_only_sealed(fleet, stranger):
+    launch(fleet, stranger)
+    (voucher,) = stranger.homes.local.query(ImageVoucher).all()
+    assert fleet.tenant.token not in repr(voucher)
+    assert fleet.leader(stranger.site).program.tokens.unseal(voucher.sealed_token)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import click
@@ -12,11 +13,13 @@ from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.cli.repairs import finish, wait_option_of, with_crew
 from skerry.compute.agents.images import AT_SITE, STAGE, UNSTAGE, SiteImage
 from skerry.compute.site.admin_calls import MAX_SITES_AT_ONCE, AdminCalls
+from skerry.images.readers import Admission, admit
 from skerry.node.repair.crew import PATIENCE_S, Crew
 from skerry.runtime.errors import Conflict, NotFound, SkerryError
 
 # A new image takes this long to reach every site.
 NEW_IMAGE_WAIT_S = 5
+ADMIT_WITHIN_S = 8.0
 image_argument = click.argument("name", metavar="IMAGE")
 sites_argument = click.argument("sites", metavar="SITE...", nargs=-1, required=True)
 
@@ -49,6 +52,9 @@ def stage(
         image_id = await _order(crew, site, name)
         if image_id is None:
             return crew.tell(f"{site} has only fake hosts, which need no data for {name}")
+        # A host's failure says so if the site needed this.
+        with suppress(SkerryError):
+            await admit(crew.operator.homes, Admission(image_id, site), ADMIT_WITHIN_S)
 
         async def obstacle() -> str | None:
             rows = [row for row in await images_at(crew, site) if row.id == image_id]

@@ -188,8 +188,12 @@ def is_flavor_for(project_id: str, flavor: Flavor) -> bool:
     return flavor.is_public or project_id in flavor.access
 
 
+def is_shared(image: Image) -> bool:
+    return image.visibility in _SHARED
+
+
 def is_image_for(project_id: str, image: Image) -> bool:
-    return image.visibility in _SHARED or image.owner == project_id
+    return is_shared(image) or image.owner == project_id
 
 
 def _may_use(caller: Caller, flavor: Flavor) -> bool:
@@ -197,7 +201,7 @@ def _may_use(caller: Caller, flavor: Flavor) -> bool:
 
 
 def _may_see(caller: Caller, image: Image) -> bool:
-    return image.visibility in _SHARED or caller.has("reader", image.owner)
+    return is_shared(image) or caller.has("reader", image.owner)
 
 
 def _seen_by(caller: Caller, image: Image | None, image_id: str) -> Image:

@@ -1,7 +1,7 @@
 """What an image's home checks about data that the fleet keeps, and the quota of its bytes."""
 
 from skerry.directory.placement import home_of
-from skerry.mapper import Reader
+from skerry.mapper import Reader, replace
 from skerry.models.directory import Image, Project
 from skerry.models.images import DEFAULT_LIMIT_MB
 from skerry.net.topology import Topology
@@ -52,7 +52,14 @@ def check_is_counted(topology: Topology, image: Image) -> None:
         )
 
 
-def check_edit(reader: Reader, topology: Topology, before: Image | None, after: Image) -> None:
+def as_stored(reader: Reader, topology: Topology, before: Image | None, after: Image) -> Image:
+    """Sites launch a shared image unrecorded, so any may read it from then on."""
+    _check_edit(reader, topology, before, after)
+    is_open = after.visibility in ("public", "community")
+    return replace(after, readers=before.readers if before and not is_open else None)
+
+
+def _check_edit(reader: Reader, topology: Topology, before: Image | None, after: Image) -> None:
     """Only the site that took an upload gives an image its file (`images/settling.py`)."""
     if (after.file, after.keepers) != ((before.file, before.keepers) if before else (None, ())):
         raise Forbidden("An image's data cannot be changed. Make a new image.")

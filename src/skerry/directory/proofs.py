@@ -14,9 +14,9 @@ import hmac
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from skerry.directory.claims import Claims, Proof, is_signed_by
-from skerry.mapper import replace
-from skerry.models.directory import SecretHash
+from skerry.directory.claims import Claims, Proof, Trustee, is_signed_by
+from skerry.mapper import Reader, replace
+from skerry.models.directory import ApplicationCredential, SecretHash, User
 
 
 def signed(claims: Claims, proof: Proof, stored: SecretHash, key: Ed25519PrivateKey) -> Claims:
@@ -31,6 +31,19 @@ def is_proven(claims: Claims, proof: Proof, stored: SecretHash) -> bool:
     if stored.login_key:
         return is_signed_by(stored.login_key, proof.signature, _login(claims, proof))
     return hmac.compare_digest(proof.voucher, _voucher(stored, _login(claims, proof)))
+
+
+def secret_of(
+    reader: Reader, made: ApplicationCredential | None, trustee: Trustee | None
+) -> SecretHash | None:
+    """The one that a login with that credential or trust needs."""
+    if made is None:
+        return None
+    if trustee is None:
+        return None if made.trustee_id else made.secret
+    user = reader.get(User, trustee.id)
+    is_named = (trustee.id, trustee.is_the_caller) == (made.trustee_id, made.acts_as_trustee)
+    return user.password if user and user.enabled and is_named else None
 
 
 def _login(claims: Claims, proof: Proof) -> bytes:

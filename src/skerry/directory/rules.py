@@ -82,7 +82,7 @@ def vet(
                 rule(context, record, record is after and before is None)
         if isinstance(after, Image):
             stored = before if isinstance(before, Image) else None
-            image_rules.check_edit(context.tx, context.topology, stored, after)
+            return image_rules.as_stored(context.tx, context.topology, stored, after)
         if isinstance(after, ApplicationCredential) and before is None and context.caller:
             return replace(after, project_sequence=context.caller.claims.project_sequence)
         if isinstance(after, Revocation):

@@ -26,7 +26,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.directory import claims as token_format
 from skerry.directory import endings, log, proofs, revocations, sealing, ticks
 from skerry.directory.caller import Caller, implied_roles, strongest
-from skerry.directory.claims import Claims, Trustee, Unverified
+from skerry.directory.claims import Claims, Unverified
 from skerry.directory.copy import Copy
 from skerry.directory.nearby import first_region, other_regions
 from skerry.directory.placement import home_of, home_position
@@ -185,6 +185,14 @@ class Tokens:
         except Unauthenticated as refusal:
             raise Forbidden(f"{refusal.message} Then transfer the whole file anew.") from None
 
+    def check_origin(self, token: str) -> Caller:
+        """Only that its user signed its login and has its role. It may have ended since."""
+        entry = _Verified(Caller.of(token, token_format.parse(token).claims), b"")
+        if not self._proving_secret(entry, "").login_key:  # Any site can make a voucher.
+            raise _badly_signed()
+        self._require_role(entry.caller, "")
+        return entry.caller
+
     def is_local(self, caller: Caller) -> bool:
         """Whether its token is good only at this site, which signed it as no region answered."""
         entry = self._verified.get(caller.token)
@@ -293,7 +301,7 @@ class Tokens:
             made = local.get(ApplicationCredential, claims.credential_id)
             scope = claims.user_id, claims.project_id, claims.role
             is_its_scope = made and scope == (made.user_id, made.project_id, made.role)
-            secret = _secret_of(local, made, claims.trustee) if made and is_its_scope else None
+            secret = proofs.secret_of(local, made, claims.trustee) if is_its_scope else None
         is_proven = secret and (
             secret == entry.proven_by or proofs.is_proven(login, claims.proof, secret)
         )
@@ -499,17 +507,6 @@ def _came_after(claims: Claims, ended: _Basis | None) -> bool:
     """Whether it is a login with the roles that are left. A credential ends with any role."""
     is_own, known = claims.credential_id is None, claims.withdrawals if claims.proof else 0
     return isinstance(ended, Grant) and is_own and known >= len(ended.endings)
-
-
-def _secret_of(
-    reader: Reader, made: ApplicationCredential, trustee: Trustee | None
-) -> SecretHash | None:
-    """The one that a login with that credential or trust needs."""
-    if trustee is None:
-        return None if made.trustee_id else made.secret
-    user = reader.get(User, trustee.id)
-    is_named = (trustee.id, trustee.is_the_caller) == (made.trustee_id, made.acts_as_trustee)
-    return user.password if user and user.enabled and is_named else None
 
 
 def _expired() -> Unauthenticated:

@@ -33,6 +33,8 @@ class Range(Struct, frozen=True, array_like=True):
     file: ImageFile
     first: Block
     count: Annotated[int, Meta(ge=1, le=PIECE_BLOCKS)] = 1
+    # Why the caller's site may read it, for a node that does not know (`readers.py`).
+    token: str = ""
 
 
 class Spare(Struct, frozen=True, array_like=True):

@@ -65,7 +65,7 @@ class ImageData:
         self._transfers, self._servers_asked = Counter[str](), set[str]()
         if shelf is not None:
             Intake(homes, tokens.copy, shelf)
-            keeper = Keeper(homes, tokens.copy, shelf, Sources(homes, tokens.copy, shelf))
+            keeper = Keeper(homes, tokens.copy, shelf, Sources(homes, tokens, shelf))
             serve_stock(homes, shelf, keeper.stuck)
             serve_tries(homes)
 
@@ -158,7 +158,7 @@ class ImageData:
         """Its end comes only if the whole is right."""
         total, size = hashlib.sha256(), 0
         with self._transfer(caller):
-            async for data in transfer.read(self._homes.rpc, file):
+            async for data in transfer.read(self._homes.rpc, file, token=caller.token):
                 await self._homes.runtime.offload(total.update, data)
                 size += len(data)
                 if size >= file.size and total.hexdigest() != file.sha256:

@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 
 from skerry.directory import image_rules, log
+from skerry.directory.catalog import is_shared
 from skerry.directory.home import require_restored
 from skerry.directory.placement import home_of
 from skerry.images.intake import REPLACED
@@ -18,6 +19,7 @@ from skerry.images.protocol import site_nodes
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import Image
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.images import ImageFile, Ticket, stem_of
 from skerry.net.rpc import operators
 from skerry.net.topology import Topology
@@ -144,7 +146,8 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
         else:
             if not (spares or (ending.spare == "" and may_keep_alone(homes.topology, upload.site))):
                 raise Unavailable("No second site has the data yet.")
-            ended = replace(stored, keepers=keepers_for(homes.topology, stored))
+            readers = () if fleet_uses(tx, V0_8) and not is_shared(image) else None
+            ended = replace(stored, keepers=keepers_for(homes.topology, stored), readers=readers)
     _store(homes, tx, image.id, None if upload.server_id and not ended.file else ended)
     return refusal
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory.copy import Copy
+from skerry.directory import Tokens
 from skerry.directory.editor import not_found
 from skerry.directory.nearby import NEXT_AFTER_S, first_answer
 from skerry.images.protocol import (
@@ -20,13 +20,15 @@ from skerry.images.protocol import (
     site_nodes,
     within,
 )
+from skerry.images.readers import Admission, Gate, admit
 from skerry.images.shelf import BLOCK_BYTES, Shelf, blocks_in
-from skerry.mapper import Homes
+from skerry.images.vouchers import Vouchers
+from skerry.mapper import Homes, replace
 from skerry.mapper.ages import some_of
 from skerry.models.directory import Image
 from skerry.models.images import image_id_of
-from skerry.net.topology import Identity
-from skerry.runtime.errors import Conflict, SkerryError, Unavailable
+from skerry.net.topology import Identity, group_of
+from skerry.runtime.errors import Conflict, Forbidden, SkerryError, Unavailable
 
 # They are asked even before the image's keepers.
 NEAREST_FIRST = 2
@@ -41,8 +43,9 @@ NO_OFFER_AFTER_FAILURE_S = 30.0
 
 
 class Sources:
-    def __init__(self, homes: Homes, copy: Copy, shelf: Shelf) -> None:
-        self._homes, self._rpc, self._copy, self._shelf = homes, homes.rpc, copy, shelf
+    def __init__(self, homes: Homes, tokens: Tokens, shelf: Shelf) -> None:
+        self._homes, self._rpc, self._copy, self._shelf = homes, homes.rpc, tokens.copy, shelf
+        self._gate, self._vouchers = Gate(homes, tokens), Vouchers(homes, tokens)
         # The node that last gave a part of each file.
         self._last: dict[str, str] = {}
         self._now, self._offers_from = homes.runtime.clock.monotonic, -math.inf
@@ -68,9 +71,17 @@ class Sources:
         """At least its first block, from another node at one of those sites."""
         name, data = wanted.file.name, b""
         if node := self._last.pop(name, None):
-            data = await self._fetch_from(node, wanted)
-        if not data:
-            data = await self._fetch_from(node := await self._find(wanted, sites), wanted)
+            with suppress(Forbidden):
+                data = await self._fetch_with_reason(node, wanted)
+        while not data:
+            node = await self._find(replace(wanted, token=""), sites)
+            try:
+                data = await self._fetch_with_reason(node, wanted)
+                break
+            except Forbidden as refusal:
+                # Another site's copy of the directory may be fresher.
+                if not (sites := [site for site in sites if site != group_of(node)]):
+                    raise Unavailable(refusal.message) from None
         if not (node and data):
             raise Unavailable(f"{node} stopped sending the image.")
         self._last[name] = node
@@ -104,20 +115,41 @@ class Sources:
             "it now. Stage an image at each site that must boot it during a cut."
         )
 
+    async def _fetch_with_reason(self, node: str, wanted: Range) -> bytes:
+        """That node may be a stolen one too, so it is shown a token only as a last resort."""
+        image_id, plain = image_id_of(wanted.file.name), replace(wanted, token="")
+        try:
+            return await self._fetch_from(node, plain)
+        except Forbidden as error:
+            refusal = error
+        tokens = [wanted.token] if wanted.token else self._vouchers.tokens_for(image_id)
+        if tokens:
+            with suppress(SkerryError):
+                await admit(self._homes, Admission(image_id, self._homes.site, tokens[0]))
+                return await self._fetch_from(node, plain)
+        for token in tokens:
+            with suppress(Forbidden):
+                return await self._fetch_from(node, replace(wanted, token=token))
+        raise refusal
+
     async def _fetch_from(self, node: str, wanted: Range) -> bytes:
         """Across the WAN each block is a call, so that no frame holds up a link for long."""
-        rpc, file, ranges = self._rpc, wanted.file, [wanted]
+        rpc, file, ranges, failures = self._rpc, wanted.file, [wanted], list[SkerryError]()
         if node not in rpc.topology.names_in(rpc.site):
             last = min(wanted.first + wanted.count, blocks_in(file.size))
-            ranges = [Range(file, block) for block in range(wanted.first, last)]
+            ranges = [replace(wanted, first=block, count=1) for block in range(wanted.first, last)]
             rpc.widen(node, 1 + min(len(ranges), BULK_LINKS))
 
         async def ask(part: Range) -> bytes:
-            with suppress(SkerryError):
+            try:
                 return await rpc.call(node, READ_OWN, part, CALL_TIMEOUT_S)
-            return b""
+            except SkerryError as error:
+                failures.append(error)
+                return b""
 
         parts = await asyncio.gather(*map(ask, ranges))
+        if not any(parts[:1]) and (refusals := [e for e in failures if isinstance(e, Forbidden)]):
+            raise refusals[0]
         data = b"".join(parts[: parts.index(b"")] if b"" in parts else parts)
         left = file.size - wanted.first * BLOCK_BYTES
         return data[:left] if len(data) >= left else data[: len(data) - len(data) % BLOCK_BYTES]
@@ -137,7 +169,8 @@ class Sources:
             # As Unavailable, it would have each of the site's nodes search as long again.
             raise Conflict(error.message) from None
 
-    async def _read_own(self, _: Identity, wanted: Range) -> bytes:
+    async def _read_own(self, peer: Identity, wanted: Range) -> bytes:
+        await self._gate.require(peer.site, wanted.file.name, wanted.token)
         return await self._shelf.read(wanted.file, wanted.first, wanted.count)
 
     async def _has_block(self, _: Identity, wanted: Range) -> bool:

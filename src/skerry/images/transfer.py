@@ -65,11 +65,13 @@ async def send(rpc: Rpc, stem: str, parts: AsyncIterable[bytes]) -> ImageFile:
     return next(iter((await _at_enough(rpc, nodes, SEAL, file)).values()))
 
 
-async def read(rpc: Rpc, file: ImageFile, offset: int = 0) -> AsyncGenerator[bytes, None]:
+async def read(
+    rpc: Rpc, file: ImageFile, offset: int = 0, token: str = ""
+) -> AsyncGenerator[bytes, None]:
     """From that offset to its end. The caller checks the whole against its SHA-256."""
     pace, (first, skipped) = Pace(rpc.runtime.clock), divmod(offset, BLOCK_BYTES)
     while first < blocks_in(file.size):
-        wanted = Range(file, first, pace.blocks)
+        wanted = Range(file, first, pace.blocks, token)
         try:
             data = await pace.time(rpc.call_group(rpc.site, READ, wanted, READ_TIMEOUT_S))
         except (OutcomeUnknown, Conflict) as error:

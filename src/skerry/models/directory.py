@@ -251,6 +251,8 @@ class Image(DirectoryRecord, kw_only=True, frozen=True):
     staged_at: Annotated[tuple[Name, ...], Meta(max_length=MAX_STAGED_SITES)] = ()
     first_try: Text = ""
     """How an unfinished upload of no stated size began. See `images/repeats.py`."""
+    readers: tuple[int, ...] | None = None
+    """The numbers of the other sites that may read its file. None for any (`images/readers.py`)."""
 
     @property
     def shown_status(self) -> str:

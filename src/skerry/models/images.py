@@ -46,6 +46,15 @@ class UnheardTry(Record, kw_only=True, frozen=True):
     image_id: str
 
 
+@model("image_voucher", home="site", key=("image_id", "user_id"))
+class ImageVoucher(Record, kw_only=True, frozen=True):
+    """That user launched a private image here. See `images/vouchers.py`."""
+
+    image_id: str
+    user_id: str
+    sealed_token: dict[bytes, bytes]
+
+
 def stem_of(file_name: str) -> str:
     return file_name.rpartition(".")[0]
 

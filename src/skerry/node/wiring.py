@@ -29,6 +29,7 @@ from skerry.directory import Directory, Tokens, ticks
 from skerry.directory.moves.heir import serve_moves
 from skerry.directory.taking_back import serve_taking_back
 from skerry.directory.upgrade import keep_format
+from skerry.images.readers import serve_admissions
 from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
 from skerry.images.shelf import Shelf
@@ -134,6 +135,7 @@ async def start_node(
         KeyLife(homes)
         serve_outlines(homes, tokens)
         serve_settling(homes)
+        serve_admissions(homes, tokens)
         serve_site_users(homes)
         node = RegionNode(*shared, RegionQuota(homes, tokens, deposits), index)
     else:

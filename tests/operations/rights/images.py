@@ -9,8 +9,10 @@ RIGHTS = {
     "images.find_spare": PEER,
     "images.note_try": PEER,
     "images.forget_try": PEER,
-    # Any site may have to boot any image.
+    # Only for a site with a reason to hold the image (`tests/images/test_stolen_site.py`).
+    "images.admit": SITES | OPERATOR,
     "images.read_own": PEER | SITES,
+    # These give no data.
     "images.has_block": PEER | SITES,
     "images.offer_room": PEER | SITES,
     "images.hold": PEER | SITES,

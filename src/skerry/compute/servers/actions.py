@@ -43,6 +43,7 @@ from skerry.compute.steps import (
 )
 from skerry.compute.steps.books import Books
 from skerry.directory import Caller, Tokens
+from skerry.images import vouchers
 from skerry.mapper import Homes, Lagging, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.hosts import Host, Stranded
@@ -185,6 +186,8 @@ class Actions:
             case _:
                 verb = action.verb if isinstance(action, SetPower) else _VERBS[type(action)]
                 name, server = STEPS[verb].action, self._start(tx, server, verb, act)
+        if act.has_stored_image:
+            vouchers.note(tx, self._tokens, server, caller.user_id, act.token)
         if isinstance(action, Edit | Lock | Unlock | Rebuild | Resize):
             server = keepsakes.edited(tx, server)
         if name is not None:
