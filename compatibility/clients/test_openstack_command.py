@@ -173,6 +173,13 @@ def test_an_uploaded_image_comes_back_whole(openstack, tmp_path):
     assert (tmp_path / "saved.raw").read_bytes() == disk
 
 
+def test_a_refused_import_leaves_no_image(openstack, tmp_path):
+    (tmp_path / "disk.raw").write_bytes(bytes(range(256)) * (3 << 12))
+    line = f"image create --import --file {tmp_path}/disk.raw imported"
+    assert "no import" in openstack(line, fails=True)
+    assert "imported" not in openstack("image list")
+
+
 def test_a_missing_feature_is_named(openstack):
     for line, cause in (
         (f"{CREATE} --boot-from-volume 10 web", "no volumes"),

@@ -21,17 +21,18 @@ class TookATail(AssertionError):
 
 
 class Pipe:
-    def __init__(self, fleet, image_id, headers=None):
+    def __init__(self, fleet, image_id, headers=None, node=NODE):
+        self._node = fleet[node]
         self._fleet, self._inflow, self._replies = fleet, Inflow(), []
         headers = {"x-auth-token": fleet.tenant.token, **(headers or {})}
         request = Request("PUT", f"{IMAGES}/{image_id}/file", "", headers, inflow=self._inflow)
-        self._do(fleet[NODE].program.api.handle, request, self._replies.append)
+        self._do(self._node.program.api.handle, request, self._replies.append)
 
     def _do(self, work, *arguments):
         async def run():
             work(*arguments)
 
-        self._fleet[NODE].run(run())
+        self._node.run(run())
         self._fleet.world.run_for(3)
 
     def send(self, data, failure=None):
@@ -44,7 +45,7 @@ class Pipe:
 def as_create_image_makes(fleet):
     formats = {"disk_format": "raw", "container_format": "bare"}
     body = {"name": "a", "owner_specified.openstack.object": "images/a", **formats}
-    return fleet.tenant.post(IMAGES, body).expect(201).json["id"]
+    return fleet.tenant.at(NODE).post(IMAGES, body, SDK).expect(201).json["id"]
 
 
 def test_an_upload_whose_token_ends_before_its_first_bytes_gets_403(fleet):
@@ -134,6 +135,50 @@ def test_a_first_try_during_a_cut_leaves_no_tail(fleet, length, restarts):
     assert Pipe(fleet, image_id, SDK | {"x-openstack-image-size": "4"}).send(b"data") == 204
     assert Pipe(fleet, as_create_image_makes(fleet), SDK).send(b"data") == 204
     assert fleet.leader("site-001").program.homes.local.query(UnheardTry).all() == []
+
+
+def elsewhere(fleet):
+    return fleet.nodes("site-001")[1].name, fleet.nodes("site-002")[0].name
+
+
+def test_a_first_pipe_is_taken_at_any_endpoint(fleet):
+    for node in NODE, *elsewhere(fleet):
+        assert Pipe(fleet, as_create_image_makes(fleet), SDK, node).send(b"data") == 204
+
+
+@pytest.mark.parametrize("heals", [False, True])
+def test_a_first_try_during_a_cut_leaves_no_tail_at_another_site(fleet, heals):
+    image_id, (_, far) = as_create_image_makes(fleet), elsewhere(fleet)
+    fleet.world.run_for(5)
+    fleet.cut("site-001")
+    assert Pipe(fleet, image_id, SDK).send(DATA[:MB], BROKEN) == 303
+    if heals:
+        fleet.heal()
+    fleet.world.run_for(30)
+    assert Pipe(fleet, image_id, SDK, far).send(DATA[MB:]) == (409 if heals else 303)
+    assert show(fleet.tenant.at(far), image_id)["status"] == "queued"
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_first_try_whose_node_died_at_once_leaves_no_tail(fleet, returns):
+    nodes = [*elsewhere(fleet), *[NODE] * returns]
+    images = [as_create_image_makes(fleet) for _ in nodes]
+    fleet[NODE].kill()
+    if returns:
+        fleet[NODE].start()
+    fleet.world.run_for(15)
+    for image_id, node in zip(images, nodes, strict=True):
+        assert Pipe(fleet, image_id, SDK, node).send(DATA[MB:]) == (409 if returns else 303)
+        sized = SDK | {"x-openstack-image-size": "4"}
+        assert Pipe(fleet, image_id, sized, node).send(b"data") == 204
+
+
+def test_nor_does_one_whose_worker_died_at_once(make_fleet):
+    image_id = as_create_image_makes(fleet := make_fleet(workers=1))
+    fleet.workers(fleet[NODE])[0].kill()
+    fleet.world.run_for(5)
+    assert Pipe(fleet, image_id, SDK).send(DATA[MB:]) == 409
+    assert Pipe(fleet, as_create_image_makes(fleet), SDK).send(b"data") == 204
 
 
 def test_a_stock_client_may_send_a_file_again_after_a_plain_refusal_or_from_its_start(fleet):

@@ -31,3 +31,15 @@ def test_a_refused_download_makes_the_sdk_fail(fleet):
 def test_a_refused_import_makes_the_sdk_fail(fleet):
     path, body = f"{IMAGES}/{new_image(fleet.tenant)}/import", {"method": {"name": "glance-direct"}}
     assert fleet.tenant.post(path, body, SDK).status == 303
+
+
+def test_only_create_image_is_led_on_to_the_refusal_after_which_it_deletes_its_image(fleet):
+    body, header = (
+        {"owner_specified.openstack.object": "images/a"},
+        "openstack-image-import-methods",
+    )
+    made = fleet.tenant.post(IMAGES, body, SDK).expect(201)
+    assert "glance-direct" in made.headers[header].split(",")
+    fleet.tenant.put(f"{IMAGES}/{made.json['id']}/stage", b"data", SDK).expect(400)
+    assert header not in fleet.tenant.post(IMAGES, body).expect(201).headers
+    assert header not in fleet.tenant.post(IMAGES, {"name": "a"}, SDK).expect(201).headers

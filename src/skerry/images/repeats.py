@@ -29,7 +29,7 @@ def tried(image: Image, head: bytes) -> Image:
 
 def second_try() -> Conflict:
     return Conflict(
-        "Another upload to this image was begun, and this one may be only the rest of its "
+        "Another upload to this image may have been begun, and this one be only the rest of its "
         "file. Nothing was stored. Upload the whole file to a new image, or state its size in "
         "X-OpenStack-Image-Size."
     )

@@ -253,6 +253,8 @@ class Image(DirectoryRecord, kw_only=True, frozen=True):
     """How an unfinished upload of no stated size began. See `images/repeats.py`."""
     readers: tuple[int, ...] | None = None
     """The numbers of the other sites that may read its file. None for any (`images/readers.py`)."""
+    made_through: Text = ""
+    """The node whose client made it and was about to upload. See `images/unheard_tries.py`."""
 
     @property
     def shown_status(self) -> str:

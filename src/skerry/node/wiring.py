@@ -34,6 +34,7 @@ from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
 from skerry.images.shelf import Shelf
 from skerry.images.stock import serve_catalog
+from skerry.images.unheard_tries import Breaks
 from skerry.listing import RegionListing, SiteListing, TenantFile
 from skerry.listing.indexing.second_opinions import serve_second_opinions
 from skerry.listing.polling.notices import NoticeBoard
@@ -70,6 +71,7 @@ class SiteNode(Node):
     compute: Compute
     api: Gateway
     shelf: Shelf
+    breaks: Breaks
 
 
 @dataclass(frozen=True)
@@ -142,7 +144,8 @@ async def start_node(
         serve_as_trustee(homes)
         shelf = shelf or Shelf(disk)
         site = _site_services(homes, tokens, directory, monitoring, disk, shelf)
-        node = SiteNode(*shared, site.quota, site.listing, site.compute, _gateway(site), shelf)
+        api, breaks = _gateway(site), Breaks(homes)
+        node = SiteNode(*shared, site.quota, site.listing, site.compute, api, shelf, breaks)
     await rpc.listen(listen or member.lan)
     return node
 

@@ -7,6 +7,5 @@ from skerry.api.services import Services
 
 
 def add_routes(routes: Routes, services: Services) -> None:
-    images, long_work = services.directory.images, services.homes.runtime.long_work
-    ImageRoutes(images, long_work, services.quota.lookout).add_to(routes)
+    ImageRoutes(services.homes, services.directory.images, services.quota.lookout).add_to(routes)
     DataRoutes(services).add_to(routes)

@@ -8,23 +8,27 @@ from urllib.parse import urlencode
 from skerry.api import odd_labels
 from skerry.api.errors import NO_IMPORT, HttpRefusal
 from skerry.api.image import definitions, document, listing
+from skerry.api.image.data import _MADE_BY_CREATE_IMAGE
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.directory.catalog import Images
 from skerry.directory.placement import UUID_ID
-from skerry.mapper import replace
+from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.quota.lookout import Lookout
 from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Forbidden, Invalid, NotFound
-from skerry.runtime.long_work import LongWork
 
 IMAGES = "/image/v2/images"
+# `create_image` deletes its new image after a refused import, but only if it got as far as asking.
+_TRY_TO_IMPORT = {"OpenStack-image-import-methods": "glance-direct,web-download,glance-download"}
 
 
 class ImageRoutes:
-    def __init__(self, images: Images, long_work: LongWork, lookout: Lookout) -> None:
-        self._images, self._long_work, self._lookout = images, long_work, lookout
+    def __init__(self, homes: Homes, images: Images, lookout: Lookout) -> None:
+        self._homes, self._images, self._lookout = homes, images, lookout
+        self._long_work = homes.runtime.long_work
 
     def add_to(self, routes: Routes) -> None:
         one = f"{IMAGES}/{{id}}"
@@ -75,9 +79,14 @@ class ImageRoutes:
         awaits_data = bool(draft.disk_format) and not (
             draft.location or draft.visibility == "public"
         )
-        image = await self._images.create(request.caller, replace(draft, awaits_data=awaits_data))
+        draft, headers = replace(draft, awaits_data=awaits_data), {}
+        if request.never_rewinds and _MADE_BY_CREATE_IMAGE in draft.properties:
+            headers = _TRY_TO_IMPORT
+            if fleet_uses(self._homes.local, V0_8):
+                draft = replace(draft, made_through=self._homes.rpc.name)
+        image = await self._images.create(request.caller, draft)
         location = {"Location": f"{request.base_url}{IMAGES}/{image.id}"}
-        return json_response(document.view(image), 201, location)
+        return json_response(document.view(image), 201, headers | location)
 
     async def _show(self, request: Request) -> Response:
         self._lookout.warn(request.caller, Sign.IMAGE)
