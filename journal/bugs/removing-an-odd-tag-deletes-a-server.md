@@ -8,6 +8,13 @@
 
 **Fix.** Such a client's `DELETE` of a path that ends with a slash gets 400, on every route. It sends no such path on purpose. The check for `c#` now also knows of `/c` and `./c`, and covers extra specs.
 
-**Cost.** Such a name can be removed only by replacing all of them. Other clients keep their last slash, and get no such check. A name such as `../../ID` still becomes exactly the request that deletes that resource, before it leaves the client.
+**Cost.** Such a name can be removed only by replacing all of them. Other clients keep their last slash, and get no such check.
 
-**Test.** `test_a_tag_that_its_client_drops_from_the_path_removes_nothing_else` and the next in `tests/api/compute/test_odd_labels.py`.
+**Names such as `../../ID`.** Their removal becomes exactly the request that deletes that resource, before it leaves the client. So a member could plant one, and wait for an admin's tool to tidy it away.
+No such name is newly stored (`models/labels.py`): not as a server's or a set's metadata key, an extra spec, an image's tag or property, or a network resource's tag. Servers' and projects' tags never could hold a slash.
+Names that are stored already stay, also through a replacement of all. The cost is a 400 for a key that begins with `../`, which 0.7.0 took and Nova never has.
+
+**What is left.** A client still sends that request for a name from an older release, or for one that is only typed. Take a user who removes the key `../../ID` of any server, and one who deletes the server ID:
+both send the same bytes. Refusing a deletion while any label names it was rejected. It would need every site's labels, and would let one tenant forbid another's deletions.
+
+**Test.** `test_a_tag_that_its_client_drops_from_the_path_removes_nothing_else` and the next in `tests/api/compute/test_odd_labels.py`. Its last test, of a name from an older release, is expected to fail.

@@ -1,11 +1,11 @@
 """Stock clients put a tag or a metadata key into the path as it is, so `c#` arrives as `c`."""
 
-import posixpath
 import re
 from collections.abc import Iterable
-from urllib.parse import quote, unquote
+from urllib.parse import quote
 
 from skerry.api.messages import Request
+from skerry.models.labels import as_sent
 from skerry.runtime.errors import Invalid
 
 _ESCAPES_NOTHING = re.compile("openstacksdk/|gophercloud/|python-(nova|glance)client")
@@ -18,7 +18,7 @@ def may_be_mistaken(request: Request) -> bool:
 def require_unmistakable(request: Request, sent: str, labels: Iterable[str]) -> None:
     """Before `sent` is removed from those labels."""
     for held in labels if may_be_mistaken(request) else ():
-        if held != sent and sent in _as_sent(held):
+        if held != sent and sent in as_sent(held):
             raise Invalid(
                 f"This client sends {held!r} as {sent!r}, so it is not known which to remove. "
                 f"Nothing was done. Give {held!r} as {quote(held, safe='')!r}, or replace them all."
@@ -35,9 +35,3 @@ def require_whole_path(request: Request) -> None:
             "This path ends with a slash, so the client may have dropped a tag or key such as "
             "'#x' or '..' from it. Nothing was done. To remove such a one, replace them all."
         )
-
-
-def _as_sent(label: str) -> tuple[str, str]:
-    """Some clients also drop the slashes at its ends, and steps such as `./`."""
-    cut = re.split("[#?]", label)[0].rstrip("/")
-    return unquote(cut), unquote(posixpath.normpath(cut.lstrip("/")))

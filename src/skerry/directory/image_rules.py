@@ -4,6 +4,7 @@ from skerry.directory.placement import home_of
 from skerry.mapper import Reader, replace
 from skerry.models.directory import Image, Project
 from skerry.models.images import DEFAULT_LIMIT_MB
+from skerry.models.labels import require_removable
 from skerry.net.topology import Topology
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, TooLarge
 
@@ -55,6 +56,9 @@ def check_is_counted(topology: Topology, image: Image) -> None:
 def as_stored(reader: Reader, topology: Topology, before: Image | None, after: Image) -> Image:
     """Sites launch a shared image unrecorded, so any may read it from then on."""
     _check_edit(reader, topology, before, after)
+    require_removable(after.tags, before.tags if before else ())
+    if before or not (after.upload and after.upload.server_id):  # A snapshot inherits its base's.
+        require_removable(after.properties, before.properties if before else ())
     is_open = after.visibility in ("public", "community")
     return replace(after, readers=before.readers if before and not is_open else None)
 

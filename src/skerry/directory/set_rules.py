@@ -5,6 +5,7 @@ from operator import attrgetter
 from skerry.directory import ticks
 from skerry.directory.caller import Caller
 from skerry.mapper import Reader, replace
+from skerry.models.labels import require_removable
 from skerry.models.server_sets import ServerSet, Template
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, OverQuota, Unavailable
 
@@ -37,6 +38,7 @@ def as_stored(reader: Reader, caller: Caller | None, wanted: ServerSet, sequence
             "A set's servers are launched as whoever last changed it, so that needs a token for "
             "its own project. Nothing was done."
         )
+    require_removable(wanted.template.metadata, before.template.metadata if before else ())
     if len(wanted.template.encoded()) > MAX_TEMPLATE_BYTES:
         raise Invalid(
             f"A set's server may have {MAX_TEMPLATE_BYTES >> 10} KiB of user data, metadata and "

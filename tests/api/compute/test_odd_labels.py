@@ -1,10 +1,13 @@
 """Stock clients put a metadata key or a tag into the path unescaped."""
 
+import posixpath
 from urllib.parse import quote
 
 import pytest
 
-from simulation.fleet.client import COMPUTE
+from simulation.fleet.client import COMPUTE, flavor_id
+from simulation.fleet.sets import begin_new_set, template
+from skerry.models import labels
 from tests.networks.neutron import Neutron, path_of
 
 SDK = {"user-agent": "openstacksdk/4.0.0 keystoneauth1/5.8.0"}
@@ -75,9 +78,61 @@ def test_nor_does_a_key_that_its_client_tidies(fleet, kind, odd):
         path = f"{COMPUTE}/servers/{admin.boot(2)}/metadata"
     else:
         flavor = {"flavor": {"name": "new", "vcpus": 1, "ram": 512, "disk": 1}}
-        flavor_id = admin.post(f"{COMPUTE}/flavors", flavor).json["flavor"]["id"]
-        path = f"{COMPUTE}/flavors/{flavor_id}/os-extra_specs"
+        made = admin.post(f"{COMPUTE}/flavors", flavor).json["flavor"]["id"]
+        path = f"{COMPUTE}/flavors/{made}/os-extra_specs"
     admin.post(path, {kind: {"c": "1", odd: "2"}}).expect(200)
     admin.request("DELETE", f"{path}/c", None, SDK).expect(400)
     admin.request("DELETE", f"{path}/{quote(odd, safe='')}", None, SDK).expect(200, 204)
     assert admin.get(path).json == {kind: {"c": "1"}}
+
+
+@pytest.mark.parametrize("odd", ["../../ID", "/../tags", "a/../../../ID#x", "%2e%2E/.%2e/ID"])
+def test_no_name_is_stored_whose_removal_would_delete_something_else(fleet, odd):
+    admin, metadata = fleet.admin, {"metadata": {odd: "1"}}
+    server_id, image = admin.boot(2), path_of_one("image", admin)
+    for refusal in (
+        admin.launch(**metadata),
+        admin.put(f"{COMPUTE}/servers/{server_id}/metadata", metadata),
+        admin.post(f"{COMPUTE}/servers/{server_id}/metadata", metadata),
+        admin.act(server_id, "rebuild", {"imageRef": image.rpartition("/")[2], **metadata}),
+        admin.act(server_id, "createImage", {"name": "a", **metadata}),
+        begin_new_set(admin, server=template(**metadata)).result(),
+        admin.post(f"{COMPUTE}/flavors/{flavor_id(2)}/os-extra_specs", {"extra_specs": {odd: "1"}}),
+        admin.post("/image/v2/images", {"tags": [odd]}),
+        admin.post("/image/v2/images", {odd: "1"}),
+        admin.put(f"{image}/tags/{quote(odd, safe='')}"),
+        admin.put(f"{path_of_one('network', admin)}/tags", {"tags": [odd]}),
+    ):
+        assert b"lead out of its path" in refusal.expect(400).body
+
+
+def stored_by_an_older_release(fleet, monkeypatch, key):
+    with monkeypatch.context() as older:
+        older.setattr(labels, "leads_out", lambda _: False)
+        return f"{COMPUTE}/servers/{fleet.tenant.boot(metadata={key: '1'})}/metadata"
+
+
+def test_such_a_name_that_is_stored_already_stays_until_it_is_removed(fleet, monkeypatch):
+    path = stored_by_an_older_release(fleet, monkeypatch, odd := "../../ID")
+    kept = {"..": "1", "a/../b": "2", "x..y/z": "3"}
+    fleet.tenant.put(path, {"metadata": kept | {odd: "4"}}).expect(200)
+    fleet.tenant.request("DELETE", f"{path}/{quote(odd, safe='')}", None, SDK).expect(204)
+    assert fleet.tenant.get(path).json == {"metadata": kept}
+
+
+class DeletedAnother(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=DeletedAnother,
+    reason="journal/bugs/removing-an-odd-tag-deletes-a-server.md",
+)
+def test_its_removal_by_a_client_that_tidies_paths_deletes_no_server(fleet, monkeypatch):
+    other = fleet.tenant.boot()
+    path = stored_by_an_older_release(fleet, monkeypatch, odd := f"../../{other}")
+    fleet.tenant.request("DELETE", posixpath.normpath(f"{path}/{odd}"), None, SDK)
+    fleet.world.run_for(5)
+    if fleet.tenant.show(other).status == 404:
+        raise DeletedAnother

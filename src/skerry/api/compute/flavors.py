@@ -31,6 +31,7 @@ from skerry.api.routing import Access
 from skerry.directory.editor import not_found
 from skerry.mapper import replace
 from skerry.models.directory import MAX_PROPERTIES, Flavor, LongText, Project
+from skerry.models.labels import require_removable
 from skerry.models.servers import Server
 from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Conflict, Invalid, NotFound
@@ -301,7 +302,12 @@ def _spec(flavor: Flavor, key: str) -> str:
 
 async def _merge(call: Call, sent: _Specs) -> dict[str, str]:
     specs = {key: str(value) for key, value in sent.items()}
-    await _change(call, lambda old: replace(old, extra_specs=old.extra_specs | specs))
+
+    def merge(old: Flavor) -> Flavor:
+        require_removable(specs, old.extra_specs)
+        return replace(old, extra_specs=old.extra_specs | specs)
+
+    await _change(call, merge)
     return specs
 
 

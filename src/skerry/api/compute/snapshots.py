@@ -17,6 +17,7 @@ from skerry.directory import ticks
 from skerry.directory.catalog import is_image_for
 from skerry.models.directory import Image
 from skerry.models.formats import V0_8, fleet_uses
+from skerry.models.labels import require_removable
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
 
 
@@ -28,6 +29,7 @@ class NewSnapshot(Fields):
 async def create(call: Call, sent: NewSnapshot) -> Response:
     services, caller = call.services, call.request.caller
     server_id = call.request.params["id"]
+    require_removable(sent.metadata)
     server, kept = await asyncio.gather(
         services.compute.show(caller, server_id), _kept_by(call, server_id)
     )

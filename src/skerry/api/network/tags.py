@@ -11,6 +11,7 @@ from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import floating, networks, port_changes, requests, security_groups
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import FloatingFields, PortFields
+from skerry.models.labels import leads_out, require_removable
 from skerry.models.plans import Group, Item, Network, Plan, Router, Subnet, Tags
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
@@ -96,6 +97,8 @@ async def _write(
     tags: tuple[str, ...],
     old: tuple[str, ...] | UnsetType = UNSET,
 ) -> None:
+    if any(map(leads_out, tags)):
+        require_removable(tags, await _read(kind, services, request))
     fields: dict[str, Any] = {"tags": tags} | ({} if old is UNSET else {"old_tags": old})
     if kind in _ITEMS:
         networks.require_own(services, request.params["id"])

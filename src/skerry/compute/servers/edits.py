@@ -8,6 +8,7 @@ from skerry.compute.orders import Edit
 from skerry.mapper import Reader, replace
 from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.hosts import Host
+from skerry.models.labels import require_removable
 from skerry.models.servers import Server
 from skerry.runtime.errors import Conflict, NotFound
 
@@ -58,6 +59,7 @@ def edited(server: Server, edit: Edit) -> Server:
         raise NotFound(f"Server {server.id} is not in the default security group.")
     if edit.add_tag in server.tags:
         raise Conflict(f"Server {server.id} already has that tag.", has_tag=True)
+    require_removable((*given.get("metadata", ()), *edit.merge_metadata), server.metadata)
     server = replace(server, **given, other_groups=tuple(others))
     metadata = server.metadata | edit.merge_metadata
     if edit.remove_metadata is not None and metadata.pop(edit.remove_metadata, None) is None:

@@ -1,0 +1,29 @@
+"""Stock clients put a tag or a metadata key into a path as it is, and then tidy that path."""
+
+import posixpath
+import re
+from collections.abc import Container, Iterable
+from urllib.parse import unquote
+
+from skerry.runtime.errors import Invalid
+
+
+def as_sent(label: str) -> tuple[str, str]:
+    """Some clients also drop the slashes at its ends, and steps such as `./`."""
+    cut = re.split("[#?]", label)[0].rstrip("/")
+    return unquote(cut), unquote(posixpath.normpath(cut.lstrip("/")))
+
+
+def leads_out(label: str) -> bool:
+    """Whether its removal would arrive as the request that deletes something else."""
+    return "/" in label and posixpath.normpath(as_sent(label)[0].lstrip("/")).startswith("../")
+
+
+def require_removable(labels: Iterable[str], stored: Container[str] = ()) -> None:
+    """Nothing tells that request from one that was meant, so no such label is newly stored."""
+    for label in labels:
+        if leads_out(label) and label not in stored:
+            raise Invalid(
+                f"A tag or key cannot lead out of its path with '../', as {label!r} does: a stock "
+                "client's removal of it would delete something else. Nothing was done."
+            )
