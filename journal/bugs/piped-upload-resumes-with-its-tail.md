@@ -28,15 +28,15 @@ A digest of the beginning alone was rejected: a raw disk often begins with zeros
 The first is fixed. The site stores a note of a stock client's try before it asks the region anything (`images/unheard_tries.py`), and refuses a second while the region knows of none.
 That costs such an upload two writes at its site. A note in the endpoint's memory would miss a repeat that reaches another process.
 
-**What is left.** No node can recognise the second. Take a pipe that holds H and T, whose first connection lost H, and a pipe that holds only T. Behind a proxy that opens a connection for each request,
-every node sees the same in both. So do the nodes in reach if the repeat goes to another site while the first is still cut, or if the first try met a node that died or could store nothing.
-A repeat at another site after the heal is not caught either, as the note stays at its site.
+**A repeat at another site, and a node that dies at once.** A second reader held that these had fixes left. A stock client sends its first try on the connection that made the image,
+so the image names that node (`Image.made_through`). For an hour, whoever gets such an upload asks it whether its site has a note, and whether it has restarted or lost a worker since. Either gives 409, and silence gives 503.
+Passing notes on to the region at a heal was rejected, as a repeat can come first. The cost is one more call, and the refusal of an honest first try if that node fails just after making the image.
+
+**What is left.** Take a pipe that holds H and T, whose first connection lost H, and a pipe that holds only T. Behind a proxy that opens a connection for each request and answers the first with its own 503,
+every node sees the same in both. The first try is also missed if its site could store nothing, or if a proxy sent it to another node than the one that made the image, and that node died at once or the repeat went to another site.
 
 Two remedies would refuse honest uploads. Taking a pipe only on the connection that made its image refuses every pipe behind such a proxy. Refusing every `raw` upload of no stated size
-leaves Ansible with openstacksdk 4.13 no way to upload one.
-
-**A second reader's verdict: it holds** for a proxy's own 503, and for a first try that no node in reach has stored, as long as an honest `raw` pipe of no stated size must be taken.
-It does not hold for a repeat at another site after the heal, as the first site could have passed its note to the region by then.
-Refusing only a stock client's `raw` pipes, which come in chunks, would end the pipes' case and spare Ansible's files, which have a length. Every such pipe would then need `--size`.
+leaves Ansible with openstacksdk 4.13 no way to upload one. Refusing only a stock client's `raw` pipes would spare Ansible's files, which have a length,
+but every such pipe would then need `--size`.
 
 **Tests.** `tests/images/test_repeated_pipes.py`, where the proxy's case is expected to fail.

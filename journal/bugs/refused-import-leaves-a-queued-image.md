@@ -1,12 +1,14 @@
 # A refused import leaves a queued image
 
-**Open.** A model found it, testing the clients.
+**Found by** a model, testing the clients.
 
-**How it shows.** `openstack image create --import` fails, as Skerry has no import, and leaves its image `queued`.
+**How it showed.** `openstack image create --import` fails, as Skerry has no import, and left its image `queued`.
 
 **Cause.** openstacksdk's `_upload_image_put` creates the image, and only then looks for the method in the reply's `OpenStack-image-import-methods`. That refusal comes before the `try` that deletes the image.
-Skerry gets the same `POST` as for any new image, and nothing more.
 
-**Not built.** Naming `glance-direct` in that header would get the client into its `try`, but would tell every client of a method that does not work. Deleting idle `queued` images would delete those that await an upload.
+**Fix.** The reply to that one function's `POST`, known by its client and its `owner_specified.openstack.object`, names the methods. The client then asks, gets Skerry's own refusal, and deletes the image.
+Every other reply, and `/v2/info/import`, still names none. Deleting idle `queued` images was rejected, as it would delete those that await an upload.
 
-It has no test, as the fault is on the client's side.
+**Cost.** A program that reads `image_import_methods` from what `create_image` returns may see methods that are refused.
+
+**Tests.** `test_a_refused_import_leaves_no_image` in `compatibility/clients/test_openstack_command.py`, and the last in `tests/images/test_unread_refusals.py`.

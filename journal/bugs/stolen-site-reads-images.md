@@ -1,18 +1,36 @@
 # A stolen site reads the images of projects that never used it
 
-**Open.** A model found it, reading the list of limits. 0.7.0 has it too. A fix is possible, and none has been built.
+**Found by** a model, reading the list of limits. 0.7.0 has it too.
 
-**Cause.** Every site's copy of the directory names each image's file, and a keeper serves `images.read_own` to any site's node. An evacuation needs the image long after the launch's token has ended.
+**Cause.** Every site's copy of the directory names each image's file, and a keeper served `images.read_own` to any site's node. An evacuation needs the image long after the launch's token has ended.
 
 **Designs that were weighed.**
 
 | A keeper would ask for | Why that alone will not do |
 |---|---|
-| A grant for the project and the site, which the region records on a member's token | A project's first launch or download at a site would need its region. A first launch is promised to work while that region is lost. |
-| The launch's token, which the site stores | A stolen disk would then hold live tokens. An old token also stops proving anything once its user's password changes, and the evacuation would fail. |
+| A grant, which the region records on a member's token | A project's first launch or download at a site would need its region. A first launch is promised to work while that region is lost. |
+| The launch's token, which the site stores for good | An old token stops proving anything once its user's password changes, and the evacuation would fail. |
 | A live token that the site has in memory | The leader's death between a launch and its fetch would fail the boot, and an evacuation by the site itself has no token. |
 
-**Left to try.** The grant, with a live token accepted in its place until the region has recorded it. Launches, rebuilds, downloads, sets and staging must each ask for one, and a missed path leaves a server that cannot be evacuated.
-Images from before that change, and any that was ever public or had another owner, must stay open, as nothing says which sites run them.
+**Fix.** It takes the first two, each where the other fails. A private image's record lists the sites that its region has admitted (`Image.readers`), and a node gives blocks only to those, to keepers and to staging sites (`images/readers.py`).
+The region admits a site on a token, on a server set of the project that names it, or on the operator's word. A launch or rebuild stores its token, sealed, in its own transaction, and the leader hands it in until the region answers (`images/vouchers.py`).
+Meanwhile a keeper takes the same evidence itself. It is shown a token only if the region does not answer or has not reached it, as a keeper may be stolen too.
 
-**Test.** `tests/images/test_stolen_site.py` is expected to fail.
+A member's token counts after it has expired or been revoked, since a job may log out just after its launch, and a region may be lost for days. What counts is the user's own signature on the login, which no site can make.
+An admin's token opens other projects' images only while it is good.
+
+**What a stolen site can still read.**
+
+- The images that it keeps or stages, or was admitted to. An admission is never taken back.
+- Every image of a project that has a set there, or of which it has been shown any member's or reader's token, until that user's password, credential or role ends. While it holds a good token of an admin, every image.
+- Images that got their data before the fleet ran 0.8.0, or were ever public or community. Nothing says which sites run them. Upload such an image again to close it.
+- From the site that took an upload, blocks of it between the region's making it active and that site's hearing so. Until then only the second site knows the file's name.
+- A former copy of an image whose keepers have all been retired, as any site may then become its keeper.
+
+**Cost.** A site's first use of a private image is one change of its record, which every site copies. That launch seals a token and is not prepared by a worker, but waits for nothing. The first block takes up to three more round trips, and up to 3 s more while the region is lost.
+Whoever has a site's log and a node's token key can read those launches' tokens.
+
+A first fetch now fails in four cases. The user's password, credential or role ended before any region or keeper had seen the token. An admin uses another project's image with a token that only one site signed, or that ended before that.
+`skerry image stage` runs while the image's region is down. Or a fake host's server is evacuated whose image was only a name at its launch.
+
+**Tests.** `tests/images/test_stolen_site.py`.
