@@ -21,10 +21,9 @@ An admin's token opens other projects' images only while it is good.
 
 **What a stolen site can still read.**
 
-- The images that it keeps or stages, or was admitted to. An admission is never taken back.
+- The images that it keeps or stages, was asked to keep, or was admitted to. An admission is never taken back.
 - Every image of a project that has a set there, or of which it has been shown any member's or reader's token, until that user's password, credential or role ends. While it holds a good token of an admin, every image.
 - Images that got their data before the fleet ran 0.8.0, or were ever public or community. Nothing says which sites run them. Upload such an image again to close it.
-- From the site that took an upload, blocks of it between the region's making it active and that site's hearing so. Until then only the second site knows the file's name.
 - A former copy of an image whose keepers have all been retired, as any site may then become its keeper.
 
 **Cost.** A site's first use of a private image is one change of its record, which every site copies. That launch seals a token and is not prepared by a worker, but waits for nothing. The first block takes up to three more round trips, and up to 3 s more while the region is lost.

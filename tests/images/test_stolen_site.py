@@ -5,17 +5,17 @@ from contextlib import suppress
 import pytest
 
 from simulation.fleet import PASSWORD
-from simulation.fleet.images import IMAGES, staging_url
+from simulation.fleet.images import IMAGES, begin_upload, staging_url
 from simulation.fleet.sets import template
 from skerry.directory import claims
-from skerry.images import readers, transfer, vouchers
+from skerry.images import readers, settling, transfer, vouchers
 from skerry.images.protocol import READ_OWN, Range
 from skerry.mapper import replace
 from skerry.models.directory import Image
 from skerry.models.images import ImageVoucher
 from skerry.runtime.errors import Forbidden, SkerryError
 from tests.compute.sets.owner import OwnedSet
-from tests.images.owner import download, holders, settled, uploaded
+from tests.images.owner import download, holders, holding_sites, new_image, settled, uploaded
 from tests.images.test_ended_transfers import revoke_the_token
 
 DATA = b"a secret"
@@ -79,6 +79,18 @@ def test_a_site_reads_no_image_of_a_project_that_never_used_it(fleet, stranger):
     assert not stranger.reads()
     fleet.cut(fleet.regions[0])
     assert not stranger.reads()
+
+
+def test_an_upload_goes_only_to_the_site_that_is_asked_to_copy_it(fleet, monkeypatch):
+    monkeypatch.setattr(settling, "_store", lambda *_: None)  # As if its end had yet to be heard.
+    begin_upload(fleet.tenant, image_id := new_image(fleet.tenant), DATA)
+    fleet.world.run_until(lambda: len(holding_sites(fleet, image_id)) == 2)
+    (site,) = set(fleet.sites) - holding_sites(fleet, image_id)
+    thief = fleet.leader(site)
+    for node in holders(fleet, image_id):
+        (file,) = node.program.shelf.files.values()
+        with pytest.raises(Forbidden):
+            thief.run(thief.program.homes.rpc.call(node.name, READ_OWN, Range(file, 0), 10))
 
 
 def test_another_projects_use_of_the_site_opens_nothing(fleet, stranger):

@@ -62,6 +62,8 @@ OFFER_ROOM = Method[int, str | None]("images.offer_room", int, str | None)
 HOLD = Method[ImageFile, bool]("images.hold", ImageFile, bool)
 # To the leader of the upload's site. None while the search or the copy goes on.
 FIND_SPARE = Method[ImageFile, Spare | None]("images.find_spare", ImageFile, Spare | None)
+# To the same. Takes a file's name and a site, and gives whether that is being asked to copy it.
+IS_SPARE = Method[tuple[FileName, str], bool]("images.is_spare", tuple[FileName, str], bool)
 # From wherever the fleet has it, for the node's own site. It gives at least one block.
 READ = Method[Range, bytes]("images.read", Range, bytes)
 

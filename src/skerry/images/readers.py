@@ -16,6 +16,7 @@ from skerry.directory.catalog import is_shared
 from skerry.directory.home import require_restored
 from skerry.directory.placement import home_of
 from skerry.directory.tokens import InDoubt
+from skerry.images.protocol import CALL_TIMEOUT_S, IS_SPARE
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Image
 from skerry.models.formats import V0_8, fleet_uses
@@ -62,13 +63,18 @@ class Gate:
 
     def __init__(self, homes: Homes, tokens: Tokens) -> None:
         self._homes, self._tokens = homes, tokens
-        # Each site and image for which it has seen a good token, oldest first.
+        # Each site and image for which it has seen a reason, oldest first.
         self._shown: dict[tuple[str, str], None] = {}
 
     async def require(self, site: str, file_name: str, token: str) -> None:
         homes, image_id = self._homes, image_id_of(file_name)
         if self._lets_in(site, image_id, token):
             return
+        image = homes.local.get(Image, image_id)
+        if image and image.upload and image.upload.site == homes.site:
+            ask = partial(homes.rpc.call_group, homes.site, IS_SPARE, (file_name, site))
+            if await ask(CALL_TIMEOUT_S):
+                return self._remember(site, image_id)
         with suppress(SkerryError, TimeoutError):
             async with asyncio.timeout(CATCH_UP_WITHIN_S):
                 await self._tokens.copy.catch_up(home_of(homes.topology, image_id), image_id)
@@ -84,18 +90,18 @@ class Gate:
             return False
         if is_admitted(image, group.number) or is_shared(image) or site in image.sites:
             return True
-        # Until the upload ends, only the site that is asked to copy it knows its file's name.
-        if image.upload and image.upload.site == homes.site:
-            return True
         if image.file is None and not fleet_uses(local, V0_8):
             return True  # An older site has no token to show.
         with suppress(Unavailable):
             if _has_reason(local, self._tokens, image, site, token):
-                self._shown[site, image_id] = None
-                if len(self._shown) > SHOWN_REMEMBERED:
-                    del self._shown[next(iter(self._shown))]
+                self._remember(site, image_id)
                 return True
         return False
+
+    def _remember(self, site: str, image_id: str) -> None:
+        self._shown[site, image_id] = None
+        if len(self._shown) > SHOWN_REMEMBERED:
+            del self._shown[next(iter(self._shown))]
 
 
 def _admit(homes: Homes, tokens: Tokens, tx: Transaction, admission: Admission) -> None:

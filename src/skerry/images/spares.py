@@ -9,6 +9,7 @@ from skerry.images.protocol import (
     CALL_TIMEOUT_S,
     FIND_SPARE,
     HOLD,
+    IS_SPARE,
     OFFER_ROOM,
     POLL_S,
     Spare,
@@ -54,15 +55,25 @@ class Spares:
     def __init__(self, homes: Homes, shelf: Shelf) -> None:
         self._homes, self._shelf = homes, shelf
         self._searches: dict[ImageFile, asyncio.Future[Spare]] = {}
+        # The site that each search last asked, by the file's name.
+        self._asked: dict[str, str] = {}
         homes.rpc.serve(FIND_SPARE, self._find, homes.rpc.own_group)
+        homes.rpc.serve(IS_SPARE, self._is_spare, homes.rpc.own_group)
 
     def take(self, file: ImageFile) -> Spare | None:
         """None while the search goes on. After a result, the next call begins another."""
         return self._searches.pop(file).result() if self._search_for(file).done() else None
 
-    async def _find(self, _: Identity, file: ImageFile) -> Spare | None:
+    def _require_leader(self) -> None:
         if not self._homes.is_leader:
             raise Elsewhere("This node does not lead its site.", self._homes.leader)
+
+    async def _is_spare(self, _: Identity, asked: tuple[str, str]) -> bool:
+        self._require_leader()
+        return asked in self._asked.items()
+
+    async def _find(self, _: Identity, file: ImageFile) -> Spare | None:
+        self._require_leader()
         await asyncio.wait([search := self._search_for(file)], timeout=POLL_S)
         return search.result() if search.done() else None
 
@@ -75,6 +86,7 @@ class Spares:
             await asyncio.sleep(RESULT_LASTS_S)
             if self._searches.get(file) is search:
                 del self._searches[file]
+                self._asked.pop(file.name, None)
 
         if file not in self._searches:
             self._searches[file] = asyncio.Future()
@@ -91,6 +103,7 @@ class Spares:
             if (offer := await self._first_offer(file, causes)) is None:
                 break
             site, node = offer
+            self._asked[file.name] = site
             try:
                 while not await homes.rpc.call(node, HOLD, file, CALL_TIMEOUT_S):
                     pass

@@ -7,6 +7,7 @@ RIGHTS = {
     "images.read": PEER | OWN_AGENT,
     "images.progress": PEER,
     "images.find_spare": PEER,
+    "images.is_spare": PEER,
     "images.note_try": PEER,
     "images.forget_try": PEER,
     "images.saw_no_try": PEER | SITES,
