@@ -23,10 +23,12 @@ from skerry.compute.steps.boot import CREATING
 from skerry.compute.steps.stage import guest_of, hold_for
 from skerry.directory import Tokens
 from skerry.directory.sealing import Sealed
+from skerry.images import vouchers
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.schema import encode_record
 from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.hosts import Host
+from skerry.models.labels import require_removable
 from skerry.models.servers import (
     GroupRule,
     GuestSetup,
@@ -157,6 +159,8 @@ class Launches:
         caller = self._tokens.check(launch.token)
         caller.require("member" if launch.order.host is None else "admin")
         check_order(launch.order)
+        if launch.order.metadata:
+            require_removable(launch.order.metadata)
         key, password = launch.order.idempotency_key, launch.order.admin_password
         sealed = None if password is None else self._tokens.seal(password)
         if key is None:
@@ -232,6 +236,8 @@ class Launches:
                 create(in_order[i], host_named(tx, hosts[i]), offers, i, name)
                 for i, name in enumerate(names)
             ]
+        if launch.has_stored_image:
+            vouchers.note(tx, self._tokens, servers[0], owner.user_id, launch.token)
         ids = tuple([server.id for server in servers])
         rows = () if tx.peer.site == self._site else tuple(servers)
         made = Launched(ids, servers[0].reservation_id, rows, tx.was_postponed)
