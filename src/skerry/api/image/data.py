@@ -25,7 +25,7 @@ from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
 
 BYTES = "application/octet-stream"
 # openstacksdk's `create_image` sets this property, and checks its upload's status.
-_MADE_BY_CREATE_IMAGE = "owner_specified.openstack.object"
+MADE_BY_CREATE_IMAGE = "owner_specified.openstack.object"
 
 
 class _Limit(Struct, forbid_unknown_fields=True):
@@ -75,7 +75,7 @@ class DataRoutes:
     async def _upload(self, request: Request) -> Response:
         request.take_only()
         image, take = await self._images.get(request.caller, request.params["id"]), self._take_data
-        request.is_status_read = _MADE_BY_CREATE_IMAGE in image.properties
+        request.is_status_read = MADE_BY_CREATE_IMAGE in image.properties
         request.caller.require("member", image.owner)
         # Before anything that needs the region.
         if request.may_be_a_tail and request.never_rewinds and not (image.file or image.location):

@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 from skerry.api import odd_labels
 from skerry.api.errors import NO_IMPORT, HttpRefusal
 from skerry.api.image import definitions, document, listing
-from skerry.api.image.data import _MADE_BY_CREATE_IMAGE
+from skerry.api.image.data import MADE_BY_CREATE_IMAGE
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.directory.catalog import Images
@@ -80,7 +80,7 @@ class ImageRoutes:
             draft.location or draft.visibility == "public"
         )
         draft, headers = replace(draft, awaits_data=awaits_data), {}
-        if request.never_rewinds and _MADE_BY_CREATE_IMAGE in draft.properties:
+        if request.never_rewinds and MADE_BY_CREATE_IMAGE in draft.properties:
             headers = _TRY_TO_IMPORT
             if fleet_uses(self._homes.local, V0_8):
                 draft = replace(draft, made_through=self._homes.rpc.name)
