@@ -9,7 +9,7 @@ from skerry.directory.editor import Editor
 from skerry.mapper import replace
 from skerry.models.directory import Membership
 from skerry.node.install.token_keys import only_signing_with
-from skerry.runtime.errors import Forbidden
+from skerry.runtime.errors import Forbidden, Unavailable
 from tests.images.owner import MB, new_image, show, uploaded
 
 NODE, NEW_KEY = "site-001/node-1", bytes(range(32))
@@ -46,14 +46,14 @@ def rotate_its_key(fleet):
 each_ending = pytest.mark.parametrize("end", [delete_the_user, revoke_the_token, withdraw_its_key])
 
 
-def begin(fleet, method, image_id, inflow=None):
-    replies, headers = [], {"x-auth-token": fleet.tenant.token}
+def begin(fleet, method, image_id, inflow=None, process=None):
+    replies, headers, process = [], {"x-auth-token": fleet.tenant.token}, process or fleet[NODE]
 
     async def handle():
         request = Request(method, f"{IMAGES}/{image_id}/file", "", headers, inflow=inflow)
-        fleet[NODE].program.api.handle(request, replies.append)
+        process.program.api.handle(request, replies.append)
 
-    fleet[NODE].run(handle())
+    process.run(handle())
     fleet.world.run_for(3)
     return replies
 
@@ -93,3 +93,41 @@ def test_an_upload_gets_a_refusal_that_no_client_answers_by_sending_the_rest(fle
 
 def test_an_upload_outlasts_a_rotation_that_voids_no_token(fleet):
     assert upload_across(fleet, rotate_its_key) == (204, "active")
+
+
+def download_with_no_majority(fleet, workers):
+    """Returns the other nodes, which are dead, and what reads the next piece."""
+    process = fleet.workers(fleet[NODE])[0] if workers else fleet[NODE]
+    (reply,) = begin(fleet, "GET", uploaded(fleet.tenant), process=process)
+    others = [node for node in fleet.nodes("site-001") if node.name != NODE]
+    for node in others:
+        node.kill()
+
+    async def read_on():
+        return await anext(reply.rest)
+
+    return others, lambda: process.begin(read_on())
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_node_that_cannot_hear_of_an_end_sends_no_further_piece(make_fleet, workers):
+    fleet = make_fleet(workers=workers)
+    admin = fleet.admin.at("site-002")
+    _, read_on = download_with_no_majority(fleet, workers)
+    admin.delete(f"/identity/v3/users/{fleet.tenant.user_id}").expect(204)
+    fleet.world.run_for(5)
+    with pytest.raises(Unavailable):
+        read_on().result()
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_download_waits_for_its_site_to_come_back(make_fleet, workers):
+    fleet = make_fleet(workers=workers)
+    others, read_on = download_with_no_majority(fleet, workers)
+    fleet.world.run_for(5)
+    piece = read_on()
+    fleet.world.run_for(10)
+    assert not piece.done
+    for node in others:
+        node.start()
+    assert piece.result()

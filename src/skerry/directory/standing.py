@@ -44,6 +44,8 @@ TRUST_S = 1.0
 """How long a confirmation counts. It is part of the 5 s in which a change shows everywhere."""
 PATIENCE_S = 5.0
 """How long a request waits for the copy to be level: an election, and then a look at a region."""
+TRANSFERS_PATIENCE_S = 25.0
+"""A transfer would have to begin again, so it waits for as long as its client is likely to."""
 REGIONS_TO_ASK = 3
 NO_HEADWAY_S = 5.0
 BACKLOG_AFTER_S = 3.0
@@ -61,6 +63,8 @@ class Standing:
         self._confirmed_from = self._looked_from = -math.inf
         self._looked_in_epoch = 0
         self._is_renewing = False
+        # A worker sets this to its node's last word.
+        self.is_node_level: Callable[[], bool] = self.is_level
         self._must_look, self._missed = asyncio.Event(), MissedDeletions(homes)
         if not homes.is_worker:
             self._replica.on_resuming(self._must_look.set)
@@ -96,10 +100,18 @@ class Standing:
         self._confirmed_from = max(self._confirmed_from, asked_at)
         while not self._has_looked():
             if self._now() >= deadline:
-                raise Unavailable(
-                    f"{homes.group} is behind with the directory: it is catching up, or cannot "
-                    "write to its disks. Nothing was done. Try again, or use another site."
-                )
+                raise _behind(homes.group)
+            await asyncio.sleep(POLL_S)
+
+    async def await_level(self) -> None:
+        """For a transfer under way, which outlasts the confirmation that let it begin."""
+        homes = self._homes
+        deadline = deadline_within(homes.runtime.clock, TRANSFERS_PATIENCE_S)
+        while not self.is_node_level():
+            if self._now() >= deadline:
+                raise _behind(homes.group)
+            with suppress(SkerryError):
+                await homes.sync(PATIENCE_S)
             await asyncio.sleep(POLL_S)
 
     def require_remembered(self, account_id: str) -> None:
@@ -207,6 +219,13 @@ def awaited_for(reader: Reader, topology: Topology, id_or_name: str) -> list[str
     is_moving = topology.slots.is_moving(topology.slots.slot_of(id_or_name))
     homes = topology.possible_homes() if is_moving else [home_of(topology, id_or_name)]
     return [home.name for home in homes if awaits(reader, home.name)]
+
+
+def _behind(group: str) -> Unavailable:
+    return Unavailable(
+        f"{group} is behind with the directory: it is catching up, or cannot write to its disks. "
+        "Nothing was done. Try again, or use another site."
+    )
 
 
 def _has_forgotten(homes: Homes) -> bool:

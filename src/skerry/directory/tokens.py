@@ -170,12 +170,13 @@ class Tokens:
                     return self.check(token, shown_at)
                 raise
 
-    def require_not_ended(self, caller: Caller) -> None:
+    async def require_not_ended(self, caller: Caller) -> None:
         """For a transfer under way, which may outlast its token's time but not its access.
 
         It raises Forbidden. After a 401, stock clients log in again and repeat an upload with what
         they have yet to read, which nothing tells from a whole file if it comes from a pipe.
         """
+        await self.copy.standing.await_level()
         keys, entry = self._keys_for(caller.claims), self._verified.get(caller.token)
         key = entry.public_key if entry else token_format.parse(caller.token).signing_key(keys)
         try:

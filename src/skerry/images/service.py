@@ -163,7 +163,7 @@ class ImageData:
                 size += len(data)
                 if size >= file.size and total.hexdigest() != file.sha256:
                     raise Unavailable("A node gave other data than the image's. Try again.")
-                self._tokens.require_not_ended(caller)
+                await self._tokens.require_not_ended(caller)
                 yield data
 
     async def stage(self, caller: Caller, image_id: str, site: str) -> Image:

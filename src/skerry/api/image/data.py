@@ -105,10 +105,10 @@ class DataRoutes:
             size = len(head)
             yield head
             while inflow and (part := await anext(inflow, b"")):
-                self._tokens.require_not_ended(caller)
+                await self._tokens.require_not_ended(caller)
                 size += len(part)
                 yield part
-            self._tokens.require_not_ended(caller)
+            await self._tokens.require_not_ended(caller)
             _require_size(stated, size)
 
         if not head:
