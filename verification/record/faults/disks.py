@@ -1,4 +1,4 @@
-"""Disks that are slow, give I/O errors or hang, through a library that the lab's processes load."""
+"""Disks that are slow, full, failing or hung, through a library that the lab's processes load."""
 
 import asyncio
 import enum
@@ -12,11 +12,14 @@ from verification.record.lab import Lab, run_command
 DISK_PROFILES = {
     "disks": ["failing_disk", "failing_disk", "failing_disk", "kill_leader", "cut"],
     "many_disks": ["failing_disks", "failing_disks", "failing_disks", "failing_host_disk", "cut"],
+    "full_disks": ["full_disk", "full_disks", "full_disks", "full_host_disk", "kill_leader", "cut"],
 }
+# A log has some room left in the blocks that it already has.
+FILLS_LOG_S = 10
 
 
 class Disk(enum.IntEnum):
-    WELL, SYNCS_FAIL, WRITES_FAIL, ALL_FAILS, SYNCS_HANG, ALL_HANGS = range(6)
+    WELL, SYNCS_FAIL, WRITES_FAIL, ALL_FAILS, SYNCS_HANG, ALL_HANGS, FULL = range(7)
 
 
 def preload(name: str, folder: Path) -> None:
@@ -39,28 +42,41 @@ def set_disk(lab: Lab, node: str, disk: Disk) -> None:
 
 async def choose_machines(faults: Faults, kind: str, group: str) -> list[str]:
     rng, members = faults.rng, faults.members[group]
-    if kind == "failing_host_disk":
+    if kind.endswith("host_disk"):
         return [f"{group}/agent"]
-    if kind == "failing_disks":
+    if kind.endswith("disks"):
         return rng.sample(members, rng.choice([len(members) // 2 + 1, len(members)]))
     return [rng.choice([await faults.leader(group), rng.choice(members)])]
 
 
+async def restart_on_full_disks(faults: Faults, machines: list[str]) -> None:
+    """None, some or all of them. One that cannot start is started once its disk has room."""
+    await asyncio.sleep(FILLS_LOG_S)
+    if restarted := [name for name in machines if faults.rng.random() < 0.4]:
+        await faults.lab_command("kill", *restarted)
+        if "agent" in restarted[0]:
+            faults.save_guests(restarted[0])
+        await faults.run(faults.lab.skerry, "lab", "start", *restarted, "--dir", faults.lab.dir)
+
+
 async def inflict_on_disks(faults: Faults, kind: str) -> None:
     """Some of a group's disks fail for a while. A process that stops for that is started again."""
-    if not kind.startswith("failing"):
+    if "disk" not in kind:
         await inflict(faults, kind)
         return
-    is_host = kind == "failing_host_disk"
+    is_host, is_full = kind.endswith("host_disk"), kind.startswith("full")
     group = faults.rng.choice(faults.load.sites if is_host else list(faults.members))
     if group in faults.busy:
         return
     faults.busy.add(group)
     machines = await choose_machines(faults, kind, group)
-    disk = faults.rng.choice([each for each in Disk if each != Disk.WELL])
+    failures = [each for each in Disk if each not in (Disk.WELL, Disk.FULL)]
+    disk = Disk.FULL if is_full else faults.rng.choice(failures)
     with faults.span(kind, machines, how=disk.name):
         for machine in machines:
             set_disk(faults.lab, machine, disk)
+        if is_full:
+            await restart_on_full_disks(faults, machines)
         await faults.hold()
         for machine in machines:
             set_disk(faults.lab, machine, Disk.WELL)

@@ -7,12 +7,14 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
-/* As `Disk` in disks.py. Each way to fail includes those before it. */
-enum { WELL, SYNCS_FAIL, WRITES_FAIL, ALL_FAILS, SYNCS_HANG, ALL_HANGS };
+/* As `Disk` in disks.py. Up to ALL_FAILS, each way to fail includes those before it. */
+enum { WELL, SYNCS_FAIL, WRITES_FAIL, ALL_FAILS, SYNCS_HANG, ALL_HANGS, FULL };
+enum { BLOCK = 4096 };
 static volatile long mode, checked_tick;
 
 static long read_mode(void) {
@@ -39,9 +41,33 @@ static void refresh(void) {
     errno = former_errno;
 }
 
-static int path_fails(const char *path, int level) {
+static int is_data(const char *path) {
     const char *machine = strstr(path, "/machines/");
-    if (!machine || !strstr(machine, "/data")) return 0;
+    return machine && strstr(machine, "/data");
+}
+
+static int read_path(int fd, char path[4200]) {
+    char link[64];
+    sprintf(link, "/proc/self/fd/%d", fd);
+    return readlink(link, path, 4096) > 0;
+}
+
+/* On a full disk a file keeps the blocks that it has, and gets no more. An offset of -1 is the
+   file's own. Cuts a write short, or says that none of it fits. */
+static int lacks_room(int fd, size_t *count, off64_t at) {
+    char path[4200] = {0};
+    struct stat file;
+    if (mode != FULL || !*count || !read_path(fd, path) || !is_data(path)) return 0;
+    if (fstat(fd, &file)) return 0;
+    if (at < 0) at = fcntl(fd, F_GETFL) & O_APPEND ? file.st_size : lseek(fd, 0, SEEK_CUR);
+    off64_t room = (file.st_size + BLOCK - 1) / BLOCK * BLOCK - at;
+    if (room <= 0) errno = ENOSPC;
+    else if ((size_t)room < *count) *count = room;
+    return room <= 0;
+}
+
+static int path_fails(const char *path, int level) {
+    if (!is_data(path)) return 0;
     refresh();
     while (mode == ALL_HANGS || (mode == SYNCS_HANG && level == SYNCS_FAIL)) {
         usleep(20000);
@@ -53,11 +79,9 @@ static int path_fails(const char *path, int level) {
 }
 
 static int fails(int fd, int level) {
-    char link[64], path[4200] = {0};
+    char path[4200] = {0};
     refresh();
-    if (mode == WELL) return 0;
-    sprintf(link, "/proc/self/fd/%d", fd);
-    return readlink(link, path, 4096) > 0 && path_fails(path, level);
+    return mode != WELL && read_path(fd, path) && path_fails(path, level);
 }
 
 int fsync(int fd) { return fails(fd, SYNCS_FAIL) ? -1 : syscall(SYS_fsync, fd); }
@@ -65,11 +89,12 @@ int fsync(int fd) { return fails(fd, SYNCS_FAIL) ? -1 : syscall(SYS_fsync, fd); 
 int fdatasync(int fd) { return fails(fd, SYNCS_FAIL) ? -1 : syscall(SYS_fdatasync, fd); }
 
 ssize_t write(int fd, const void *bytes, size_t count) {
-    return fails(fd, WRITES_FAIL) ? -1 : syscall(SYS_write, fd, bytes, count);
+    if (fails(fd, WRITES_FAIL) || lacks_room(fd, &count, -1)) return -1;
+    return syscall(SYS_write, fd, bytes, count);
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
-    if (fails(fd, WRITES_FAIL)) return -1;
+    if (fails(fd, WRITES_FAIL) || lacks_room(fd, &count, at)) return -1;
     ssize_t written = syscall(SYS_pwrite64, fd, bytes, count, at);
     return mode != WELL && (fcntl(fd, F_GETFL) & O_DSYNC) && fails(fd, SYNCS_FAIL) ? -1 : written;
 }

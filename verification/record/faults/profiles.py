@@ -3,6 +3,7 @@
 import asyncio
 
 from verification.record.faults.base import Faults
+from verification.record.faults.members import replace, vouch
 from verification.record.faults.nodes import crowd, cut, fail, fail_minority, one_dead
 from verification.record.faults.repairs import home_move, restore, work_on_host
 from verification.record.workload import now
@@ -94,6 +95,8 @@ PROFILES = {
     ],
     "five": ["two_of_five", "two_of_five", "two_of_five", "one_dead", "power_cut", "cut", "agent"],
     "resume": ["one_dead", "one_dead", "one_dead", "cut", "agent", "kill_leader"],
+    "vouches": ["region_vouch", "region_vouch", "site_vouch", "cut", "kill_leader"],
+    "replacements": ["region_replace", "region_replace", "site_replace", "cut", "kill_leader"],
     "homes": ["home_move", "home_move", "region_leader", "region_leader", "cut", "kill_leader"],
     "region_restore": [
         "region_restore",
@@ -133,7 +136,8 @@ async def inflict(faults: Faults, kind: str) -> None:
     )
     groups |= (
         {"restore"}
-        if kind.endswith("restore") or kind.startswith(("rotate", "home"))
+        if kind.endswith(("restore", "replace", "region_vouch"))
+        or kind.startswith(("rotate", "home"))
         else {"crowd"}
         if kind == "crowd"
         else set()
@@ -212,6 +216,10 @@ async def inflict(faults: Faults, kind: str) -> None:
                 await one_dead(faults, region)
             case "one_dead":
                 await one_dead(faults, site)
+            case "region_vouch" | "site_vouch":
+                await vouch(faults, region if kind == "region_vouch" else site)
+            case "region_replace" | "site_replace":
+                await replace(faults, region if kind == "region_replace" else site)
             case "home_move":
                 await home_move(faults, region)
             case "index_one" | "index_wipe" | "index_pause":
