@@ -677,10 +677,10 @@ def test_disks_that_all_went_back_unannounced_are_noticed_with_no_region_either(
     site.admin.launch(networks="auto").expect(409, 503)
 
 
-@pytest.mark.parametrize(
-    "dead_for_s",
-    [30, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="It may know of a loss."))],
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/cut-site-awaited-a-dead-host.md"
 )
+@pytest.mark.parametrize("dead_for_s", [30, 0])
 def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatch, dead_for_s):
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
     site.switch_off(HOST_2)
@@ -691,12 +691,7 @@ def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatc
     assert not site.store.restored_at
 
 
-NOT_AWAITED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/cut-site-awaited-a-dead-host.md"
-)
-
-
-@pytest.mark.parametrize("was_down", [False, pytest.param(True, marks=NOT_AWAITED)])
+@pytest.mark.parametrize("was_down", [False, True])
 def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
     make_site, monkeypatch, was_down
 ):
@@ -726,11 +721,13 @@ def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
     assert answers == (503, 503)
 
 
-def test_a_cut_site_launches_once_a_host_that_died_in_its_power_cut_is_fenced(
-    site, server_id, monkeypatch
+@pytest.mark.parametrize("dead_for_s", [30, 0])
+def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut_once_that_is_fenced(
+    site, server_id, monkeypatch, dead_for_s
 ):
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
     site.switch_off(HOST_2)
+    site.world.run_for(dead_for_s)
     power_cycle(site, lambda _: None)
     site.world.run_for(30)
     assert HOST_2.encode() in site.admin.launch().expect(503).body

@@ -50,23 +50,17 @@ def unheard_host(reader: Reader, site: str) -> str | None:
 def doubted_hosts(reader: Reader, site: str) -> list[str]:
     """After a blackout: those that may yet show that the site's disks have gone back.
 
-    A silent host is done without once the site's region has said that it has seen no more. For one
-    that was down already, another host's word will do: its return would have been a write, and
-    every host is told of each within 2 s. Either way it stays doubted until it is heard.
+    A silent host is done without once the site's region has said that it has seen no more. That it
+    is stored as down is no reason: its return may be among the writes that were lost.
     """
     if not settings_of(reader, site).awaits_hosts_since_ms:
         return []
-    hosts = reader.query(Host).all()
     is_alone = bool(region_doubt(reader, site))
-    has_heard_none = all(_is_doubted(reader, host) for host in hosts)
-
-    def may_know_more(host: Host) -> bool:
-        return is_alone and _is_doubted(reader, host) and (host.is_awaited or has_heard_none)
-
     return [
         host.name
-        for host in hosts
-        if not host.fenced and ((host.is_awaited and host.up) or may_know_more(host))
+        for host in reader.query(Host)
+        if not host.fenced
+        and ((host.is_awaited and host.up) or (is_alone and _is_doubted(reader, host)))
     ]
 
 
