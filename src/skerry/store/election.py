@@ -11,6 +11,9 @@ STRAIN_HALF_LIFE_S = 5.0
 MAX_STRAIN_S = 3.0
 MAX_EXCUSES = 4
 MAX_BACKOFF_DOUBLINGS = 5
+# A request for votes, and then a vote, can each wait for the sync under way and for its own.
+SYNCS_AN_ELECTION = (4, 6)
+SLOWEST_SYNC_S = 5.0
 
 
 @dataclass
@@ -30,7 +33,16 @@ class ElectionTimer:
         self._strain_s = 0.0
         self._candidacies = 0
         self._has_lost_leader = False
+        self.last_syncs_s = 0.0, 0.0
+        # The start of a term whose leader it has yet to hear, and how many syncs to allow for that.
+        self._term_at, self._syncs_allowed = -math.inf, 0.0
         self.restart(now)
+
+    def note_sync(self, took_s: float) -> None:
+        self.last_syncs_s = self.last_syncs_s[1], took_s
+
+    def note_term(self, now: float) -> None:
+        self._term_at, self._syncs_allowed = now, 0.0
 
     def restart(self, now: float) -> None:
         self._timeout_s = self._random.uniform(*self._timing.election_s)
@@ -46,7 +58,7 @@ class ElectionTimer:
             # By steps, so that one long pause does not slow the next election much.
             self._strain_s = min(late_s, self._strain_s + self._timing.election_s[1], MAX_STRAIN_S)
         self._heard_at, self._excuses, self._candidacies = now, 0, 0
-        self._has_lost_leader, self._patient_from = False, now
+        self._has_lost_leader, self._patient_from, self._term_at = False, now, -math.inf
         self.deadline = now + self._timeout_s + 2 * self._strain_s
 
     def lose_leader(self, now: float) -> None:
@@ -78,7 +90,20 @@ class ElectionTimer:
         if is_patient and self.deadline <= now < until:
             # It would lead no better, and an election would add to everybody's work.
             self.deadline = now + heartbeat_s
+        if now >= self.deadline and self._awaits_slow_disks(now):
+            self.deadline = now + heartbeat_s
         return now >= self.deadline
+
+    def _awaits_slow_disks(self, now: float) -> bool:
+        """A new term would void the votes that are still being synced, again and again.
+
+        Its own disk stands for the others', if that was slow twice running.
+        """
+        sync_s = min(*self.last_syncs_s, SLOWEST_SYNC_S)
+        if sync_s <= self._timing.election_s[0] / 2:
+            return False
+        self._syncs_allowed = self._syncs_allowed or self._random.uniform(*SYNCS_AN_ELECTION)
+        return now < self._term_at + self._syncs_allowed * sync_s
 
     def await_votes(self, now: float, is_pre_vote: bool) -> None:
         """A real vote needs two syncs besides its round trip, and the disks may be slow."""

@@ -27,6 +27,8 @@ MAX_LAZY_ENTRIES = 256
 BEATS_BETWEEN_ACKS = 3
 # A follower has less work than its leader, so on cores that are as short it is often on time.
 PROMPT_FOR_S = 10.0
+# No lack of CPU explains a sync that takes this long.
+STUCK_DISK_S = 8.0
 
 
 @dataclass(slots=True)
@@ -47,6 +49,8 @@ class Follower:
     # Whether it has lately said that it was short of CPU, and when it last did.
     is_late: bool = False
     late_at: float = -math.inf
+    # When it last said that its disk was slow or failing.
+    troubled_at: float = -math.inf
     is_due: bool = True
     is_catching_up: bool = False
     asked_index: int = 0
@@ -169,6 +173,19 @@ class Leadership:
         self.needs_flush = True
         self._hand_over_until = now + 2 * self._timing.election_s[1]
 
+    def escape_bad_disk(
+        self, is_failing: bool, last_sync_s: float, is_late: bool, now: float
+    ) -> None:
+        is_stuck = self._stable.stalled_s(now) > STUCK_DISK_S
+        was_slow = last_sync_s > self._timing.slow_disk_s / 2
+        for follower in self.successors():
+            # When every disk is slow, as on one busy machine, moving would not help.
+            is_as_slow = was_slow and now - follower.troubled_at < PROMPT_FOR_S
+            # A starved process hears late of its syncs, and so would a starved successor.
+            is_the_disk = is_stuck or not (is_as_slow or (is_late and follower.is_late))
+            if is_failing or (is_the_disk and follower.match > self._log.durable):
+                return self.hand_over(follower, "failing_disk" if is_failing else "slow_disk", now)
+
     @property
     def is_sealed(self) -> bool:
         """Its successor has been told to stand, and is not elected if it lacks an entry."""
@@ -188,6 +205,8 @@ class Leadership:
         """A leader must hear its quorum directly, or some voters would be two detours away."""
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
         follower.is_old, follower.format = not ack.heeds_witnesses, ack.format
+        if ack.disk_trouble:
+            follower.troubled_at = now
         if ack.is_late:
             follower.late_at = now
         follower.is_late = now - follower.late_at < PROMPT_FOR_S

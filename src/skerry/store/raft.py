@@ -64,8 +64,6 @@ READ_RETRY_S = 0.2
 LONGEST_WITNESS_WAIT_S = 10.0
 # If the work itself is too much, each successor is starved in turn, and moving only adds to it.
 STARVED_HAND_OVER_EVERY_S = 30.0
-# No lack of CPU explains a sync that takes this long.
-STUCK_DISK_S = 8.0
 # Its successor may have a reason of its own to hand back.
 LOST_LINK_HAND_OVER_EVERY_S = 30.0
 
@@ -172,7 +170,8 @@ class Raft:
             if not self.leadership.tick(now):
                 self._stand_down(now)
             elif self.has_disk_trouble(now) and not self.leadership.successor:
-                self._escape_bad_disk(self.leadership, now)
+                is_failing, last_s = bool(self.disk_is_failing()), self._timer.last_syncs_s[-1]
+                self.leadership.escape_bad_disk(is_failing, last_s, self.is_late, now)
             elif self.is_starved and not self.leadership.successor:
                 self._escape_starvation(self.leadership, now)
             if self.steward:
@@ -209,6 +208,7 @@ class Raft:
     def written(self, now: float) -> None:
         stable = self.stable
         write, durable = stable.writing, self.log.durable
+        self._timer.note_sync(stable.stalled_s(now))
         stable.written()
         if self.leadership:
             return self.leadership.count_syncs(now)
@@ -398,6 +398,7 @@ class Raft:
 
     def _enter_term(self, term: int, now: float) -> None:
         self.state.term, self.state.voted_for, self.state.leader = term, None, None
+        self._timer.note_term(now)
         self.stable.is_dirty = True
         self._stand_down(now)
 
@@ -526,16 +527,6 @@ class Raft:
         if self._read_answered < ticket <= self._read_asked:
             self._read_answered = ticket
             self.read_indexes.append((ticket, (self.state.term, index)))
-
-    def _escape_bad_disk(self, leadership: Leadership, now: float) -> None:
-        is_stuck = self.stable.stalled_s(now) > STUCK_DISK_S
-        for follower in leadership.successors():
-            # A starved process hears late of its syncs, and so would a starved successor.
-            is_the_disk = is_stuck or not (self.is_late and follower.is_late)
-            # When every disk is slow, as on one busy machine, moving would not help.
-            if self.disk_is_failing() or (is_the_disk and follower.match > self.log.durable):
-                cause = "failing_disk" if self.disk_is_failing() else "slow_disk"
-                return leadership.hand_over(follower, cause, now)
 
     def _escape_starvation(self, leadership: Leadership, now: float) -> None:
         prompt = [follower for follower in leadership.successors() if not follower.is_late]

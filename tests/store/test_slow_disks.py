@@ -1,0 +1,52 @@
+"""A group whose disks are all slow keeps its leader, and can elect another."""
+
+import pytest
+
+from simulation.world import World
+from tests.store.group import SimulatedGroup
+
+
+def slow_down(group, nodes, sync_s):
+    """With a write always under way."""
+    for node in nodes:
+        node.drive.sync_s = (sync_s, 1.25 * sync_s)
+
+    def write():
+        group.begin(group.operator, "add")
+        group.world.after(0.5, write)
+
+    write()
+
+
+def leaders(group):
+    return [node for node in group.awake() if group.replica(node).is_leader]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("sync_s", [1.1, 1.5, 3])
+def test_the_lead_does_not_move_from_one_slow_disk_to_another(seed, sync_s):
+    """The first slow sync may pass for one disk's trouble."""
+    with World(seed) as world:
+        group = SimulatedGroup(world)
+        slow_down(group, group.nodes, sync_s)
+        world.run_for(30)
+        term = group.status(leader := group.leader()).term
+        world.run_for(60)
+        assert (leaders(group), group.status(leader).term) == ([leader], term)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("sync_s", [1.1, 1.5, 3])
+def test_slow_disks_elect_a_leader(seed, sync_s):
+    with World(seed) as world:
+        group = SimulatedGroup(world)
+        slow_down(group, group.nodes, sync_s)
+        world.run_for(30)
+        group.leader().kill()
+        world.run_until(lambda: leaders(group), 20 * sync_s, "a leader")
+
+
+def test_a_leader_still_leaves_a_disk_that_alone_is_slow(group):
+    slow_down(group, [leader := group.leader()], 1.5)
+    group.world.run_for(3)
+    assert leaders(group) not in ([], [leader])
