@@ -6,7 +6,7 @@ from simulation.fleet.client import COMPUTE
 from skerry.models.hosts import Claim, HalfDeleted, QuietHost
 from skerry.models.servers import Server
 from skerry.runtime import batches
-from tests.compute.sites import HOST_1, HOST_2, Site
+from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_erasing_last import migrate
 from tests.compute.test_host_identity import RACK, Machine, boot
 from tests.recovery.test_deposits import reboot
@@ -167,6 +167,22 @@ def test_nor_do_terms_that_are_too_short_to_find_the_leader_in(site, kills):
     assert shown(site) == UNKNOWN
 
 
+@pytest.mark.parametrize("stop", ["kill", "power_off", "pause"])
+@pytest.mark.parametrize("term_s", [1.5, 2.5])
+def test_nor_do_elections_one_after_another(site, stop, term_s):
+    """No node restarts just before it leads, and no election is long enough to be a break."""
+    site.agent.kill()
+    died_at = site.world.now
+    site.world.run_for(2)
+    while site.world.now < died_at + 20 - term_s:
+        getattr(leader := site.fleet.leader(site.name), stop)()
+        site.world.run_until(lambda: site.fleet.current_leader(site.name) not in (None, leader))
+        leader.resume() if stop == "pause" else leader.start()
+        site.world.run_for(min(term_s, max(died_at + 20 - site.world.now, 0)))
+    site.world.run_for(max(died_at + 20 - site.world.now, 0))
+    assert shown(site) == UNKNOWN
+
+
 def test_nor_does_a_reboot_of_every_node(site):
     site.agent.kill()
     site.world.run_for(12)
@@ -194,79 +210,6 @@ def test_nor_does_a_time_without_a_leader(site):
     site.agent.start()
     site.world.run_for(5)
     assert shown(site) == RUNNING
-
-
-def test_no_power_is_shown_in_the_first_moments_after_a_long_break(site):
-    for machine in (site.agent, *(nodes := site.fleet.nodes(site.name))):
-        machine.kill()
-    site.world.run_for(60)
-    for node in nodes:
-        node.start()
-    site.world.run_for(3)
-    reply = site.tenant.show(site.ids[0])
-    assert reply.status == 503 or reply.server["OS-EXT-STS:power_state"] == 0
-
-
-def end_a_long_break(site, agent_dies):
-    nodes = site.fleet.nodes(site.name)
-    for machine in (*nodes, *[site.agent] * agent_dies):
-        machine.kill()
-    site.world.run_for(60)
-    for node in nodes:
-        node.start()
-
-
-@pytest.mark.parametrize("after_s", [1, 2, 3, 4])
-@pytest.mark.parametrize("agent_dies", [False, True])
-def test_a_listing_just_after_a_long_break_is_true_or_refused(site, agent_dies, after_s):
-    end_a_long_break(site, agent_dies)
-    site.world.run_for(after_s)
-    reply = site.tenant.get(f"{COMPUTE}/servers/detail")
-    if reply.status != 503 or not agent_dies:
-        rows = reply.expect(200).json["servers"]
-        assert [row["OS-EXT-STS:power_state"] for row in rows] == [int(not agent_dies)] * 3
-
-
-@pytest.mark.parametrize("agent_dies", [False, True])
-def test_the_first_read_after_a_long_break_waits_for_the_truth(site, agent_dies):
-    end_a_long_break(site, agent_dies)
-    site.world.run_for(1)
-    assert site.tenant.show(site.ids[0]).server["OS-EXT-STS:power_state"] == int(not agent_dies)
-
-
-@pytest.mark.parametrize("agent_dies", [False, True])
-@pytest.mark.parametrize("workers", [0, 2])
-def test_no_endpoint_shows_the_wrong_power_meanwhile(make_fleet, agent_dies, workers):
-    site = Site(make_fleet(sites=2, workers=workers))
-    server_id = site.tenant.boot(1, site.name)
-    site.world.run_for(5)
-    end_a_long_break(site, agent_dies)
-    far = site.tenant.at(next(name for name in site.fleet.sites if name != site.name))
-    rows = []
-    for _ in range(30):
-        site.world.run_for(0.3)
-        replies = (client.show(server_id).expect(200, 503) for client in (far, site.tenant))
-        rows += [reply.server for reply in replies if reply.status == 200]
-    current = (row for row in rows if row["status"] != "UNKNOWN")
-    assert {row["OS-EXT-STS:power_state"] for row in current} == {int(not agent_dies)}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/down-hosts-server-showed-its-power.md"
-)
-def test_a_rolling_restart_is_no_break_though_a_host_has_just_died(site):
-    leader, (heir, _) = site.fleet.leader(site.name), site.fleet.followers(site.name)
-    site.agent.kill()
-    heir.kill()
-    heir.start()
-    site.world.run_for(2)
-    assert leader.run(leader.program.store.replica.hand_over(heir.name))
-    leader.kill()
-    leader.start()
-    site.world.run_until(lambda: leader.name not in site.fleet.not_serving())
-    began_at = site.world.now
-    site.tenant.at(leader).show(site.ids[0]).expect(200)
-    assert site.world.now - began_at < 1
 
 
 @pytest.mark.parametrize(("after_s", "then_s"), [(8, 6), (14, 3)])

@@ -1,19 +1,18 @@
 """How long each host has been silent, counted by one leader after another.
 
-Silence is counted in a leader's ticks, and never read from a clock. So no host is blamed for a
+Silence is counted in a leader's ticks, and no clock makes a host down. So none is blamed for a
 stalled leader, a wrong date, or a time without a leader. A count is stored only while its host
 is overdue, so a healthy site writes nothing (journal/bugs/down-hosts-server-showed-its-power.md).
 
-A break in the site's work may hide any length of silence. So a host that is not heard soon after
-one shows no power, though it has all its ticks before it is down.
+A break in the site's work may hide any length of silence, and so may many elections. So a host
+shows no power if it is not heard soon after a break, or is overdue and long silent by the clock.
+It still has all its ticks before it is down.
 """
-
-from collections.abc import Iterable
 
 from skerry.compute import claims
 from skerry.compute.site.silence import mark_servers
 from skerry.mapper import Reader, Transaction
-from skerry.models.hosts import Host, QuietHost, UnmarkedHost
+from skerry.models.hosts import Host, QuietHost
 
 TICK_S = 0.5
 # A healthy agent speaks at least every four ticks.
@@ -22,18 +21,24 @@ OVERDUE_TICKS, DOWN_TICKS = 6, 30
 FINDING_TICKS = 7
 # Short terms can put off a host's being down, but its power is not known after so many.
 UNKNOWN_TICKS = 34
+# Or after this long, for elections and slow commits have no ticks.
+UNKNOWN_MS = 18_000
+ELECTION_MS = 1000
 
 
 class Silences:
     """One for each term as leader."""
 
-    def __init__(self, reader: Reader) -> None:
-        self.ticks_led = 0
+    def __init__(self, reader: Reader, now_ms: int) -> None:
+        self.ticks_led, self._now_ms, self._heeds_clock = 0, now_ms, False
         # For each host that has been silent since a break: the ticks since then.
         self._since_break = {
             q.name: FINDING_TICKS for q in reader.query(QuietHost) if q.hides_power
         }
         self._ticks = {each.name: each.ticks for each in reader.query(QuietHost)}
+        self._heard_ms = {q.name: q.since_ms for q in reader.query(QuietHost) if q.since_ms}
+        # A host with no count was not overdue under the last leader.
+        self._heard_by_ms = now_ms - ELECTION_MS - round(OVERDUE_TICKS * TICK_S * 1000)
         self.follow_hosts(reader)
 
     def follow_hosts(self, reader: Reader) -> None:
@@ -43,8 +48,11 @@ class Silences:
     def note_break(self) -> None:
         self._since_break = dict.fromkeys(self._ticks, 0) | self._since_break
 
-    def tick(self, heard: Iterable[str]) -> None:
+    def tick(self, heard: list[str], now_ms: int, is_in_doubt: bool) -> None:
         self.ticks_led += 1
+        # While reads wait for the roll call, an agent may take its time to find this leader.
+        self._now_ms, self._heeds_clock = now_ms, not is_in_doubt or self.ticks_led >= FINDING_TICKS
+        self._heard_ms |= dict.fromkeys(heard, now_ms)
         self._ticks = {name: ticks + 1 for name, ticks in self._ticks.items()}
         self._ticks |= dict.fromkeys(heard, 0)
         self._since_break = {n: t + 1 for n, t in self._since_break.items() if self._ticks.get(n)}
@@ -54,13 +62,6 @@ class Silences:
         silent = self._silent_for(reader, DOWN_TICKS)
         return [host.name for host in silent if self._has_had_its_chance(reader, host)]
 
-    def has_accounted_for_all(self, reader: Reader) -> bool:
-        """Whether each host with guests has been heard since the last break, or shows no power."""
-        hidden = {each.name for each in reader.query(QuietHost) if each.hides_power}
-        hosts = (reader.get(Host, name) for name in self._since_break.keys() - hidden)
-        is_any_left = any(host and host.up and host.guests for host in hosts)
-        return not (is_any_left or reader.query(UnmarkedHost).first())
-
     def unsaved(self, reader: Reader) -> list[QuietHost]:
         """The counts that the next leader would not find. Zero ends one."""
         # A host that has yet to reach this leader is overdue too, or short terms would not add up.
@@ -68,7 +69,7 @@ class Silences:
         wanted = {h.name: (self._ticks[h.name], self._hides_power(h.name)) for h in overdue}
         stored = {each.name: (each.ticks, each.hides_power) for each in reader.query(QuietHost)}
         return [
-            QuietHost(name=name, ticks=ticks, hides_power=hides_power)
+            QuietHost(name=name, ticks=ticks, hides_power=hides_power, since_ms=self._since(name))
             for name, (ticks, hides_power) in (dict.fromkeys(stored, (0, False)) | wanted).items()
             if (ticks, hides_power) != stored.get(name)
         ]
@@ -86,8 +87,15 @@ class Silences:
                 mark_servers(tx, quiet.name)
         return next(rest, None) is not None
 
+    def _since(self, name: str) -> int:
+        return self._heard_ms.get(name, self._heard_by_ms)
+
     def _hides_power(self, name: str) -> bool:
-        return self._since_break.get(name, 0) >= FINDING_TICKS or self._ticks[name] >= UNKNOWN_TICKS
+        return (
+            self._since_break.get(name, 0) >= FINDING_TICKS
+            or self._ticks[name] >= UNKNOWN_TICKS
+            or (self._heeds_clock and self._now_ms - self._since(name) >= UNKNOWN_MS)
+        )
 
     def _silent_for(self, reader: Reader, least: int) -> list[Host]:
         names = sorted(name for name, ticks in self._ticks.items() if ticks >= least)

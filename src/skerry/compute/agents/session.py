@@ -1,6 +1,7 @@
 """What a site's leader keeps in memory about one agent."""
 
 import asyncio
+import math
 from dataclasses import dataclass, field
 
 import msgspec
@@ -37,7 +38,9 @@ class Session:
     polls: int = 0
     # Hosts whose comparison with their claims is committed.
     reconciled: set[str] = field(default_factory=set)
+    # Since the leader's last tick.
     is_heard: bool = True
+    heard_at: float = -math.inf
     # Servers whose guests must be compared again once their moves have ended.
     put_off: list[str] = field(default_factory=list)
     # The latest instruction for each guest, by host and server, until a reply has room for it.

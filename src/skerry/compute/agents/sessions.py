@@ -14,7 +14,7 @@ from skerry.compute import claims
 from skerry.compute.agents import host_identity
 from skerry.compute.agents.boots import Boots
 from skerry.compute.agents.feed import Feed
-from skerry.compute.agents.liveness import FINDING_TICKS, TICK_S, Silences
+from skerry.compute.agents.liveness import TICK_S, Silences
 from skerry.compute.agents.protocol import (
     ATTACH,
     EXCHANGE,
@@ -100,7 +100,7 @@ class Sessions:
         # Whether a host's agent answered, while the transaction that asked is run again.
         self._probed: dict[str, bool] = {}
         self._next_recheck = 0.0
-        self._roll_call = RollCall(homes)
+        self._roll_call = RollCall(homes, self._latest)
         self._feed = Feed(homes, self.boots, self._sessions, self._of_host, self._end_all)
         homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
         homes.rpc.serve(GIVE_BACK, self._take_back, is_agent_of(homes.site))
@@ -242,7 +242,7 @@ class Sessions:
         contact = self._standing.greet(sorted(names))
         self.boots.note_hello(names)
         session = Session(number, peer.name, revision, names, set(names), contact, directory, run)
-        session.since = specs[0].since or revision
+        session.since, session.heard_at = specs[0].since or revision, self._now()
         session.has_serial = specs[0].has_serial
         session.keeps_every_note = specs[0].format >= V0_8
         self._sessions[number] = session
@@ -370,7 +370,7 @@ class Sessions:
         session = self._sessions.get(number)
         if session is None or session.agent != peer.name:
             raise has_ended()
-        session.is_heard = True
+        session.is_heard, session.heard_at = True, self._now()
         self._acceptance.note_host()
         return session
 
@@ -419,10 +419,8 @@ class Sessions:
         self._feed.start()
         self._standing.begin_term()
         homes, loop = self._homes, asyncio.get_running_loop()
-        silences, ticked_at = Silences(homes.local), loop.time()
-        # An earlier leader has dealt with any break before this time.
-        noted_at = homes.runtime.clock.monotonic() - 2 * FINDING_TICKS * TICK_S
-        self._roll_call.covers = noted_at
+        silences, ticked_at = Silences(homes.local, self._now_ms()), loop.time()
+        noted_at = self._roll_call.covers()
         try:
             while True:
                 await asyncio.sleep(ticked_at + TICK_S - loop.time())
@@ -431,14 +429,12 @@ class Sessions:
                     noted_at = resumed_at
                     silences.note_break()
                 heard = [session for session in self._sessions.values() if session.is_heard]
-                silences.tick(host for session in heard for host in session.hosts)
+                names = [host for session in heard for host in session.hosts]
+                silences.tick(names, self._now_ms(), homes.replica.is_in_doubt)
                 for session in heard:
                     session.is_heard = False
                 with suppress(SkerryError):
                     await self._write_silences(silences)
-                is_calling = self._roll_call.covers < noted_at
-                if is_calling and silences.has_accounted_for_all(homes.local):
-                    self._roll_call.covers = noted_at
                 if silences.ticks_led % round(ROUND_S / TICK_S) == 0:
                     silences.follow_hosts(homes.local)
                     with suppress(SkerryError):
@@ -450,6 +446,9 @@ class Sessions:
             self._steps.clear()
             self._standing.end_term()
             self.boots.unsent.clear()
+
+    def _now_ms(self) -> int:
+        return int(self._homes.runtime.clock.wall() * 1000)
 
     async def _write_silences(self, silences: Silences) -> None:
         homes = self._homes
