@@ -5,8 +5,9 @@ from skerry.runtime.errors import Conflict, Unavailable
 from skerry.store import init_replica
 from skerry.store.messages import Entry, Fetch
 from skerry.store.operations import VOUCH, Vouch
-from skerry.store.recovery import MAX_COPY_BYTES, answer_fetch
+from skerry.store.recovery import answer_fetch
 from tests.store.group import SimulatedGroup
+from tests.store.witnessed import WitnessedSite
 
 
 def lose_memory(group, node, how, image):
@@ -175,12 +176,13 @@ def test_a_disk_from_an_abandoned_history_does_not_pass_for_the_one_that_replace
     assert group.replica(node).is_recovering
 
 
-def test_repeated_fetches_cannot_fill_a_slow_link(group):
+def test_repeated_fetches_cannot_fill_a_slow_link(world):
+    group = SimulatedGroup(world, kind="region")
     leader = group.leader()
     raft = leader.program.store.replica.raft
 
     def bytes_copied(after):
-        answer_fetch(raft.stable, "asker", Fetch(raft.state.term, {}, 1, after))
+        answer_fetch(raft.stable, "asker", Fetch(raft.state.term, {}, 1, after), raft.timing)
         return sum(len(entry.data) for entry in raft.stable.outbox.pop()[1].entries)
 
     group.do("add")
@@ -188,4 +190,21 @@ def test_repeated_fetches_cannot_fill_a_slow_link(group):
     for _ in range(100):
         raft.log.append(Entry(raft.state.term, bytes(10_000)))
     assert bytes_copied(0) == 0
-    assert 0 < bytes_copied(raft.log.base.index) <= MAX_COPY_BYTES + 10_000
+    assert 0 < bytes_copied(raft.log.base.index) <= (32 << 10) + 10_000
+
+
+def test_a_busy_site_with_a_dead_node_soon_copies_what_was_in_flight_at_a_reboot(world):
+    site = WitnessedSite(world)
+    leader, behind, dead = site.roles()
+    dead.power_off()
+    assert site.add_within(10) == 2
+    world.run_for(3)
+    behind.pause()
+    for n in range(200):
+        site.begin(leader, "put", b"k%d=%s" % (n, b"v" * 33_000))
+    world.run_for(1)
+    log = site.replica(leader).raft.log
+    assert sum(len(each.data) for each in log.between(log.commit, log.durable)) > 5e6
+    site.lose_power(dead)
+    world.internet.delay_s = lambda *_: 0.05  # As between two loops that are full.
+    assert site.add_within(8) == 3

@@ -40,8 +40,6 @@ from skerry.store.timing import Timing
 from skerry.store.witnesses.evidence import Proof, Survivor, proof_in
 from skerry.store.witnesses.panel import Panel, in_force
 
-# A fetch is repeated every heartbeat, so a lossy WAN link must carry its answer in less than one.
-MAX_COPY_BYTES = 32 << 10
 WITHOUT_WITNESSES = "if that cannot be mended, see `skerry group vouch --without-witnesses`"
 
 
@@ -320,11 +318,11 @@ def answer_survey(stable: Stable, asker: str, survey: Survey, is_recovering: boo
     stable.promise(asker, reply)
 
 
-def answer_fetch(stable: Stable, asker: str, fetch: Fetch) -> None:
+def answer_fetch(stable: Stable, asker: str, fetch: Fetch, timing: Timing) -> None:
     state, log = stable.state, stable.log
     after = min(max(fetch.after, log.base.index), log.last)
     # A replica that may need a snapshot first could not use any entries yet.
-    entries = log.batch_after(after, MAX_COPY_BYTES)[0] if fetch.after >= after else []
+    entries = log.batch_after(after, timing.copy_bytes)[0] if fetch.after >= after else []
     copy = Copy(
         state.term,
         state.incarnations,

@@ -18,6 +18,9 @@ class Timing(NamedTuple):
     laggard_s: float = 0.05
     # If not, replicas are awaited only while they are a bare majority, which costs nothing.
     awaits_all: bool = True
+    # Of a log, for each fetch of a recovery. That is repeated every heartbeat, so a lossy WAN link
+    # must carry its answer in less than one.
+    copy_bytes: int = 32 << 10
 
 
 SITE = Timing(
@@ -27,6 +30,7 @@ SITE = Timing(
     silent_beats=10,
     slow_disk_s=1.0,
     leaderless_s=3.0,
+    copy_bytes=512 << 10,
 )
 
 # One lost packet stalls a link for 250 ms and two in a row for 750 ms. That must depose nobody,
