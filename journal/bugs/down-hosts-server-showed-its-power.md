@@ -68,17 +68,22 @@ For those 3.5 s after a break, a host that had died long before still showed its
 
 A leader that has had no break answers at once, so a lone restart costs one call within the site. After the site's own break, reads and listings of its servers wait
 until its hosts are heard, which is noticed every 0.5 s. If one is dead they wait about 4 s, and a listing may name the site as unavailable meanwhile.
-`test_no_power_is_shown_in_the_first_moments_after_a_long_break` and the three tests after it show this.
+`tests/compute/test_roll_call.py` shows this.
 
 A replica does not ask before its site has finished the upgrade to 0.8.0, or if its own copy has no guests.
 
+### It held up reads when the site had had no break
+
 A model that tested this found two more costs in the simulator.
 
-- A node that leads within 7 s of its own restart takes that for a break of its site. If a host has just died, reads at the next node to restart wait about 4 s.
-  With another election meanwhile they can get 503: 10 reads did, in five runs of 14 faults of one node each, and none without the roll call.
-  `test_a_rolling_restart_is_no_break_though_a_host_has_just_died` is expected to fail.
-  We let such a node keep its predecessor's answer, which ended those errors. But six short terms then showed a dead host's power after 20 s, so we took that out.
-- While every disk takes 4 to 5 s to sync, each commit ends a break. In a minute of that, at a site of eight hosts, 107 reads got 503, and none without the roll call.
+- A node that led within 7 s of its own restart took that for a break of its site. If a host had just died, reads waited about 4 s, or got 503.
+  Letting such a node keep its predecessor's answer ended that. But very short terms then showed a dead host's power after 20 s, which those false breaks had been hiding.
+- While every disk took 4 to 5 s to sync, each commit ended a break. In a minute of that, at a site of eight hosts, 107 reads got 503.
+
+Now any voter that has worked throughout answers for its site, so a node that restarts and leads at once needs no roll call. And the leader does not wait for a host that it has heard in the last 6 s.
+That is safe, as the next slow commit ends within 13 s or counts as a stall. Slow disks also [cost the site its leader](slow-disks-left-a-site-leaderless.md), which was an older bug.
+
+Reads still wait if a host is dead while every commit takes over 2 s, until its mark is stored.
 
 ## And very short terms
 
@@ -92,4 +97,8 @@ These are no break, but they put the mark off too. These were single runs in the
 | It is killed every 3 s, six times | 20.6 |
 
 Power is now hidden at a count of 17 s, though such terms keep the host up until 18.5 s. `test_nor_do_terms_that_are_too_short_to_find_the_leader_in` shows it.
-Elections that take over 3 s between them, with none long enough to be a break, can still put the mark past 20 s.
+
+Elections that took over 3 s between them, with none long enough to be a break, still put the mark past 20 s. So a stored count now says when its host was last heard, and power is hidden 18 s after that.
+A clock decides only this, and only for a host that is overdue. One that is ahead hides such a host's power early, and one that is behind leaves it to the count. No clock makes a host down.
+
+In 150 simulated runs of random kills, pauses and power cuts of nodes beside a dead host, 24 showed its power after 20 s, for up to 26.2 s. None does now. `test_nor_do_elections_one_after_another` shows it.
