@@ -26,8 +26,6 @@ MAX_CONFIRM_AFTER_S = 365 * 86_400
 AGENTS_RETURN_MS = 5000
 _ITS_REGION = "its region"
 RETRY_S = 0.2
-# So many agents are given a note that no host of its own has saved.
-NOTE_KEEPERS = 3
 SERVERS = Resource("servers")
 
 
@@ -70,22 +68,6 @@ def require_all_known(reader: Reader, site: str) -> None:
         raise _not_heard(site, hosts[0])
     if hosts := doubted_hosts(reader, site):
         raise _not_back(site, hosts[0])
-
-
-def require_notes_heard(reader: Reader, site: str) -> None:
-    """Before a key is taken for new, or an aggregate's id for free. A fence says only that a host
-    is off, so those that are fenced must be too few to be all that have some note."""
-    if not reader.restored_at:
-        return
-    hosts = reader.query(Host).all()
-    unheard = [host.name for host in hosts if host.reconciled_restore < reader.restored_at]
-    if unheard and len(unheard) >= min(NOTE_KEEPERS, len(hosts)):
-        raise Unavailable(
-            f"{site} was restored from a backup, and hosts which are fenced may be the only ones "
-            "that know of an earlier request. Nothing was done.",
-            for_admins=f"Start the agent of {unheard[0]}, or evacuate that host and remove it, "
-            f"until fewer than {NOTE_KEEPERS} are unheard.",
-        )
 
 
 def reconciled_settings(tx: Transaction, site: str, takes_more: bool = True) -> SiteSettings:
