@@ -83,6 +83,22 @@ def test_a_scrape_credential_reads_metrics_and_nothing_else_until_it_is_withdraw
     fleet.anonymous.get("/metrics", credential).expect(401)
 
 
+def test_nodes_that_wait_on_empty_disks_are_scraped_by_the_scraper_alone(fleet):
+    fleet.new_tenant(SCRAPE_PROJECT, role="reader")
+    nodes = fleet.nodes("site-002")
+    for node in nodes:
+        node.power_off()
+    for node in nodes:
+        node.drive.wipe()
+        node.start()
+    fleet.world.run_for(10)
+    for node in nodes:
+        figures = scrape(fleet.anonymous, node.name, basic(SCRAPE_PROJECT, PASSWORD))
+        assert (figures["store_can_serve",], figures["store_recovering",]) == (0, 1)
+        fleet.tenant.get(f"/metrics?node={node.name}").expect(403)
+        fleet.tenant.at("site-002").get(f"/metrics?node={node.name}").expect(503)
+
+
 @pytest.mark.parametrize(
     "header",
     ["", "Basic", "Basic !", "Basic /w==", "Basic é", "Bearer", "Bearer x", "Digest x"]

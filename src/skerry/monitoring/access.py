@@ -5,7 +5,7 @@ from skerry.mapper import Homes
 from skerry.models.directory import Project
 from skerry.net.rpc import operators
 from skerry.net.topology import Identity
-from skerry.runtime.errors import Forbidden
+from skerry.runtime.errors import Forbidden, Unavailable
 
 # Any role in this project may read metrics, and nothing else of the fleet's.
 SCRAPE_PROJECT = "skerry-metrics"
@@ -26,6 +26,12 @@ class Onlookers:
         if caller is None or caller.is_admin:
             return
         project = self._homes.local.get(Project, caller.project_id)
+        if project is None and caller.project_id:
+            # As on an empty disk. An endpoint passes on only a token that it has admitted itself,
+            # and any node's certificate may read a group's health and size.
+            if peer.name != self._homes.rpc.name:
+                return
+            raise Unavailable("This node does not know the token's project yet. Ask another.")
         if project is None or project.name != SCRAPE_PROJECT:
             raise Forbidden(f"Metrics need the admin role, or a role in project {SCRAPE_PROJECT}.")
 
