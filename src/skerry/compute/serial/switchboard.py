@@ -141,12 +141,20 @@ class Switchboard:
     async def _watch(self, line: Line, about: About) -> None:
         while not line.ending:
             await asyncio.sleep(LOOK_EVERY_S)
-            if reason := self._reason_to_end(line, about):
+            if reason := self._reason_to_end(line, about) or await self._refusal_of(about.token):
                 line.end(reason)
         await asyncio.sleep(2 * HOLD_S)  # Each end learns the reason from its next call.
         if line.client.sent:
             await asyncio.sleep(STALL_S)  # Its agent comes for that once the guest has read more.
         del self._lines[line.ask.line]
+
+    async def _refusal_of(self, token: str) -> str | None:
+        """A site that stores nothing keeps its leader, whose copy then hears of no ended access."""
+        try:
+            await self._tokens.confirm(token)
+        except SkerryError as refusal:
+            return refusal.message
+        return None
 
     def _reason_to_end(self, line: Line, about: About) -> str | None:
         if not self._homes.is_leader:
