@@ -15,6 +15,7 @@ keeps its leader, and that copy then stands still. [Transfers of images](transfe
 ## Fix
 
 The leader confirms the token as it would for a request: by its own copy if that is level, and otherwise by a node whose copy is.
+It does the same when a URL is used, which would otherwise have let a first command through.
 So a console stays open at such a site for as long as its token is good and a region answers.
 
 While any console is open, the leader confirms its copy once or twice a second. At a site that is behind, each console costs

@@ -89,13 +89,14 @@ def test_a_revoked_token_ends_its_console_and_its_urls(tenant, server):
 
 
 def test_it_lasts_as_long_as_its_token_at_a_site_whose_disks_are_full(fleet, tenant, server):
-    terminal, admin = connect(tenant, server), fleet.admin.at(FAR)
+    terminal, url, admin = connect(tenant, server), url_of(tenant, server), fleet.admin.at(FAR)
     for node in fleet.followers(HOME):
         node.drive.full = True
     fleet.world.run_for(20)
     assert terminal.run("echo on") == ["on"]
     admin.delete(f"/identity/v3/users/{tenant.user_id}").expect(204)
     assert "token" in terminal.reason(within_s=5)
+    assert Terminal(tenant.at(FAR), url).response.status == 401
 
 
 def test_only_an_admins_lock_keeps_the_tenant_out(fleet, tenant, server):

@@ -84,7 +84,9 @@ class Switchboard:
     async def _open(self, peer: Identity, secret: str) -> Opened:
         require_leader(self._homes)
         await self._homes.sync()
-        found = self._passes.get(_hash(secret))
+        if issued := self._passes.get(_hash(secret)):
+            await self._tokens.confirm(issued.about.token)
+        found = self._passes.get(_hash(secret))  # Another client may have used it meanwhile.
         if found is None or found.ends_at <= self._now():
             raise Forbidden(NO_SUCH_SECRET)
         line = self._add_line(peer, self._usable(found.about), is_trial=False)
