@@ -55,5 +55,5 @@ Only the last was built. The others were ruled out by argument, and have no numb
 
 ## Left open
 
-A stolen site key can read any tenant's image. Closing that needs proof of a launch that outlives its token, since an
-evacuation needs the image months later.
+A stolen site key could read any tenant's image. Closing that needed proof of a launch that outlives its token, since an
+evacuation needs the image months later. [0.8.0 has that](../bugs/stolen-site-reads-images.md).
