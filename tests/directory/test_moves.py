@@ -13,6 +13,7 @@ from simulation.scenarios.homes import KEY_PAIRS, PROJECTS, PUBLIC_KEY, GrownLay
 from simulation.world import World
 from skerry.directory import belongings, log
 from skerry.directory.copy import Copy
+from skerry.directory.lease import Lease
 from skerry.directory.moves.heir import INHERIT, Order
 from skerry.directory.placement import hex_id_in, home_of
 from skerry.directory.procedures import APPLY
@@ -194,9 +195,6 @@ def test_a_region_that_was_only_cut_gives_out_nothing_more(make_fleet):
     assert fill(tenant, "site-009") == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/former-home-denies-a-new-record.md"
-)
 def test_a_region_that_was_only_cut_does_not_deny_what_its_heir_has_made(make_fleet):
     fleet = make_fleet(sites=9)
     tenant, processes = tenant_homed_in(fleet, THREE, "web"), fleet.world.processes
@@ -210,8 +208,11 @@ def test_a_region_that_was_only_cut_does_not_deny_what_its_heir_has_made(make_fl
     tenant.at("site-009").get(f"{KEY_PAIRS}/new").expect(503)
 
 
-def test_a_lost_region_leaves_alone_a_record_that_it_has_copied_from_its_heir(make_fleet):
+def test_a_lost_region_leaves_alone_a_record_that_it_has_copied_from_its_heir(
+    make_fleet, monkeypatch
+):
     """Or it would list the heir's survivors without that one, and its sites would drop it."""
+    monkeypatch.setattr(Lease, "_holds", lambda _: True)  # As with keepers that were given up.
     fleet = make_fleet(sites=9)
     tenant, processes = tenant_homed_in(fleet, THREE, "web"), fleet.world.processes
     tenant.post(KEY_PAIRS, {"keypair": {"name": "kept", "public_key": PUBLIC_KEY}})

@@ -23,6 +23,7 @@ from functools import partial
 
 from skerry.directory import log, sweeping
 from skerry.directory.copy import Copy
+from skerry.directory.lease import Lease
 from skerry.directory.log import Cursor, LogBatch
 from skerry.directory.nearby import first_answer, first_region, other_regions, unfenced
 from skerry.directory.passing_on import PassingOn
@@ -65,13 +66,16 @@ class FeedSource:
     Any replica passes on what it has, since the news may be who the leader is.
     """
 
-    def __init__(self, homes: Homes) -> None:
-        self._homes = homes
+    def __init__(self, homes: Homes, lease: Lease) -> None:
+        self._homes, self._lease = homes, lease
+        self._origin = homes.topology.group(homes.group).number
         self._waiting: dict[asyncio.Future[None], list[Cursor]] = {}
         homes.rpc.serve(POLL, self._poll, any_node)
         homes.watch(LogPosition, lambda changes: self._wake())
 
     async def _poll(self, peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
+        if any(cursor.origin == self._origin for cursor in cursors):
+            self._lease.note_poll(peer.name)
         if batches := await self._read(peer, cursors):
             return batches
         news: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -85,8 +89,7 @@ class FeedSource:
     async def _read(self, peer: Identity, cursors: list[Cursor]) -> list[LogBatch]:
         homes = self._homes
         if log.is_restoring(homes.local):  # Its own log is not whole until it is logged again.
-            own = homes.topology.group(homes.group).number
-            cursors = [cursor for cursor in cursors if cursor.origin != own]
+            cursors = [cursor for cursor in cursors if cursor.origin != self._origin]
         batches = sweeping.read_log(homes.topology, homes.local, cursors)
         if not (batches or homes.is_leader):
             raise Elsewhere(f"{homes.rpc.name} does not lead its region.", hint=homes.leader)

@@ -11,6 +11,7 @@ import msgspec
 from skerry.directory import endings, log, pacing, rules, sweeping
 from skerry.directory.dating import Dates
 from skerry.directory.editor import name_taken
+from skerry.directory.lease import Lease
 from skerry.directory.left_endings import adopt_left_endings, require_can_leave
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import (
@@ -41,9 +42,9 @@ from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavai
 
 
 class DirectoryHome:
-    def __init__(self, homes: Homes, tokens: Tokens) -> None:
+    def __init__(self, homes: Homes, tokens: Tokens, lease: Lease) -> None:
         self._homes, self._topology, self._tokens = homes, homes.topology, tokens
-        self._origin = homes.topology.group(homes.group).number
+        self._origin, self._lease = homes.topology.group(homes.group).number, lease
         self._right_of_way = RightOfWay(homes.runtime.clock.monotonic)
         homes.serve_read(FETCH, self._fetch, may_read)
         homes.serve_read(CLAIMANT, self._claimant, may_read)
@@ -56,22 +57,26 @@ class DirectoryHome:
 
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:
         if any(cursor.origin == self._origin for cursor in cursors):
-            require_restored(reader)
+            self._require_last_word(reader)
         batches = sweeping.read_log(self._topology, reader, cursors)
         return signed_for(reader.peer, self._homes, reader, cursors, batches)
 
     def _fetch(self, reader: Reader, address: Address) -> Stored:
-        require_restored(reader)
+        self._require_last_word(reader)
         kind = self._kind_homed_here(reader, address)
         record = reader.get(kind, *address.key)
         body = None if record is None else encode_record(record)
         return Stored(body, log.version(reader, self._origin, kind, address.key))
 
     def _claimant(self, reader: Reader, name: Address) -> str | None:
-        require_restored(reader)
+        self._require_last_word(reader)
         tenure.require_home(self._homes, reader, "".join(name.key))
         claim = reader.get(NameClaim, name.kind, *name.key)
         return claim.owner_id if claim else None
+
+    def _require_last_word(self, reader: Reader) -> None:
+        require_restored(reader)
+        self._lease.require(reader)
 
     def _change(self, tx: Transaction, change: Change) -> bytes | None:
         context = self._context(tx, change.token)

@@ -9,6 +9,7 @@ from skerry.directory.editor import Editor
 from skerry.directory.ending_editor import EndingEditor, carry_out_endings
 from skerry.directory.feed import FeedReader, FeedSource
 from skerry.directory.home import DirectoryHome
+from skerry.directory.lease import Lease, serve_leases
 from skerry.directory.membership import Memberships, keep_topology_current
 from skerry.directory.migration import migrate_region
 from skerry.directory.moves.aftermath import tidy_copy
@@ -52,11 +53,13 @@ class Directory:
         answer_about_upgrade(homes)
         reread_when_elected(homes)
         serve_fences(homes)
+        serve_leases(homes)
         serve_standing(homes)
         tidy_copy(homes)
         if homes.rpc.identity.role == "region":
-            DirectoryHome(homes, tokens)
-            FeedSource(homes)
+            lease = Lease(homes)
+            DirectoryHome(homes, tokens, lease)
+            FeedSource(homes, lease)
             Spreader(homes)
             confirm_own_log(homes)
             serve_new_kinds(homes)

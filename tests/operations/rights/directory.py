@@ -10,6 +10,7 @@ RIGHTS = {
     "moves.close": REGIONS,
     "moves.rows": REGIONS,
     "moves.fence": REGIONS,
+    "directory.has_fenced": REGIONS,
     # Inside one group.
     "directory.apply": PEER,
     "directory.adopt": PEER,

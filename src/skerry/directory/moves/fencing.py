@@ -3,7 +3,8 @@
 What a region decides counts only once other groups have stored it: a change of the directory as
 `copied.py` says, and the rest at its trustees. A fenced group stores nothing more for it. The heir
 fences as many groups as a restore must hear from, and reads each one's copy only afterwards. So it
-finds all that has ever counted, and nothing else ever will.
+finds all that has ever counted, and nothing else ever will. It then waits until that region can
+answer no read either (`lease.py`).
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from functools import partial
 
 from skerry.directory.copy import STEP_TIMEOUT_S, Copy
 from skerry.directory.home import require_restored
+from skerry.directory.lease import OUTLASTED_S
 from skerry.directory.nearby import unfenced
 from skerry.directory.taking_back import GROUPS_AT_ONCE, Search, Word
 from skerry.mapper import Homes, Procedure, Transaction
@@ -101,6 +103,7 @@ async def seize(
         if not awaited:
             copies = {name: await read(at) if at else None for name, at in sources.items()}
             if all(copies[name] or not at for name, at in sources.items()):
+                await asyncio.sleep(OUTLASTED_S)
                 return copies
             awaited = {at.site for at in sources.values() if at}
         await pause(
