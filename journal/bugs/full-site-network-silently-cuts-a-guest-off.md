@@ -11,14 +11,17 @@ This is partly open.
 **Fix.** A launch, an attachment and a move claim the outlet in their own transaction, and get 409 if no address is free. The host's poll no longer frees one that a server there needs, as its list may be older than the launch.
 An earlier fix only had the doctor say `no_way_out`.
 
-**Cost.** Such a request on a real host reads one row more. The host is chosen first, so it can be refused though another host already has an outlet. Placement prefers the emptier host, so repeats fail too: 8 of 8 at a simulated site of two. A drain waits for an address too.
+The host is chosen before the outlet, and placement prefers the emptier host. So at first a launch was refused though another host had an outlet: 8 of 8 at a simulated site of two.
+If no address is free, a launch, a move, an evacuation and a second try now choose again among the hosts that have one.
+
+**Cost.** Such a request on a real host reads one row more. A drain waits for an address too.
 
 **Still open.** These leave a guest with no way out while the network is full, and only the doctor says so.
 
 | Case | Why it is not refused |
 |---|---|
 | A router gets its gateway or subnet after the guest came | The region decides that, and would have to wait for every site with a guest. |
-| An evacuation, or a boot or move that goes on to a second host | A guest that runs with no way out serves better than none. |
+| An evacuation, or a boot or move that goes on to a second host, if no host with an outlet has room or its affinity group moves with it | A guest that runs with no way out serves better than none. |
 | A floating address is taken off its port | That must always work, as it closes a way in. |
 
-**Test.** `tests/networks/test_outlets.py`, whose last two tests are expected failures: for a launch that another host could take, and for the first of those cases.
+**Test.** `tests/networks/test_outlets.py`, whose last test is an expected failure for the first of those cases, and `tests/networks/test_outlets_in_moves.py`.

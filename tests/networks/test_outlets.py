@@ -102,11 +102,12 @@ STILL_OPEN = pytest.mark.xfail(
 )
 
 
-@STILL_OPEN
-def test_a_launch_on_a_full_network_goes_to_the_host_that_has_one(site, neutron, network):
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_launch_on_a_full_network_goes_to_the_host_that_has_one(site, neutron, network, count):
     leave_free(neutron, 1)
-    boot(site, network)
-    launch(site, network).expect(202)
+    host = site.host_of(boot(site, network))
+    server_id = launch(site, network, min_count=count, max_count=count).expect(202).id
+    assert site.host_of(server_id) == host
 
 
 @STILL_OPEN

@@ -1,5 +1,6 @@
 """The launch transaction: host, address, quota, record and idempotency key, all or nothing."""
 
+from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
@@ -7,11 +8,12 @@ import msgspec
 
 from skerry.compute import attachments
 from skerry.compute.attachments.interface import SiteFacts
+from skerry.compute.attachments.ports import ways_out
 from skerry.compute.claims import host_named
 from skerry.compute.idempotency import keys
 from skerry.compute.launching.drivers import RunsOn
 from skerry.compute.launching.needs import need_of
-from skerry.compute.launching.placement import Scheduler
+from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.compute.restores.unheard_notes import require_keys_heard
@@ -215,7 +217,11 @@ class Launches:
             tx.take_long_turn(owner.project_id)
         if order.max_count == 1:
             host = self._scheduler.choose(tx, need)
-            offers = attachments.offer(tx, site, order, launch.flavor, [host.name])
+            try:
+                offers = attachments.offer(tx, site, order, launch.flavor, [host.name])
+            except NoCapacity as refusal:
+                (name,), offers = self._with_outlets(tx, site, launch, need, refusal)
+                host = host_named(tx, name)
             self._quota.spend(tx, owner.project_id, size)
             server_id = new_id(self._site_number, tx.now_ms, tx.random)
             servers = [
@@ -225,7 +231,10 @@ class Launches:
             ]
         else:
             hosts = self._scheduler.plan(tx, need, order.min_count, order.max_count)
-            offers = attachments.offer(tx, site, order, launch.flavor, hosts)
+            try:
+                offers = attachments.offer(tx, site, order, launch.flavor, hosts)
+            except NoCapacity as refusal:
+                hosts, offers = self._with_outlets(tx, site, launch, need, refusal)
             most = min((len(offered) for _, offered in offers), default=len(hosts))
             count = self._quota.spend_up_to(tx, owner.project_id, size, order.min_count, most)
             names = [f"{order.name}-{i + 1}" for i in range(count)] if count > 1 else [order.name]
@@ -243,6 +252,18 @@ class Launches:
         made = Launched(ids, servers[0].reservation_id, rows, tx.was_postponed)
         is_large = len(rows) > 1 and len(rows) * len(encode_record(rows[0])) > BATCH_BYTES
         return made.compact() if is_large and launch.reads_compact else made
+
+    def _with_outlets(
+        self, tx: Transaction, site: SiteFacts, launch: Launch, need: Need, refusal: NoCapacity
+    ) -> tuple[list[str], attachments.Offers]:
+        """If a new outlet lacked an address, it tries the hosts that need none."""
+        order = launch.order
+        if avoid := ways_out.hosts_without(tx, refusal):
+            with suppress(NoCapacity):
+                need = need._replace(avoid=avoid)
+                hosts = self._scheduler.plan(tx, need, order.min_count, order.max_count)
+                return hosts, attachments.offer(tx, site, order, launch.flavor, hosts)
+        raise refusal
 
     def _create(
         self,

@@ -1,8 +1,10 @@
 """What steps draw on at their site: quota, and room on hosts."""
 
 from collections.abc import Callable
+from contextlib import suppress
 
 from skerry.compute import claims
+from skerry.compute.attachments.ports import ways_out
 from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.restores.strays import Strays
 from skerry.listing import deletions
@@ -28,12 +30,23 @@ class Books:
         self.append_deletion = append_deletion
         self.quota, self.scheduler, self.strays = quota, scheduler, Strays(quota)
 
+    def host_for(self, tx: Transaction, server: Server, need: Need) -> Host:
+        """While the site's network is full, it prefers one where the server has a way out."""
+        host = self.scheduler.choose(tx, need)
+        try:
+            ways_out.offer_on(tx, server, host.name, server.ports)
+        except NoCapacity as refusal:
+            avoid = need.avoid + ways_out.hosts_without(tx, refusal)
+            with suppress(NoCapacity):
+                return self.scheduler.choose(tx, need._replace(avoid=avoid))
+        return host
+
     def next_host(self, tx: Transaction, server: Server, need: Need) -> Host | None:
         """After a host has failed it."""
         if server.host_was_named or server.tries_spent >= MAX_HOSTS_TRIED:
             return None
         try:
-            return self.scheduler.choose(tx, need)
+            return self.host_for(tx, server, need)
         except NoCapacity:
             return None
 

@@ -35,7 +35,7 @@ def start(
         check_named_host(server, named_host, move.source)
         return revert.start(tx, books, server)
     host = None if named_host else _host_for_its_group(tx, books, server)
-    host = host or books.scheduler.choose(tx, boot.need_of(tx, server, named_host))
+    host = host or books.host_for(tx, server, boot.need_of(tx, server, named_host))
     for claim in claims.claims_of(tx, server):
         server = left_copies.leave(tx, server, replace(claim, evacuated_at=tx.revision))
     if move is not None:

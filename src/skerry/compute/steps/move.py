@@ -62,7 +62,7 @@ def start(
         need = need_of(server, target, new, named_host)
         need = need if heeds_group else need._replace(group=None)
         try:
-            target = books.scheduler.choose(tx, need)
+            target = books.host_for(tx, server, need)
         except NoCapacity as refusal:
             if not fills_place:
                 raise
@@ -115,7 +115,7 @@ def _arrive(tx: Transaction, books: Books, server: Server, _: Answer) -> Server:
     if (is_lost or claims.host_named(tx, move.target).disabled) and not server.host_was_named:
         with suppress(NoCapacity):
             need = need_of(server, claims.host_named(tx, move.source), move.new_flavor)
-            target = books.scheduler.choose(tx, need)
+            target = books.host_for(tx, server, need)
             claims.release(tx, claims.claim_on(tx, move.target, server.id))
             hold_for(tx, target, server, move.new_flavor, None)
             server = replace(server, move=(move := replace(move, target=target.name)))

@@ -39,8 +39,19 @@ def lacking(reader: Reader, project_id: str, host: str, ports: Iterable[Port]) -
     return [
         key
         for key in sorted(routers_for(reader, project_id, ports))
-        if not (reader.row(Outlet, host, key) or reader.row(Outlet, host, router_mac(key, host)))
+        if not _has_outlet(reader, host, key)
     ]
+
+
+def hosts_without(reader: Reader, refusal: NoCapacity) -> tuple[str, ...]:
+    """If it is for want of an outlet, the hosts where that guest would need a new one."""
+    routers = refusal.details.get("needs_outlets_of", ())
+    real = (host.name for host in reader.query(Host) if host.real_guests) if routers else ()
+    return tuple(host for host in real if not all(_has_outlet(reader, host, k) for k in routers))
+
+
+def _has_outlet(reader: Reader, host: str, key: str) -> bool:
+    return bool(reader.row(Outlet, host, key) or reader.row(Outlet, host, router_mac(key, host)))
 
 
 def offer(
@@ -69,7 +80,8 @@ def offer(
         else:
             raise NoCapacity(
                 f"The network {network} has no free address for router {router_id} to send from "
-                "on that server's host. Nothing was done."
+                "on that server's host. Nothing was done.",
+                needs_outlets_of=sorted(routers_for(tx, project_id, guests[index][1])),
             )
     return offers
 
@@ -81,7 +93,12 @@ def reserve(tx: Transaction, server: Server, host: str, offered: Outlets) -> Non
 
 def secure(tx: Transaction, server: Server, host: str, ports: Sequence[Port]) -> None:
     """For ports that are about to be on that host. It refuses before it writes."""
-    if lacking(tx, server.project_id, host, ports):
-        site = SiteFacts(site_number_of(server.id) or 0, settings_of(tx, server.site))
-        (offered,) = offer(tx, site, server.project_id, [(host, ports)])
-        reserve(tx, server, host, offered)
+    reserve(tx, server, host, offer_on(tx, server, host, ports))
+
+
+def offer_on(tx: Transaction, server: Server, host: str, ports: Sequence[Port]) -> Outlets:
+    if not lacking(tx, server.project_id, host, ports):
+        return {}
+    site = SiteFacts(site_number_of(server.id) or 0, settings_of(tx, server.site))
+    (offered,) = offer(tx, site, server.project_id, [(host, ports)])
+    return offered

@@ -1,0 +1,35 @@
+"""While a site's network is full, a guest that moves goes to a host that has its outlet."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.compute.sites import Site
+from tests.compute.test_real_hosts import SOUND, set_drivers
+from tests.networks.test_floating_on_real_hosts import boot
+from tests.networks.test_outlets import leave_free
+from tests.networks.test_outlets import network as network
+
+
+@pytest.fixture
+def fleet(make_fleet):
+    return make_fleet(sites=1, hosts=3)
+
+
+@pytest.fixture
+def site(fleet):
+    site = Site(fleet)
+    set_drivers(site, *(replace(SOUND, tunnel_address=f"198.51.100.{n}") for n in (1, 2, 3)))
+    return site
+
+
+@pytest.mark.parametrize("way", ["migrate", "evacuate"])
+def test_a_guest_that_leaves_its_host_goes_to_one_that_has_a_way_out(site, neutron, network, way):
+    leave_free(neutron, 2)
+    leaving, staying = (boot(site, network) for _ in range(2))
+    source, target = site.host_of(leaving), site.host_of(staying)
+    assert source != target
+    if way == "evacuate":
+        site.change(source, fenced=True)
+    site.admin.act(leaving, way, {} if way == "evacuate" else None).expect(200, 202)
+    site.world.run_for(30)
+    assert site.host_of(leaving) == target
