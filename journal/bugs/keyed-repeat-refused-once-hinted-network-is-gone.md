@@ -10,7 +10,7 @@
 
 **Cost.** A keyed launch on a hinted network now needs its region, unless it names its zone.
 
-**Left.** A launch from before the upgrade has no claim, so its repeat is found only while its network exists.
+**A launch from before the upgrade** has no claim. So if a keyed launch with no zone names something that does not exist, the endpoint also asks each site that stores the project's ports.
+A site stays among those while the project has a server there. That refusal takes two more round trips, and stands if such a site is silent.
 
 **Test.** `test_a_launch_is_repeated_after_its_hinted_network_is_deleted` in `tests/compute/test_ways_of_launching.py`.
-What is left is expected to fail in `tests/compute/test_open_rare_cases.py`.

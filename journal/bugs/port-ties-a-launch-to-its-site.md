@@ -1,6 +1,6 @@
 # A port ties a launch to its site, and a refused launch moves it
 
-This is open.
+This is partly open.
 
 **Found by** a model, comparing the manual's pages with each other.
 
@@ -8,6 +8,13 @@ This is open.
 
 **Cause.** `api/network/sites.py:site_for` settles the site and brings the ports before anybody has asked for room or quota.
 
-**Options,** none tried. Moving the port back after a refusal races with the tenant's next launch, and needs both sites again. Holding room first, and moving the port then, would mend both cases, but a site has no such hold.
+**Fix.** If only its ports chose the site, and they can move, a launch that finds no room there searches like any other, and begins again at the site that it finds.
 
-**Test.** Two expected failures in `tests/networks/test_open_launches.py`.
+A request that is refused sends back the ports that it has brought, before it answers. That goes for attachments and floating addresses too. The tenant's next launch therefore cannot race with it, and a port that a concurrent launch has taken does not move.
+Holding room before the move was not built, as a site has no such hold.
+
+**Cost.** Such a refusal takes a second move's time.
+
+**Still open.** A keyed launch goes to the site that made its port, so that a repeat finds it without a claim. It gets 409 if that site is full. After a 503 the port stays where it is, as going back would need the same groups.
+
+**Test.** `tests/networks/test_launch_ports.py`, with an expected failure for the keyed launch.

@@ -2,23 +2,16 @@
 
 from collections import Counter
 from itertools import chain
-from types import SimpleNamespace
 
 import pytest
 
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.racks import add_rack
-from skerry.api.compute import launches
-from skerry.compute.agents import safekeeping
 from tests.compute.sets.test_open_parts import broken
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, Site, new_flavor
 from tests.compute.test_kept_room import url_of
-from tests.compute.test_recalled_deletes import delete
-from tests.compute.test_removed_host_in_a_restore import remove
-from tests.compute.test_restore import back_up, restore
 from tests.compute.test_restored_guests import power_cycle
 from tests.compute.test_usage import ALWAYS, core_seconds
-from tests.networks.neutron import Neutron, on
 
 
 @pytest.mark.parametrize("is_cut", [False, broken("restored-usage-lacks-a-newer-host", True)])
@@ -42,22 +35,6 @@ def test_a_report_is_refused_or_has_the_usage_of_a_forgotten_host(make_fleet, is
     site.world.run_for(60)
     reply = admin.get(f"{COMPUTE}/os-simple-tenant-usage?{query}")
     assert reply.status == 503 or core_seconds(admin, query) == pytest.approx(used, abs=0.1)
-
-
-@pytest.mark.parametrize(
-    "is_old", [False, broken("keyed-repeat-refused-once-hinted-network-is-gone", True)]
-)
-def test_a_hinted_launch_is_repeated_after_its_network_is_deleted(site, monkeypatch, is_old):
-    tenant, neutron = site.tenant, Neutron(site.tenant)
-    network = neutron.network(site=site.name)
-    with monkeypatch.context() as before:
-        before.setattr(launches, "fleet_uses", lambda *_: not is_old)
-        server_id = tenant.boot(key="once", **on(network))
-    neutron.detach(server_id, *neutron.ports_of(server_id)).expect(202)
-    site.world.run_for(5)
-    neutron.delete("network", network).expect(204)
-    site.world.run_for(5)
-    assert tenant.launch(key="once", **on(network)).expect(202).id == server_id
 
 
 @pytest.mark.parametrize("free", [7, broken("evacuation-strands-the-server-with-devices", 6)])
@@ -84,17 +61,3 @@ def test_a_reserve_is_granted_if_some_arrangement_fits(make_site, hosts):
     room = {new_flavor(site.fleet, f"f{n}", n): count for n, count in counts.items()}
     size = {"instances": counts.total(), "cores": 7 * 16, "ram": 512 * counts.total()}
     site.admin.put(url_of(site), {"reserve": size | {"room": room}}).expect(200)
-
-
-@pytest.mark.parametrize("is_forgotten", [False, broken("removed-host-takes-its-deletes", True)])
-def test_a_removed_hosts_deleted_server_stays_deleted_in_a_restore(site, monkeypatch, is_forgotten):
-    (host,) = add_rack(site.fleet, site.name, 1)
-    server_id, backup = site.admin.boot(1, f"{site.name}:{host.name}"), back_up(site)
-    delete(site, server_id)
-    site.world.run_for(15)
-    if is_forgotten:  # As after 10,000 further deletions.
-        monkeypatch.setattr(safekeeping, "deletions", SimpleNamespace(recorded_after=lambda *_: ()))
-    remove(site, host)
-    restore(site, backup)
-    site.world.run_for(30)
-    site.admin.show(server_id).expect(404)

@@ -21,10 +21,16 @@ def test_a_launch_that_took_the_last_room_nearby_is_repeated_through_another_sit
     assert begin_near(fleet.tenant.at("site-002"), **order).result().expect(202).id == server_id
 
 
-def test_a_launch_is_repeated_after_its_hinted_network_is_deleted(fleet):
+@pytest.mark.parametrize("hint", ["site-001", "site-002"])
+@pytest.mark.parametrize("is_from_0_7_0", [False, True])
+def test_a_launch_is_repeated_after_its_hinted_network_is_deleted(
+    fleet, monkeypatch, is_from_0_7_0, hint
+):
     tenant, neutron = fleet.tenant, Neutron(fleet.tenant)
-    network = neutron.network(site="site-001")
-    server_id = tenant.boot(key="once", **on(network))
+    network = neutron.network(site=hint)
+    with monkeypatch.context() as before:
+        before.setattr(launches, "fleet_uses", lambda *_: not is_from_0_7_0)
+        server_id = tenant.boot(key="once", **on(network))
     neutron.detach(server_id, *neutron.ports_of(server_id)).expect(202)
     fleet.world.run_for(5)
     neutron.delete("network", network).expect(204)

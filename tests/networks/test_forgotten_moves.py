@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from skerry.agent.deletes import DeleteLog
+from skerry.api.network import whereabouts
 from skerry.models.ports import PortRow
 from skerry.networks import copier, moves
 from skerry.runtime.errors import Unavailable
@@ -182,7 +183,9 @@ def test_a_port_that_has_come_back_keeps_its_last_edit(
     neutron.put("port", port, name=NEXT).expect(200)
     while fleet.admin.launch(1, FIRST).expect(202, 409).status == 202:
         pass
-    fleet.tenant.launch(site=FIRST, **on(port)).expect(409)
+    # It stays, as it does if the endpoint dies before it has sent it back.
+    with patch.object(whereabouts, "chasing", lambda _services, _request, attempt: attempt()):
+        fleet.tenant.launch(site=FIRST, **on(port)).expect(409)
     assert site.store.row(PortRow, port["id"])
     if edited_at == FIRST:
         neutron.put("port", port, name=FIRST).expect(200)

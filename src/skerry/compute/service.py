@@ -1,10 +1,9 @@
 """The compute service of one node. Any site takes any call, and sends it to the server's home."""
 
 import asyncio
-from collections.abc import Awaitable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
 
 from skerry.compute.agents.blueprints import serve_blueprints
 from skerry.compute.agents.consoles import CONSOLE, Consoles
@@ -23,7 +22,7 @@ from skerry.compute.launching import demands
 from skerry.compute.launching.canvass import Question
 from skerry.compute.launching.nearness import SiteRoom, sites_near
 from skerry.compute.launching.placement import Scheduler
-from skerry.compute.launching.resolving import launch_of
+from skerry.compute.launching.resolving import launch_of, named_in_request
 from skerry.compute.launching.siting import MIN_ATTEMPT_S, Siting
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
@@ -70,14 +69,13 @@ from skerry.runtime.errors import (
     Conflict,
     Forbidden,
     Invalid,
+    NoCapacity,
     NotFound,
     OutcomeUnknown,
     SkerryError,
     TooLarge,
     Unavailable,
 )
-
-T = TypeVar("T")
 
 # Short, so that a cut site's server is soon shown from the listing index instead.
 SHOW_TIMEOUT_S = 4.0
@@ -186,6 +184,15 @@ class Compute:
             ended = rival.revision  # Nothing can land on a host that has left.
         return await self.launch(caller, here, request_id, claim.fingerprint)
 
+    async def other_site_with_room(self, caller: Caller, order: LaunchOrder) -> str | None:
+        """For one that its site had no room for. None too if its affinity group chooses."""
+        launch = await self._resolve(caller, order, "")
+        if not order.site or (launch.group and launch.group.policy == "affinity"):
+            return None
+        search = self._siting.search(launch, caller.project_id, [order.site])
+        search.rule_out(order.site, NoCapacity(""))
+        return await search.site_with_room(3 * MIN_ATTEMPT_S)
+
     async def sites_near(
         self,
         caller: Caller,
@@ -225,8 +232,10 @@ class Compute:
             return None
         return await self.first_answer(caller, replace(order, site=claim.sent_to))
 
-    async def first_answer_anywhere(self, caller: Caller, order: LaunchOrder) -> Launched | None:
-        """The same, for one whose site was taken from its host, which no site has any more."""
+    async def first_answer_among(
+        self, caller: Caller, order: LaunchOrder, sites: Sequence[str]
+    ) -> Launched | None:
+        """The same, for one whose site was taken from a host or a network that has gone."""
 
         async def ask(site: str) -> Launched | SkerryError | None:
             try:
@@ -236,7 +245,7 @@ class Compute:
             except SkerryError as error:
                 return error
 
-        answers = await asyncio.gather(*(ask(s.name) for s in self._homes.topology.served_sites()))
+        answers = await asyncio.gather(*map(ask, sites))
         if first := next((each for each in answers if isinstance(each, Launched)), None):
             return first
         if failure := next((each for each in answers if isinstance(each, SkerryError)), None):
@@ -458,7 +467,7 @@ class Compute:
         key = None if order.key_name is None else await self._public_key(caller, order.key_name)
         rule = None
         if order.group_id is not None:
-            group = await _named_in_request(
+            group = await named_in_request(
                 self._directory.server_groups.get(caller, order.group_id)
             )
             if group.project_id != caller.project_id:
@@ -482,24 +491,16 @@ class Compute:
 
     async def _flavor(self, caller: Caller, flavor_id: str) -> ServerFlavor:
         look_up = self._directory.flavors.get(caller, flavor_id)
-        return demands.promised(await _named_in_request(look_up))
+        return demands.promised(await named_in_request(look_up))
 
     async def _image(self, caller: Caller, image_id: str) -> Image:
-        image = await _named_in_request(self._directory.images.get(caller, image_id))
+        image = await named_in_request(self._directory.images.get(caller, image_id))
         if image.awaits_data or image.upload:
             look_up = current_image(self._homes, self._copy, self._directory, caller, image_id)
-            image = await _named_in_request(look_up)
+            image = await named_in_request(look_up)
         demands.check_image(image)
         return image
 
     async def _public_key(self, caller: Caller, name: str) -> str:
         look_up = self._directory.key_pairs.get(caller, caller.user_id, name)
-        return (await _named_in_request(look_up)).public_key
-
-
-async def _named_in_request(look_up: Awaitable[T]) -> T:
-    """A body that names something missing is a bad request; only a missing server is 404."""
-    try:
-        return await look_up
-    except NotFound as error:
-        raise Invalid(f"{error} Nothing was done.") from None
+        return (await named_in_request(look_up)).public_key

@@ -72,7 +72,7 @@ async def attach(call: Call) -> Response:
         version = call.services.networks.names(server.project_id).sequence
         return await change_ports(call, orders.Attach(server.id, nic, version))
 
-    changed = await whereabouts.chasing(call.services, attempt)
+    changed = await whereabouts.chasing(call.services, call.request, attempt)
     return json_response({"interfaceAttachment": _attachments(call, changed)[-1]})
 
 

@@ -2,7 +2,7 @@
 
 from skerry.api.compute.calls import Call
 from skerry.api.compute.fields import Fields, Key, ip_address
-from skerry.api.network import groups, model, port_changes, sites
+from skerry.api.network import groups, model, port_changes, sites, whereabouts
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
@@ -71,6 +71,16 @@ def hinted_sites(call: Call, order: LaunchOrder) -> list[str]:
     services = call.services
     here = None if order.idempotency_key else services.homes.site
     return sites.hinted_sites(services, call.request.caller.project_id, order.nics, here)
+
+
+async def is_only_drawn_by_ports(call: Call, order: LaunchOrder) -> bool:
+    """Whether a launch that named no site could as well take its ports to another."""
+    services, ports = call.services, [nic.port_id for nic in order.nics if nic.port_id]
+    if not ports or any(
+        model.site_of_id(services.homes.topology, n.network_id) for n in order.nics
+    ):
+        return False
+    return await whereabouts.can_all_leave(services, call.request, ports)
 
 
 def site_for_repeats(call: Call, order: LaunchOrder) -> str | None:

@@ -1,6 +1,7 @@
 """POST /servers: from Nova's request to a launch order."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import Annotated, Any, Literal
 
@@ -37,7 +38,7 @@ from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
 from skerry.models.formats import V0_8, fleet_uses
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, NoCapacity, NotFound, Unavailable
 from skerry.runtime.timing import Spent, spent
 
 MAX_LIST_ITEMS = 16
@@ -162,14 +163,15 @@ async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, .
         try:
             site = (await host_named(call, order.host)).site
         except NotFound as error:
-            if first := await compute.first_answer_anywhere(caller, order):
+            every = [each.name for each in call.services.homes.topology.served_sites()]
+            if first := await compute.first_answer_among(caller, order, every):
                 return first
             raise Invalid(error.message) from None
     given = [group.name for group in named]
     if not order.nics and FIXED_GROUPS.keys() >= set(given):
         return await _send(call, order, site)
     attempt = partial(_send_with_networks, call, order, site, given)
-    return await whereabouts.chasing(call.services, attempt)
+    return await whereabouts.chasing(call.services, call.request, attempt)
 
 
 async def _send_with_networks(
@@ -181,21 +183,56 @@ async def _send_with_networks(
     follows_host = bool(order.host and not order.site)
     try:
         there = await launch_networks.resolved(call, replace(order, site=site), given)
-    except (Invalid, Conflict, Unavailable):
-        first = await compute.first_answer(caller, replace(order, site=site))
+    except (Invalid, Conflict, Unavailable) as refusal:
+        if isinstance(refusal, Invalid) and order.nics and order.idempotency_key and not site:
+            first = await _first_answer_of_unsited(call, order)
+        else:
+            first = await compute.first_answer(caller, replace(order, site=site))
         if follows_host and not first:
             first = await compute.first_answer_on_host(caller, order)
         if first:
             return first
         raise
-    order = replace(there, site=None) if follows_host else there
+    try:
+        return await _send_resolved(
+            call, replace(there, site=None) if follows_host else there, site
+        )
+    except NoCapacity:
+        if site or not await launch_networks.is_only_drawn_by_ports(call, there):
+            raise
+        if (roomy := await compute.other_site_with_room(caller, there)) is None:
+            raise
+    return await _send_with_networks(call, replace(order, site=roomy), roomy, given)
+
+
+async def _send_resolved(call: Call, order: LaunchOrder, site: str | None) -> Launched:
+    caller, there = call.request.caller, order.site or site
     attempt: Callable[[], Awaitable[Launched]] = partial(_send, call, order, site)
-    if there.site is None and (hinted := launch_networks.hinted_sites(call, order)):
+    if there is None and (hinted := launch_networks.hinted_sites(call, order)):
         attempt = partial(_send_hinted, call, order, hinted)
-    launched = await call.services.networks.when_ready(caller, there.site or "", attempt)
+    launched = await call.services.networks.when_ready(caller, there or "", attempt)
     if order.nics:
         await sites.learn_of_ports(call.services, caller.project_id)
     return launched
+
+
+async def _first_answer_of_unsited(call: Call, order: LaunchOrder) -> Launched | None:
+    """0.7.0 took a hint for the zone, and claimed no key. The hint goes with its network, but a
+    site stays joined to a project while that has a server there."""
+    compute, caller, reused = call.services.compute, call.request.caller, None
+    try:
+        if first := await compute.first_answer(caller, order):
+            return first
+    except Conflict as error:
+        reused = error
+    with suppress(Unavailable):  # Or a silent site would turn every mistaken launch into a 503.
+        joins = await call.services.networks.joins(caller, caller.project_id)
+        joined = [join.site for join in joins if join.has_ports]
+        if first := await compute.first_answer_among(caller, order, joined):
+            return first
+    if reused:
+        raise reused
+    return None
 
 
 def _send(call: Call, order: LaunchOrder, site: str | None) -> Awaitable[Launched]:

@@ -203,7 +203,7 @@ async def _send(
         chosen = await _site_with_port(services, request, port_id, site)
         return await sites.send(services, request, chosen or services.homes.site, order)
 
-    done = await whereabouts.chasing(services, attempt)
+    done = await whereabouts.chasing(services, request, attempt)
     assert done.floating is not None
     return _row(done.floating)
 

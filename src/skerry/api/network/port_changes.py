@@ -182,7 +182,7 @@ async def _send(services: Services, request: Request, order: orders.EditPort) ->
             raise edits.not_found("port", order.port_id)
         return await sites.send(services, request, site, order)
 
-    return await whereabouts.chasing(services, attempt)
+    return await whereabouts.chasing(services, request, attempt)
 
 
 def _is_a_routers(port: Row) -> bool:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
+from contextvars import ContextVar
 from functools import partial
 from itertools import starmap
 from typing import TypeVar
@@ -20,11 +21,14 @@ from skerry.models.plans import NetworkNames
 from skerry.models.ports import PortRow, Trail
 from skerry.networks import edits, moves
 from skerry.networks.protocol import Readiness
-from skerry.runtime.errors import OutcomeUnknown, Unavailable
+from skerry.runtime.errors import OutcomeUnknown, Refused, SkerryError, Unavailable
 
 T = TypeVar("T")
 
 MOST_TRIES = 3
+
+# Within `chasing`: the project and the first site of each port that the request has sent off.
+_origins: ContextVar[dict[str, tuple[str, str]]] = ContextVar("ports' origins")
 
 
 async def leads_to(services: Services, request: Request, port_ids: Iterable[str]) -> Leads:
@@ -69,8 +73,28 @@ async def site_of(services: Services, request: Request, port_id: str) -> str | N
     return next(iter(leads), None)
 
 
-async def chasing(services: Services, attempt: Callable[[], Awaitable[T]]) -> T:
-    """It begins again if a site says that one of its ports has just moved."""
+async def chasing(services: Services, request: Request, attempt: Callable[[], Awaitable[T]]) -> T:
+    """It begins again if a site says that one of its ports has just moved.
+
+    If it is refused, the ports that it has brought go back, unless that is for a silent group.
+    """
+    origins = dict[str, tuple[str, str]]()
+    before = _origins.set(origins)
+    try:
+        return await _chase(services, attempt)
+    except Unavailable:
+        raise
+    except Refused:
+        # A port that another request has taken meanwhile cannot move, and so stays with it.
+        for port_id, (project_id, site) in [*origins.items()]:
+            with suppress(SkerryError):
+                await bring(services, request, project_id, [port_id], site)
+        raise
+    finally:
+        _origins.reset(before)
+
+
+async def _chase(services: Services, attempt: Callable[[], Awaitable[T]]) -> T:
     for _ in range(MOST_TRIES - 1):
         try:
             return await attempt()
@@ -79,6 +103,15 @@ async def chasing(services: Services, attempt: Callable[[], Awaitable[T]]) -> T:
                 raise
         await services.networks.latest_names(project_id)
     return await attempt()
+
+
+async def can_all_leave(services: Services, request: Request, port_ids: Iterable[str]) -> bool:
+    try:
+        for here, row, _ in await _each(find(services, request, each) for each in port_ids):
+            require_can_follow(row, here, "another site")
+    except Refused:
+        return False
+    return True
 
 
 async def bring(
@@ -93,6 +126,7 @@ async def bring(
         return [(here, row) for here, row, _ in found if here != site]
 
     async def send_off(here: str, row: PortRow) -> None:
+        _origins.get({}).setdefault(row.id, (project_id, here))
         asked = caller.token, orders.MovePort(row.id, site)
         with suppress(OutcomeUnknown):  # It is looked for afterwards.
             await networks.when_ready(

@@ -1,5 +1,8 @@
 """From an order, and the flavor and image that it names, to what its transaction is given."""
 
+from collections.abc import Awaitable
+from typing import TypeVar
+
 from skerry.compute.launch import Launch
 from skerry.compute.launching import demands, drivers
 from skerry.compute.orders import LaunchOrder
@@ -7,6 +10,9 @@ from skerry.mapper import replace
 from skerry.models.directory import Image
 from skerry.models.filters import NO_OTHER_GROUP
 from skerry.models.servers import ServerFlavor
+from skerry.runtime.errors import Invalid, NotFound
+
+T = TypeVar("T")
 
 
 def launch_of(order: LaunchOrder, flavor: ServerFlavor, image: Image, request_id: str) -> Launch:
@@ -26,3 +32,11 @@ def launch_of(order: LaunchOrder, flavor: ServerFlavor, image: Image, request_id
         reads_compact=True,
         has_stored_image=bool(image.file),
     )
+
+
+async def named_in_request(look_up: Awaitable[T]) -> T:
+    """A body that names something missing is a bad request; only a missing server is 404."""
+    try:
+        return await look_up
+    except NotFound as error:
+        raise Invalid(f"{error} Nothing was done.") from None

@@ -1,0 +1,84 @@
+"""A port goes where its launch finds room, and a refused request leaves it where it was."""
+
+import pytest
+
+from simulation.fleet.client import COMPUTE
+from skerry.models.ports import PortRow
+from tests.networks.neutron import on
+
+FAR, OTHER = "site-004", "site-002"
+
+
+@pytest.fixture
+def port(neutron):
+    return neutron.at(FAR).port(neutron.network())
+
+
+def fill(fleet, site):
+    for _ in range(2):
+        fleet.admin.boot(16, site)
+
+
+def sites_with(fleet, port):
+    stores = {site: fleet.leader(site).program.homes.local for site in fleet.sites}
+    return [site for site, store in stores.items() if store.row(PortRow, port["id"])]
+
+
+def test_a_launch_with_no_zone_takes_its_port_to_a_site_with_room(fleet, neutron, port):
+    fill(fleet, FAR)
+    server_id = fleet.tenant.launch(**on(port)).expect(202).id
+    shown = neutron.show("port", port)
+    assert (shown["device_id"], shown["fixed_ips"]) == (server_id, port["fixed_ips"])
+
+
+def test_it_is_refused_if_no_site_has_room(fleet, port):
+    for site in fleet.sites:
+        fill(fleet, site)
+    fleet.tenant.launch(**on(port)).expect(409)
+    assert sites_with(fleet, port) == [FAR]
+
+
+def test_it_is_refused_if_its_port_cannot_move(fleet, neutron):
+    port = neutron.port(neutron.network(), availability_zone_hints=[FAR])
+    fill(fleet, FAR)
+    assert b"No valid host" in fleet.tenant.launch(**on(port)).expect(409).body
+
+
+def test_a_launch_that_names_the_full_site_stays_there(fleet, port):
+    fill(fleet, FAR)
+    fleet.tenant.launch(site=FAR, **on(port)).expect(409)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/port-ties-a-launch-to-its-site.md"
+)
+def test_a_keyed_launch_takes_its_port_to_a_site_with_room(fleet, port):
+    fill(fleet, FAR)
+    fleet.tenant.launch(key="once", **on(port)).expect(202)
+
+
+def test_a_refused_launch_leaves_its_port_where_it_was(fleet, port):
+    far = fleet.tenant.at(FAR)
+    far.boot(site=FAR)
+    fill(fleet, OTHER)
+    fleet.tenant.launch(site=OTHER, **on(port)).expect(409)
+    fleet.cut(OTHER)
+    far.launch(site=FAR, **on(port)).expect(202)
+
+
+def test_so_does_a_refused_attachment(fleet, port):
+    server_id = fleet.tenant.boot(site=OTHER)
+    fleet.admin.act(server_id, "lock", None).expect(202)
+    body = {"interfaceAttachment": {"port_id": port["id"]}}
+    fleet.tenant.post(f"{COMPUTE}/servers/{server_id}/os-interface", body).expect(409)
+    assert sites_with(fleet, port) == [FAR]
+
+
+def test_of_two_launches_that_race_for_a_port_the_one_with_room_keeps_it(fleet, neutron, port):
+    fill(fleet, OTHER)
+    refused = fleet.tenant.begin_launch(site=OTHER, **on(port))
+    reply = fleet.tenant.launch(site="site-003", **on(port)).expect(202, 503)
+    refused.result().expect(409, 503)
+    fleet.world.run_for(5)
+    assert len(sites_with(fleet, port)) == 1
+    assert neutron.show("port", port)["device_id"] == (reply.id if reply.status == 202 else "")
