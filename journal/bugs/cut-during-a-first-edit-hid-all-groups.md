@@ -14,7 +14,7 @@ last item was gone, while reads still needed one until that deletion was confirm
 
 ## Fix
 
-A site that sees a first item come, and then fails to fetch the plan, stores the empty plan that it last knew. A copy stays for as long as the
+A site that sees a first item come stores the empty plan that it last knew. A copy stays for as long as the
 project has a server there.
 
 Two other ways were not built. An empty copy for every project would add a write to each project's first launch at a site. Taking any missing
@@ -24,8 +24,7 @@ copy for an empty one would hide a project's old groups at a site that had only 
 
 One small row for each project that has servers at a site and once had a group or network.
 
-Until that first fetch fails, within 3 s, only the leader's memory knows that the plan was empty. If the site also changes its leader then, it has no
-copy. Nor has a site that is cut within a round trip of a project's first server there. Both refuse those lists, and still serve what needs no copy.
+A site that is cut within a round trip of a project's first server there has no copy. It refuses those lists, and still serves what needs no copy.
 
 ## Tests
 

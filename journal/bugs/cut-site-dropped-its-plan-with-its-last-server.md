@@ -11,12 +11,13 @@ The site keeps the rights to launch again, but cannot fetch the plan again.
 
 **Fix.** A site that has a plan keeps it current for as long as it has a row of the project's rights.
 
-A like refusal came if the leader changed just after a cut during a project's first edit, as only the leader noted that the last plan was empty. Every node now notes it.
+A like refusal came if the leader changed just after a cut during a project's first edit, as only the leader noted that the last plan was empty. Every node now notes it,
+and the leader stores it before it asks the region, so that it also outlasts a restart of all the nodes.
 
-**Cost.** A site goes on fetching the edits of a project that has left it.
+**Cost.** A site goes on fetching the edits of a project that has left it. A project's first edit takes one more small write at each site with its plain servers.
 
-**Still open.** A site that is cut just as a project comes there has no plan, and refuses. So does one whose nodes all restart just after such a first edit.
+**Still open.** A site that is cut just as a project comes there has no plan, and refuses. It has only the names of the groups and networks, so any list would be a guess.
 
 **Test.** `test_a_cut_site_lists_groups_after_its_only_server_is_replaced` in `tests/networks/test_deletions_in_faults.py`, and
-`test_a_new_leader_knows_that_the_last_plan_was_empty` in `tests/networks/test_lent_plans.py`.
-Both open cases are expected to fail in `tests/networks/test_open_reads.py`.
+`test_a_new_leader_knows_that_the_last_plan_was_empty` and `test_a_site_that_is_cut_during_a_first_edit_lists_the_former_groups` in `tests/networks/test_lent_plans.py`.
+The open case is expected to fail in `tests/networks/test_open_reads.py`.

@@ -17,7 +17,7 @@ Their rows in `tests/waits/table.toml` were changed to allow that. Just after a 
 
 **Not chosen.** Holding a project's first 201 until every site has the mark would make that write wait for every site.
 
-**Still open.** An admin's list of all projects' ports goes by the copy, so it can miss the first stored port of the whole fleet for a moment.
+**An admin's list** of all projects' ports went by the copy too. If that shows no stored port in the whole fleet, the endpoint now brings it level with each region that is within reach.
+That costs a round trip, or 1.5 s just after a cut, and a region that fails to answer is named as silent.
 
 **Test.** `tests/networks/test_first_ports.py`.
-The admin's list is expected to fail in `tests/networks/test_open_reads.py`.

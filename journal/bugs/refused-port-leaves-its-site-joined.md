@@ -12,6 +12,8 @@ This is partly open.
 
 That wait was lost with its leader. So a new leader begins it again for each project that has joined for ports and never had one there, which shows in its lack of a block of MAC addresses.
 
+The undoing also ran only once, so a refusal of its write or a bug left the site joined. It is now tried every 8 s while that node leads.
+
 **Cost.** A corrected request that comes later than that joins again.
 
 **Still open.** After a refused launch that joined only for a security group, or a change of leader in those 8 s if the project has had a real guest there, the join lasts until a sweep finds no server of the project there.

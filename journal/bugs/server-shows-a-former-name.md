@@ -13,6 +13,11 @@ The pause between tries grows to 2 s, so each later try meets another rename.
 
 **Fix.** If the answer itself noted the item again, and the item is still in use, the site goes by the copy that came with that answer. That ends the starving.
 
-**Still open.** Until its site has the rename, which takes under a second with no fault, the server shows the former name with an age of 0. An endpoint could show the names that it knows, if those are later. That was not tried.
+A rename is now answered only once the sites that may show the name have rewritten their rows. The region names those sites in its answer, and the endpoint asks each.
+We did not have endpoints show the names that they know. That helps only at an endpoint which has heard of the rename, and a row does not say which name is the later.
+
+**Cost.** A rename of a network or group waits for the sites that use it: up to three more round trips, and 3 s if one is silent. Reads cost no more.
+
+**Still open.** The rename does not fail for a silent site. Until that site hears, its servers show the former name with an age of 0.
 
 **Test.** `tests/networks/test_renames.py`, with one expected failure.

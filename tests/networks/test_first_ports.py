@@ -34,3 +34,21 @@ def test_another_site_lists_and_counts_it_at_once(fleet, neutron, monkeypatch, k
     rows = listed.result().expect(200).json[f"{kind}s"]
     used = counted.result().expect(200).json["quota"][kind]["used"]
     assert (len(rows), used) == (total, total)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_an_admin_lists_a_new_port_at_once(fleet, neutron, monkeypatch, is_first):
+    async def store_unless_far(copy, *arguments):
+        if copy._homes.group == FAR:
+            raise Unavailable("It is late.")
+        await store(copy, *arguments)
+
+    network, store, admin = neutron.named("network", "site-001"), Copy.store, fleet.admin.at(FAR)
+    if not is_first:
+        neutron.port(network)
+    fleet.world.run_for(3)
+    admin.get(path_of("port")).expect(200)
+    monkeypatch.setattr(Copy, "store", store_unless_far)
+    port = neutron.port(network)
+    listed = admin.get(f"{path_of('port')}?complete=true")
+    assert listed.status == 503 or port["id"] in [each["id"] for each in listed.json["ports"]]

@@ -118,3 +118,27 @@ def test_hosts_drop_a_deleted_rule_even_if_no_site_has_it(
     assert sorted(open_ports()) == [(22, 22), (25, 25)]
     miss_at_far(edit)
     assert sorted(open_ports()) == [(25, 25), *[(80, 80)] * has_lender]
+
+
+@pytest.mark.parametrize("all_restart", [False, True])
+def test_a_site_that_is_cut_during_a_first_edit_lists_the_former_groups(
+    fleet, neutron, monkeypatch, all_restart
+):
+    async def hang(*_):
+        await asyncio.Event().wait()
+
+    far = neutron.at(FAR)
+    far.client.boot(site=FAR)
+    fleet.world.run_for(3)
+    before = far.ids(GROUP)
+    monkeypatch.setattr(HeldPlans, "fetch", hang)
+    neutron.make(GROUP, name="first")
+    cut(fleet, after_s=2, for_s=0)
+    for node in (nodes := fleet.nodes(FAR) if all_restart else [fleet.leader(FAR)]):
+        node.kill()
+    monkeypatch.undo()
+    fleet.world.run_for(15)
+    for node in nodes:
+        node.start()
+    fleet.world.run_for(20)
+    assert far.ids(GROUP) == before

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from skerry.models.ports import PortRow, Trail
-from skerry.networks import copier, moves, storage
+from skerry.networks import copier, departures, moves, storage
 from skerry.networks.home import DIGESTS_KEPT
 from skerry.networks.shares import share_of
 from tests.compute.sites import Site
@@ -223,7 +223,7 @@ def test_a_region_that_loses_its_deposits_during_a_move_loses_no_port(
 @pytest.mark.parametrize("site", [None, FIRST])
 def test_nor_does_such_a_region_revive_one(monkeypatch, request, site):
     """Its sites have dropped their copies of the plan, or have only ones too old to be known."""
-    monkeypatch.setattr(copier, "SWEEP_EVERY_S", 10)
+    monkeypatch.setattr(departures, "SWEEP_EVERY_S", 10)
     fleet, neutron, go_back = map(
         request.getfixturevalue, ("fleet", "neutron", "lose_every_deposit")
     )

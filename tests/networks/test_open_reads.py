@@ -1,14 +1,9 @@
 """Open bugs of reads. Each case that passes is the same with the trigger left out."""
 
-import asyncio
-
 import pytest
 
-from skerry.directory.copy import Copy
-from skerry.networks.fetching import HeldPlans
-from skerry.runtime.errors import Unavailable
 from tests.networks import test_far_ports, test_lent_plans
-from tests.networks.neutron import SSH, in_groups, path_of
+from tests.networks.neutron import SSH, in_groups
 from tests.networks.test_copies import FAR, GROUP, cut
 
 boot, miss_at_far = test_far_ports.boot, test_lent_plans.miss_at_far
@@ -17,10 +12,6 @@ boot, miss_at_far = test_far_ports.boot, test_lent_plans.miss_at_far
 def and_without(trigger, entry):
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{entry}.md")
     return pytest.mark.parametrize(trigger, [False, pytest.param(True, marks=mark)])
-
-
-async def hang(*_):
-    await asyncio.Event().wait()
 
 
 @and_without("no_site_has_it", "plans-are-not-passed-on")
@@ -44,24 +35,6 @@ def test_a_confirmed_rule_is_there_though_its_region_dies(
         assert rule["id"] in neutron.at(FAR).ids("security_group_rule")
 
 
-@and_without("is_first", "first-floating-address-is-not-counted")
-def test_an_admin_lists_a_new_port_at_once(fleet, neutron, monkeypatch, is_first):
-    async def store_unless_far(copy, *arguments):
-        if copy._homes.group == FAR:
-            raise Unavailable("It is late.")
-        await store(copy, *arguments)
-
-    network, store, admin = neutron.named("network", "site-001"), Copy.store, fleet.admin.at(FAR)
-    if not is_first:
-        neutron.port(network)
-    fleet.world.run_for(3)
-    admin.get(path_of("port")).expect(200)
-    monkeypatch.setattr(Copy, "store", store_unless_far)
-    port = neutron.port(network)
-    listed = admin.get(f"{path_of('port')}?complete=true")
-    assert listed.status == 503 or port["id"] in [each["id"] for each in listed.json["ports"]]
-
-
 @and_without("at_once", "cut-site-dropped-its-plan-with-its-last-server")
 def test_a_site_that_is_cut_after_a_projects_first_server_lists_its_groups(fleet, neutron, at_once):
     group, far = neutron.make(GROUP, name="web"), neutron.at(FAR)
@@ -69,24 +42,3 @@ def test_a_site_that_is_cut_after_a_projects_first_server_lists_its_groups(fleet
     far.client.launch(site=FAR).expect(202)
     cut(fleet, after_s=0 if at_once else 3)
     assert group["id"] in far.ids(GROUP)
-
-
-@and_without("all_restart", "cut-site-dropped-its-plan-with-its-last-server")
-def test_a_site_that_is_cut_during_a_first_edit_lists_the_former_groups(
-    fleet, neutron, monkeypatch, all_restart
-):
-    far = neutron.at(FAR)
-    far.client.boot(site=FAR)
-    fleet.world.run_for(3)
-    before = far.ids(GROUP)
-    monkeypatch.setattr(HeldPlans, "fetch", hang)
-    neutron.make(GROUP, name="first")
-    cut(fleet, after_s=2, for_s=0)
-    for node in (nodes := fleet.nodes(FAR) if all_restart else [fleet.leader(FAR)]):
-        node.kill()
-    monkeypatch.undo()
-    fleet.world.run_for(15)
-    for node in nodes:
-        node.start()
-    fleet.world.run_for(20)
-    assert far.ids(GROUP) == before

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.networks.neutron import on
+from tests.networks.neutron import in_groups, on
 
 FAR = "site-004"
 still_open = pytest.mark.xfail(
@@ -35,9 +35,25 @@ def test_a_server_follows_one_rename_within_5_s(fleet, neutron, network, shown):
     assert shown() == 1
 
 
+def test_a_server_shows_a_rename_as_soon_as_that_is_answered(neutron, network, shown):
+    for number in range(1, 6):
+        neutron.put("network", network, name=str(number)).expect(200)
+        assert shown() == number
+
+
+@pytest.mark.parametrize("entry", ["site-001", FAR])
+def test_so_it_does_for_a_group(fleet, neutron, entry):
+    group = neutron.make("security_group", name="old")
+    server_id = fleet.tenant.boot(1, FAR, **in_groups("old"))
+    fleet.world.run_for(5)
+    neutron.put("security_group", group, name="new").expect(200)
+    server = fleet.tenant.at(entry).show(server_id).expect(200).json["server"]
+    assert server["security_groups"] == [{"name": "new"}]
+
+
 @still_open
 def test_the_endpoint_that_took_a_rename_shows_it_on_a_server(fleet, neutron, network, shown):
-    """A brief cut stands for a site that hears of the rename later than the endpoint does."""
+    """Its site was silent, so the rename could not wait for it."""
     fleet.cut(FAR)
     neutron.put("network", network, name="1").expect(200)
     fleet.heal()

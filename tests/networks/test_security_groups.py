@@ -4,7 +4,7 @@ import pytest
 
 from simulation.world.network import LAN_DELAY_S, Internet
 from skerry.models.plans import Join, Share, StoredPlan
-from skerry.networks import copier
+from skerry.networks import departures
 from tests.networks.neutron import SSH, Neutron, in_groups, path_of
 
 GROUP, RULE, FAR = "security_group", "security_group_rule", "site-004"
@@ -179,7 +179,7 @@ def test_a_deletion_whose_endpoint_dies_leaves_the_group_usable(fleet, neutron, 
 
 
 def test_a_site_leaves_a_project_that_has_left_it(make_fleet, monkeypatch):
-    monkeypatch.setattr(copier, "SWEEP_EVERY_S", 10)
+    monkeypatch.setattr(departures, "SWEEP_EVERY_S", 10)
     fleet = make_fleet(sites=4)
     neutron = Neutron(fleet.tenant)
     _, spare = (neutron.make(GROUP, name=name) for name in ("web", "spare"))

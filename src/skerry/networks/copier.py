@@ -8,17 +8,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import takewhile
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from skerry.directory import Tokens, project_region
-from skerry.mapper import Homes, Reader, Record, RecordChange, Transaction, replace
+from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.mapper.ages import some_of
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project
-from skerry.models.filters import MAC_BLOCKS, mac_block
-from skerry.models.hosts import MacBlock
 from skerry.models.plans import (
     Allowed,
     ChangedItem,
@@ -28,14 +25,13 @@ from skerry.models.plans import (
     Share,
     Use,
 )
-from skerry.models.ports import FloatingRow, PortRow
-from skerry.models.servers import Server
 from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
 from skerry.networks.allowances import has_room, idle_in, is_low, limit_of, with_more
 from skerry.networks.asking import KEEP_S, PAUSE_S, STEP_S, ask_each, serve_at_leader
 from skerry.networks.blocks.holding import leaving, running_low
 from skerry.networks.blocks.seeking import Seeker
+from skerry.networks.departures import Departures, is_meant, must_stay
 from skerry.networks.following import Follower
 from skerry.networks.pieces import Pieces
 from skerry.networks.protocol import (
@@ -56,8 +52,6 @@ from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
 
 PROJECTS_AT_ONCE = 32
-# A site leaves a project that has had nothing there at two sweeps in a row.
-SWEEP_EVERY_S = 3600.0
 
 
 class Holders(NamedTuple):
@@ -110,12 +104,12 @@ class Copier:
         Follower(homes)
         serve_at_leader(homes, protocol.PREPARE, self._prepare)
         serve_at_leader(homes, protocol.FIND_HOLDER, self._find_holder)
+        serve_at_leader(homes, protocol.RELABEL, self._await_relabelled)
         serve_at_leader(homes, protocol.RECALL, self._recall)
         serve_at_leader(homes, protocol.RECALL_BLOCKS, self._recall_blocks)
         homes.rpc.serve(protocol.JOIN, self._join, homes.rpc.own_group)
         homes.while_leading(self._run)
-        homes.while_leading(self._sweep)
-        homes.while_leading(self._take_over_first_ports)
+        self._departures = Departures(homes, holders.require_all_known)
 
     async def _prepare(self, _: Identity, asked: tuple[str, Readiness, float]) -> str | None:
         token, readiness, left_s = asked
@@ -124,7 +118,7 @@ class Copier:
         await self._admit(token, project_id)
         before = shares.share_of(self._homes.local, project_id)
         if readiness.for_ports and not before.ports_at:
-            self._homes.runtime.spawn(self._undo_if_unused(before), "await a first port")
+            self._departures.await_first_port(before)
         await self._homes.write_now(lambda tx: shares.join(tx, project_id, readiness.for_ports))
         if (project_id, kind) not in self._next_rounds:
             self._homes.runtime.keep("prepare for a project", self._run_rounds, project_id, kind)
@@ -135,34 +129,6 @@ class Copier:
         if refusal is None or isinstance(refusal, Unavailable):
             return refusal.message if refusal else None
         raise refusal
-
-    async def _take_over_first_ports(self) -> None:
-        """The last leader may have been waiting to see if they come."""
-        runtime, local = self._homes.runtime, self._homes.local
-        awaiting = (
-            s if _awaits_first_port(local, s) else None for s in resumable(local.query(Share))
-        )
-        for share in await runtime.long_work.collect("", awaiting):
-            was_joined = share.joined_at < share.ports_at
-            before = share if was_joined else replace(share, joined_at=0)
-            runtime.spawn(self._undo_if_unused(before), "await a first port")
-
-    async def _undo_if_unused(self, before: Share) -> None:
-        """Lists must ask a site before it stores a first port, and that port may yet be refused."""
-        project_id = before.project_id
-
-        def undo(tx: Transaction) -> None:
-            self._holders.require_all_known(tx)
-            share, names = shares.share_of(tx, project_id), shares.names_in(tx, project_id)
-            is_used = share.used or _has_any(tx, project_id, PortRow, FloatingRow)
-            if share.ports_at and not (is_used or _must_stay(names, self._homes.site)):
-                tx.put(share, ports_at=0, turn=tx.revision, returned=share.granted, blocks={})
-                if not (before.joined_at or share.freed):
-                    self._leave(project_id, tx)
-
-        await asyncio.sleep(errands.TIMEOUT_S)
-        with suppress(SkerryError):
-            await self._homes.write_now(undo)
 
     async def _run_rounds(self, project_id: str, kind: Allowed | Lack | None) -> None:
         """One exchange at a time, which serves all who began to wait before it."""
@@ -250,6 +216,21 @@ class Copier:
         return idle > 0
 
     async def _find_holder(self, _: Identity, inquiry: Inquiry) -> str | None:
+        await self._reach_version(inquiry)
+        self._holders.require_all_known(reader := await self._homes.sync(STEP_S))
+        uses = reader.query(Use).where(project_id=inquiry.project_id)
+        found = (uses.where(item_id=item_id).first() for item_id in inquiry.item_ids)
+        return next((use.holder_id for use in found if use), None)
+
+    async def _await_relabelled(self, _: Identity, inquiry: Inquiry) -> None:
+        homes, now = self._homes, self._homes.runtime.clock.monotonic
+        ends_at = now() + STEP_S
+        await self._reach_version(inquiry)
+        for item_id in inquiry.item_ids:
+            while homes.local.row(ChangedItem, inquiry.project_id, item_id) and now() < ends_at:
+                await asyncio.sleep(PAUSE_S / 4)
+
+    async def _reach_version(self, inquiry: Inquiry) -> None:
         homes, project_id = self._homes, inquiry.project_id
         await self._admit(inquiry.token, project_id)
 
@@ -262,10 +243,6 @@ class Copier:
                 if is_behind():
                     await homes.write_now(lambda tx: shares.join(tx, project_id))
                     await self._exchange_in_turn(project_id)
-        self._holders.require_all_known(reader := await homes.sync(STEP_S))
-        uses = reader.query(Use).where(project_id=project_id)
-        found = (uses.where(item_id=item_id).first() for item_id in inquiry.item_ids)
-        return next((use.holder_id for use in found if use), None)
 
     async def _join(self, _: Identity, project_id: str) -> None:
         self._require_leader()
@@ -416,15 +393,12 @@ class Copier:
         return joined + await collect(n.project_id if self._is_meant(n) else None for n in named)
 
     def _is_meant(self, names: NetworkNames) -> bool:
-        """Whether the project has a network or a reserve here, and so must be ready for a cut."""
-        site, project = self._homes.site, self._homes.local.get(Project, names.project_id)
-        reserves = dict(project.reserves) if project and names.sequence else {}
-        return site in reserves or _must_stay(names, site)
+        return is_meant(self._homes.local, names, self._homes.site)
 
     def _lacks_join(self, project_id: str) -> bool:
         local = self._homes.local
         share, names = shares.share_of(local, project_id), shares.names_in(local, project_id)
-        has_network = _must_stay(names, self._homes.site)
+        has_network = must_stay(names, self._homes.site)
         return not (share.ports_at if has_network else share.joined_at) and self._is_meant(names)
 
     def _is_due(self, project_id: str) -> bool:
@@ -462,7 +436,7 @@ class Copier:
         homes = self._homes
         with suppress(SkerryError):
             if self._lacks_join(project_id):
-                for_ports = _must_stay(shares.names_in(homes.local, project_id), homes.site)
+                for_ports = must_stay(shares.names_in(homes.local, project_id), homes.site)
                 await homes.write_now(lambda tx: shares.join(tx, project_id, for_ports))
             for kind in _owed(shares.share_of(homes.local, project_id)):
                 with suppress(Unavailable):
@@ -497,30 +471,6 @@ class Copier:
                 return goes_on
             item = left
 
-    async def _sweep(self) -> None:
-        homes, idle = self._homes, dict[str, int]()
-        while True:
-            await asyncio.sleep(SWEEP_EVERY_S)
-            was_idle, idle = idle, {s.project_id: s.revision for s in homes.local.query(Share)}
-            servers = resumable(homes.local.query(Server)) if idle else ()
-            for busy in await homes.runtime.long_work.collect("", (s.project_id for s in servers)):
-                idle.pop(busy, None)
-            for project_id, _ in sorted(idle.items() & was_idle.items()):
-                with suppress(SkerryError):
-                    await homes.write_now(partial(self._leave, project_id))
-
-    def _leave(self, project_id: str, tx: Transaction) -> None:
-        self._holders.require_all_known(tx)
-        is_used = _has_any(tx, project_id, Use, PortRow, FloatingRow, ChangedItem)
-        names, copy = shares.names_in(tx, project_id), shares.copy_of(tx, project_id) or Plan()
-        # Its copy may be the only record that a moved port has been deleted.
-        knows_more = copy.version > names.sequence or shares.deleted_at(tx, self._homes.site, copy)
-        if not (is_used or knows_more or self._is_meant(names)):
-            share = shares.share_of(tx, project_id)
-            tx.put(
-                share, joined_at=0, ports_at=0, turn=tx.revision, returned=share.granted, blocks={}
-            )
-
 
 def _in_turn(waiters: list[_Waiter]) -> list[_Waiter]:
     return sorted((each for each in waiters if not each.outcome.done()), key=lambda w: w.deadline)
@@ -538,19 +488,3 @@ def _owed(share: Share) -> list[Allowed]:
 def _holding(reader: Reader, project_id: str, kind: Allowed) -> Holding:
     share = shares.share_of(reader, project_id)
     return Holding(share.used.get(kind, 0), share.freed.get(kind, 0))
-
-
-def _awaits_first_port(reader: Reader, share: Share) -> bool:
-    """A project's first port at a site takes a block of MAC addresses for good."""
-    if not share.ports_at or share.used or share.freed:
-        return False
-    blocks = (reader.get(MacBlock, mac_block(share.project_id, step)) for step in range(MAC_BLOCKS))
-    return not any(each and each.project_id == share.project_id for each in takewhile(bool, blocks))
-
-
-def _must_stay(names: NetworkNames, site: str) -> bool:
-    return site in names.port_sites or any(site in hints for hints in names.networks.values())
-
-
-def _has_any(reader: Reader, project_id: str, *kinds: type[Record]) -> bool:
-    return any(reader.query(kind).where(project_id=project_id).first() for kind in kinds)

@@ -95,6 +95,12 @@ def edited(before: Plan, edit: Edit, now_ms: int) -> Plan:
     return plan
 
 
+def renamed(before: Plan, after: Plan) -> list[str]:
+    """Of the items whose names servers show."""
+    named = (*before.all(Group), *before.all(Network))
+    return [item.id for item in named if after.items.get(item.id, item).name != item.name]
+
+
 def withdrawn(before: Plan, after: Plan) -> dict[str, set[str]]:
     """What was `usable`, and now is not."""
     kept = usable(after)

@@ -106,16 +106,21 @@ class Follower:
         if project_id not in self._borrowing:
             self._borrowing.add(project_id)
             self._homes.runtime.keep("borrow a project's plan", self._borrow, project_id)
+        await self._keep_if_empty(project_id)
         async with self._first_tries:
             await self._try(project_id)
         while self._homes.is_leader and self._is_due(project_id):
-            if project_id in self._were_empty and not self._homes.local.row(SeenPlan, project_id):
-                with suppress(SkerryError):
-                    await self._homes.write_now(partial(_store_empty, project_id))
+            await self._keep_if_empty(project_id)
             await backoff.pause()
             await self._try(project_id)
         self._busy.remove(project_id)
         self._were_empty.discard(project_id)
+
+    async def _keep_if_empty(self, project_id: str) -> None:
+        """Before the region is asked, as only the nodes' memory knows it until then."""
+        if project_id in self._were_empty and not self._homes.local.row(SeenPlan, project_id):
+            with suppress(SkerryError):
+                await self._homes.write_now(partial(_store_empty, project_id))
 
     async def _borrow(self, project_id: str) -> None:
         """Apart from the tries at the region, so that silent sites delay none of those."""

@@ -161,7 +161,12 @@ class PlanHome:
         wait_s = 0.0 if change.edit.limits else self._homes.pace.charge(change.project_id, size)
         if change.held is None:
             return Changed(plan)
-        return Changed(head_of(plan), Pieces(plan).parcel_for(change.held, None), wait_s)
+        renamed = tuple(edits.renamed(before, after))
+        has_group = any(plan.find(Group, item_id) for item_id in renamed)
+        joins = self._joins(tx, change.project_id) if renamed else ()
+        sites = (j.site for j in joins if j.is_joined and (has_group or j.blocks.keys() & renamed))
+        parcel = Pieces(plan).parcel_for(change.held, None)
+        return Changed(head_of(plan), parcel, wait_s, renamed, tuple(sites))
 
     def _reopen(self, tx: Transaction, inquiry: Inquiry) -> None:
         self._tokens.check(inquiry.token).require("member", inquiry.project_id)

@@ -39,6 +39,9 @@ class Changed(Struct, frozen=True, tag=True):
     parcel: Parcel | None = None
     # The client is to get its answer no sooner, which paces a project without refusing it.
     wait_s: float = 0.0
+    # The groups and networks that it has renamed, and the sites whose servers may show those.
+    renamed: tuple[str, ...] = ()
+    shown_at: tuple[str, ...] = ()
 
 
 class Awaited(Struct, frozen=True, tag=True):
@@ -195,6 +198,8 @@ PREPARE = Method[tuple[str, Readiness, float], str | None](
 )
 # It gives the id of a server or port that uses one of the items.
 FIND_HOLDER = Method[Inquiry, str | None]("networks.find_holder", Inquiry, str | None)
+# It returns once the site's servers and ports show those items' names, or that has taken long.
+RELABEL = Method[Inquiry, None]("networks.relabel", Inquiry, None)
 RECALL = Method[Recall, Holding]("networks.recall", Recall, Holding)
 # It gives None if the site had any that are idle.
 RECALL_BLOCKS = Method[BlockRecall, Full | None]("networks.recall_blocks", BlockRecall, Full | None)

@@ -52,6 +52,10 @@ class Networks:
         await self._catch_up(project_id)
         return self.names(project_id)
 
+    async def catch_up_with(self, region: str) -> None:
+        """The same, for the names of all its projects."""
+        await self._copy.catch_up(self._homes.topology.group(region))
+
     async def plan(
         self,
         caller: Caller,
@@ -155,10 +159,19 @@ class Networks:
             OutcomeUnknown(f"{region} has stored the change, but did not confirm it in time."),
         )
         self._held.keep(project_id, outcome.plan)
+        if outcome.shown_at:
+            await self._await_relabelled(caller, project_id, outcome)
         if (wait_s := turn_at - self._clock.monotonic()) > 0:
             self._homes.runtime.counts["bulky_changes_paced"] += 1
             await asyncio.sleep(min(wait_s, time_left(self._clock) - 2 * LAST_TRY_S))
         return outcome.plan
+
+    async def _await_relabelled(self, caller: Caller, project_id: str, outcome: Changed) -> None:
+        """A server's row holds names, and a read of it states no age. A silent site is left out."""
+        inquiry = Inquiry(caller.token, project_id, outcome.plan.version, outcome.renamed)
+        asking = ask_each(self._homes, protocol.RELABEL, dict.fromkeys(outcome.shown_at, inquiry))
+        with suppress(TimeoutError):
+            await asyncio.wait_for(asking, time_left(self._clock) - LAST_TRY_S)
 
     async def _send(self, change: Change) -> Changed | Awaited:
         """A Changed has its plan whole."""

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from skerry.mapper import Transaction, replace
 from skerry.models.far_ports import FarSite
 from skerry.models.formats import V0_8, fleet_uses
-from skerry.models.plans import Blocks, Group, Network, Plan, PlanCopy, SeenPlan, Use
+from skerry.models.plans import Blocks, Plan, PlanCopy, SeenPlan, Use
 from skerry.networks import edits, shares
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
@@ -79,6 +79,4 @@ def _set_peers(tx: Transaction, project_id: str, peers: set[str]) -> None:
 
 def _changed(old: Plan, new: Plan) -> list[str]:
     """What has been withdrawn or renamed."""
-    named = (*old.all(Group), *old.all(Network))
-    renamed = (item.id for item in named if new.items.get(item.id, item).name != item.name)
-    return [*edits.withdrawn(old, new), *renamed]
+    return [*edits.withdrawn(old, new), *edits.renamed(old, new)]

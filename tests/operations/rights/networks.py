@@ -9,6 +9,7 @@ RIGHTS = {
     "networks.joins": NODES | USER,
     "networks.prepare": NODES | USER,
     "networks.find_holder": NODES | USER,
+    "networks.relabel": NODES | USER,
     "networks.recall": NODES | USER,
     "networks.recall_blocks": NODES | USER,
     "compute.change_port": NODES | USER,

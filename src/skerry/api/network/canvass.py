@@ -82,7 +82,7 @@ class Canvass:
         self._services, self._request, self._homes = services, request, services.homes
         self._may_lack_sites = may_lack_sites(request)
         self._silent: set[str] = set()
-        self._has_trusted_copy = False
+        self._has_trusted_copy = self._has_caught_up = False
         self._joins: dict[str, list[Join] | None] = {}
         self._asked_at: float | None = None
 
@@ -105,9 +105,11 @@ class Canvass:
         """If the region is silent, a no comes from the directory's copy, and is only as recent."""
         homes = self._homes
         if project_id is None:
-            every = (n.has_ports or None for n in resumable(homes.local.query(NetworkNames)))
-            has_any = any(await homes.runtime.long_work.collect("", every))
             regions = [home.name for home in homes.topology.homes()]
+            if not (has_any := await self._copy_shows_any()) and not self._has_caught_up:
+                self._has_caught_up = True
+                await asyncio.gather(*map(self._catch_up, regions))
+                has_any = await self._copy_shows_any()
         else:
             has_any = names_in(homes.local, project_id).has_ports
             regions = [project_region(homes.topology, project_id)]
@@ -117,6 +119,20 @@ class Canvass:
             self._has_trusted_copy = True
             basis.rest_on(*regions)
         return has_any
+
+    async def _copy_shows_any(self) -> bool:
+        homes = self._homes
+        every = (n.has_ports or None for n in resumable(homes.local.query(NetworkNames)))
+        return any(await homes.runtime.long_work.collect("", every))
+
+    async def _catch_up(self, region: str) -> None:
+        """The copy may have yet to hear of the fleet's first port."""
+        networks = self._services.networks
+        if await networks.may_reach(region):
+            try:
+                await asyncio.wait_for(networks.catch_up_with(region), FIRST_LOOK_S)
+            except (Unavailable, TimeoutError):
+                basis.rest_on(region, is_outdated=True)
 
     async def _first_joins(self, project_id: str) -> list[Join] | None:
         """The copy may have yet to hear of the project's first port. None if nobody can say."""
