@@ -100,3 +100,5 @@ class SetMember(Record, kw_only=True, frozen=True):
     server_id: str
     filled: int = 0
     """How many of its present places the set has ever had filled here. 0 if that is not known."""
+    history_at: int = 0
+    """The site's latest restore after which its history was known to lack no action."""
