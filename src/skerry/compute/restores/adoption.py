@@ -150,10 +150,19 @@ class Adoption:
             built = self._with_setup(built, kept)
         return tx.put(built.stamped(tx.now_ms))
 
-    def amend_usage(self, guest: Guest) -> None:
+    def amend(self, guest: Guest) -> None:
         """After it is compared, whether or not it is still the server's guest."""
+        self._judge_history(guest)
         if (kept := self._kept.get(guest.server_id)) and kept.server.task != DELETING:
             meter.amend(self._tx, kept.server, kept.used)
+
+    def _judge_history(self, guest: Guest) -> None:
+        """Only the keepsake of its own guest's last order has every action."""
+        tx, kept = self._tx, self._kept.get(guest.server_id)
+        server = tx.get(Server, guest.server_id) if claims.is_unheard(tx, self._host) else None
+        if server and server.host == self._host:
+            whole_at = kept.server.generation if kept and kept.has_whole_history else -1
+            members.note_history(tx, server, whole_at >= guest.generation)
 
     def goes_on_deleting(self, guest: Guest) -> bool:
         """After it is compared. A delete that its host had yet to carry out is ordered again."""
@@ -201,6 +210,7 @@ class Adoption:
         tx.put(take_back(tx, self._with_setup(bare, kept), server).stamped(tx.now_ms))
         self._books.quota.charge(tx, server.project_id, bare.charge)
         members.note(tx, server)
+        members.note_history(tx, server, is_whole=False)
         if kept.key:
             recalled_keys.take_back(tx, kept.key, server.id, is_live=True)
 
@@ -218,6 +228,9 @@ class Adoption:
             self._tx.put(kept.setup)
         else:
             self._tx.delete(GuestSetup(server_id=server.id))
+        if server.in_set and record.in_set:
+            first = record.in_set.first_user_data
+            server = replace(server, in_set=replace(server.in_set, first_user_data=first))
         return replace(
             server,
             image_id=record.image_id,

@@ -12,6 +12,7 @@ from skerry.compute import claims
 from skerry.compute.agents.protocol import Deleted, Keepsake
 from skerry.compute.restores import recalled_keys
 from skerry.compute.servers.lifecycle import DELETING
+from skerry.compute.sets import members
 from skerry.compute.usage import meter
 from skerry.listing import rows
 from skerry.mapper import Reader, Transaction, replace
@@ -30,6 +31,8 @@ class Kept(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Its use of earlier flavors.
     used: tuple[UsedSpan, ...] = ()
     actions: tuple[PastAction, ...] = ()
+    # Only for a set's member.
+    has_whole_history: bool = False
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -53,7 +56,10 @@ def keepsake_of(reader: Reader, host: str, server_id: str) -> Keepsake | None:
             reader, server, claim.revision, bool(server.evacuated_from or server.move)
         )
     used = meter.earlier_spans(reader, server)
-    kept = Kept(server, key, setup, used, past.actions if past else ())
+    is_whole = bool(server.in_set and not claim.is_removal) and members.has_whole_history(
+        reader, server
+    )
+    kept = Kept(server, key, setup, used, past.actions if past else (), is_whole)
     return Keepsake(host, server_id, claim.revision, _encode(kept), deleted)
 
 

@@ -114,7 +114,7 @@ class Reconciler:
                 adoption.recall(guest)
             is_due = self._check(tx, host, server_id, guest, server_id in unfinished, adoption)
             if guest:
-                adoption.amend_usage(guest)
+                adoption.amend(guest)
                 if adoption.goes_on_deleting(guest):
                     continue
             if is_due:

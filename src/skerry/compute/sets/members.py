@@ -1,6 +1,7 @@
 """Which of a site's servers belong to a set, and which of those have its template."""
 
 from collections.abc import Callable
+from hashlib import blake2b
 from operator import attrgetter
 
 from skerry.mapper import Reader, Transaction, replace
@@ -13,7 +14,31 @@ _sizes = attrgetter("vcpus", "ram_mb", "disk_gb", "ephemeral_gb", "swap_mb")
 
 def note(tx: Transaction, server: Server) -> None:
     if server.in_set:
-        tx.put(SetMember(set_id=server.in_set.id, server_id=server.id))
+        tx.put(SetMember(set_id=server.in_set.id, server_id=server.id, history_at=tx.restored_at))
+
+
+def has_whole_history(reader: Reader, server: Server) -> bool:
+    """Whether no restore can have taken an action out of a member's history."""
+    row = reader.get(SetMember, server.in_set.id, server.id) if server.in_set else None
+    return row is not None and row.history_at == reader.restored_at
+
+
+def note_history(tx: Transaction, server: Server, is_whole: bool) -> None:
+    """At a restored site."""
+    if server.in_set and (row := tx.get(SetMember, server.in_set.id, server.id)):
+        tx.put(row, history_at=tx.restored_at if is_whole else 0)
+
+
+def with_user_data(server: Server, old: str | None, new: str | None) -> Server:
+    """Listings do not carry user data, so its stamp says if that has changed since its launch."""
+    if (stamp := server.in_set) is None:
+        return server
+    first = stamp.first_user_data or _digest(old)
+    return replace(server, in_set=replace(stamp, first_user_data=first * (first != _digest(new))))
+
+
+def _digest(user_data: str | None) -> bytes:
+    return blake2b("".join((user_data or "").split()).encode(), digest_size=8).digest()
 
 
 def forget(tx: Transaction, server: Server) -> None:
@@ -42,6 +67,8 @@ def note_filled(tx: Transaction, set_id: str, before: int, wanted: int) -> None:
 
 def is_altered(server: Server, template: Template) -> bool:
     """By a resize or a rebuild. Nobody gave its disk up, so that is no reason to replace it."""
+    if server.in_set and server.in_set.first_user_data:
+        return True
     has = server.flavor.id, server.image_id, server.key_name or None
     return has != (template.flavor_id, template.image_id, template.key_name or None)
 

@@ -314,5 +314,7 @@ class SetAtSite:
         if told.power != "stopped" or (told.operation is SNAPSHOT and is_withdrawn):
             return True
         # It was off before that order. Only a history that no restore has taken back says why.
-        past = [] if restored_at else [e.action for e in history.actions_of(self._reader, server)]
+        if restored_at and not members.has_whole_history(self._reader, server):
+            return False
+        past = [each.action for each in history.actions_of(self._reader, server)]
         return next((a for a in reversed(past) if a in _SET_THE_POWER), "stop") != "stop"

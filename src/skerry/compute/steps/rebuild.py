@@ -11,6 +11,7 @@ from skerry.compute.agents.protocol import Report
 from skerry.compute.limits import check_user_data
 from skerry.compute.orders import Rebuild
 from skerry.compute.servers import edits, image_properties
+from skerry.compute.sets import members
 from skerry.compute.steps import power
 from skerry.compute.steps.stage import Table, instructed, only_stage, starting
 from skerry.directory.sealing import Sealed
@@ -103,6 +104,8 @@ def end(tx: Transaction, server: Server, obeyed: int) -> Server:
 
 
 def _with_setup(tx: Transaction, server: Server, setup: GuestSetup) -> Server:
+    old = tx.get(GuestSetup, server.id)
+    server = members.with_user_data(server, old.user_data if old else None, setup.user_data)
     if setup.is_empty:
         tx.delete(setup)
     else:
