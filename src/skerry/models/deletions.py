@@ -59,6 +59,16 @@ class AdminChange(Record, kw_only=True, frozen=True):
     bmc: Bmc | None = None
 
 
+@model("survivors", home="site", key=("host",))
+class Survivors(Record, kw_only=True, frozen=True):
+    """The servers that the site still had after it removed that host. A restored site stores it."""
+
+    host: str
+    removed_at: int
+    # Of their ids, joined.
+    digests: bytes
+
+
 @model("notes_saved", home="site", key=("site",))
 class NotesSaved(Record, kw_only=True, frozen=True):
     """Hosts have saved the note of every change up to that revision."""

@@ -13,6 +13,8 @@ class Briefed(Record, kw_only=True, frozen=True):
     """The group has stored what the operator sent with this restore or accepted loss."""
 
     restored_at: int
+    # No operator was there, so a site has only its region's last word of its hosts.
+    is_from_region: bool = False
 
 
 @model("taking_back", home="region", key=("restored_at",))
