@@ -17,7 +17,7 @@ from typing import Any
 
 from skerry.compute.agents.protocol import Deleted, Keepsake
 from skerry.compute.agents.session import Session
-from skerry.compute.restores import admin_changes, free_ports, keepsakes
+from skerry.compute.restores import admin_changes, free_ports, keepsakes, survivors
 from skerry.compute.restores.unheard_notes import NOTE_KEEPERS
 from skerry.compute.site.settings import holder_of_later_record
 from skerry.listing import deletions
@@ -177,6 +177,8 @@ class Safekeeping:
             if (server := deletions.server_of(deletion)).host in removed:
                 self._spread_soon(keepsakes.delete_of(local, server, deletion.revision, True))
             yield
+        for left in (yield from survivors.gather(local, removed)):
+            self._spread_soon(free_ports.note_of_survivors(self._homes.site, left))
 
     def _saved_up_to(self) -> int:
         saved = self._homes.local.get(NotesSaved, self._homes.site)

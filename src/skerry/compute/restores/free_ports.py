@@ -13,10 +13,10 @@ import msgspec
 
 from skerry.compute.agents.protocol import Deleted
 from skerry.compute.attachments.ports import recovery
-from skerry.compute.restores import admin_changes, adoption, recalled_keys
+from skerry.compute.restores import admin_changes, adoption, recalled_keys, survivors
 from skerry.compute.usage import lapses
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.deletions import AdminChange, GonePort, RecalledDelete
+from skerry.models.deletions import AdminChange, GonePort, RecalledDelete, Survivors
 from skerry.models.hosts import Aggregate
 from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import LaunchKey, Server
@@ -35,6 +35,7 @@ class Noted(msgspec.Struct, frozen=True, array_like=True):
     edited: Server | None = None
     by_admin: AdminChange | None = None
     aggregate: Aggregate | None = None
+    survivors: Survivors | None = None
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -68,8 +69,16 @@ def _note_of_change(reader: Reader, site: str, change: AdminChange) -> Deleted |
     if change.changed_at < change.revision:
         return None  # It came back from a note, and its aggregate may be under a spare name.
     noted = Noted(site, by_admin=change, aggregate=admin_changes.aggregate_of(reader, change))
-    digits = hashlib.sha256(f"{change.topic} {change.name}".encode()).hexdigest()[:32]
-    return Deleted(_id_of("adm", digits), change.changed_at, port=_encode(noted))
+    return Deleted(_id_of_topic(change.topic, change.name), change.changed_at, port=_encode(noted))
+
+
+def note_of_survivors(site: str, left: Survivors) -> Deleted:
+    noted = Noted(site, survivors=left)
+    return Deleted(_id_of_topic("survivors", left.host), left.removed_at, port=_encode(noted))
+
+
+def _id_of_topic(topic: str, name: str) -> str:
+    return _id_of("adm", hashlib.sha256(f"{topic} {name}".encode()).hexdigest()[:32])
 
 
 def id_of_edit(server_id: str) -> str:
@@ -94,7 +103,7 @@ def was_lost(reader: Reader, site: str, note: Deleted) -> bool:
         return False
     if noted.site != site or (lapse := lapses.first_after(reader, note.revision)) is None:
         return False
-    if noted.edited or noted.by_admin:
+    if noted.edited or noted.by_admin or noted.survivors:
         return lapses.that_lost(reader, note.revision) is not None
     if noted.key:
         return bool(noted.key.server_ids and lapses.that_lost(reader, note.revision))
@@ -107,6 +116,8 @@ def redo(tx: Transaction, note: Deleted) -> None:
         adoption.redo_edit(tx, noted.edited)
     elif noted.by_admin:
         admin_changes.redo(tx, noted.site, noted.by_admin, noted.aggregate)
+    elif noted.survivors:
+        survivors.take_back(tx, noted.survivors)
     elif noted.key:
         recalled_keys.take_back(tx, noted.key, noted.key.server_ids[0], is_live=False)
     elif not (noted.port or noted.floating):

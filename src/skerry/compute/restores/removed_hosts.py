@@ -2,14 +2,15 @@
 
 It was empty when it was removed, so the note stands for its inventory. The deletes that it knew of
 were handed to other hosts then (`agents/safekeeping.py`), as far back as the site remembered them.
+`survivors.py` shows the earlier ones.
 """
 
 from skerry.compute import attachments, claims
 from skerry.compute.orders import HostChange
-from skerry.compute.restores import admin_changes
+from skerry.compute.restores import admin_changes, survivors
 from skerry.compute.restores.reconcile import Reconciler
 from skerry.compute.site import hosts
-from skerry.compute.steps import engine
+from skerry.compute.steps import delete, engine
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import in_error
 from skerry.mapper import Reader, Transaction, replace
@@ -27,9 +28,11 @@ HOST_REMOVED = (
 def due(reader: Reader) -> list[str]:
     """None while another host is unheard. It may have their servers, or know of a rejoining.
 
-    So may the operator or the region, who name the site's hosts (`hosts.expect`).
+    Only the operator, who names the site's hosts (`hosts.expect`), knows of every rejoining. The
+    region and all other hosts may have missed one.
     """
-    if not (reader.restored_at and reader.row(Briefed, reader.restored_at)):
+    briefed = reader.get(Briefed, reader.restored_at) if reader.restored_at else None
+    if briefed is None or briefed.is_from_region:
         return []
     unheard = [host.name for host in reader.query(Host) if claims.is_unheard(reader, host.name)]
     return unheard if all(admin_changes.was_removed(reader, name) for name in unheard) else []
@@ -68,6 +71,7 @@ def remove_again(tx: Transaction, books: Books, name: str) -> bool:
         return True
     if not hosts.existing(tx, name).guests:
         hosts.remove(tx, name)
+        survivors.forget(tx, name)
     return False
 
 
@@ -76,4 +80,7 @@ def _take_off(tx: Transaction, books: Books, name: str, server_id: str) -> None:
     if claim and server and server.host == name and not (server.task or server.move):
         claims.release(tx, claim)
         bare = replace(attachments.release(tx, server), host=None, power="absent")
-        engine.save(tx, books, in_error(tx, bare, HOST_REMOVED))
+        if survivors.was_deleted(tx, name, server_id):
+            engine.save(tx, books, delete.start(tx, bare))
+        else:
+            engine.save(tx, books, in_error(tx, bare, HOST_REMOVED))

@@ -56,7 +56,7 @@ async def _take_back_hosts(homes: Homes, region: str) -> None:
     """After a loss that the site noticed by itself, so that no operator has named its hosts."""
 
     def store(tx: Transaction) -> None:
-        tx.put(Briefed(restored_at=restored_at))
+        tx.put(Briefed(restored_at=restored_at, is_from_region=True))
         for host in (host for roster in rosters for host in roster.hosts):
             spec = HostSpec(
                 host.name, host.physical.vcpus, host.physical.ram_mb, host.physical.disk_gb
