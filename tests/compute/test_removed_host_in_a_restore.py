@@ -154,7 +154,7 @@ def test_a_host_that_the_operator_names_is_awaited_whatever_the_notes_say(attend
     remove(site, host)
     site.agent.kill()
     site.desk.enrolled(
-        Machine(host.name, "agent", site.name, "", hosts=tuple(host.hypervisor.hosts()))
+        Machine(host.name, "agent", site.name, "", hosts=tuple(host.hypervisor.hosts))
     )
     host.start()
     site.world.run_for(30)
