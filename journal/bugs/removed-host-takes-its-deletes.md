@@ -13,12 +13,12 @@ Once every other host is heard, the restored site takes the note for an empty in
 We did not take every server that is left there for deleted. It may have been evacuated with no room, or have moved to a host that then lost its disk.
 
 At first the notes alone decided. A model that tested this on real processes let a host rejoin while the only one with the note of its removal was down.
-The restored site removed it again, and answered 404 for its running server. So the site now also waits until the operator's restore, or else its region, has named its hosts, and removes none that is named.
+The restored site removed it again, and answered 404 for its running server. So the site removes a host again only after the operator's restore has named its hosts, and none that is named. [Its region's word was not enough](site-that-went-back-removed-a-rejoined-host.md).
 
-**What is left.** If a site notices a loss by itself, and neither its region nor any other host was told that a host had rejoined, it removes that host until it returns.
+**Older deletes.** A site remembers only its last 10,000, and a server that was deleted before those came back in ERROR. So a site that has forgotten any also notes which servers it still has at the removal,
+as five bytes for each (`compute/restores/survivors.py`). One that the backup has on that host, and that is not among them, was deleted. No such note is made while a host is unheard.
+A server that is among them, but has no guest, still comes back in ERROR with no host.
 
-A site remembers its last 10,000 deletions. A server that was deleted before those comes back in ERROR with no host, and its fault says to delete it. Nothing starts it.
-
-**Cost.** A paced read of those deletions at each removal.
+**Cost.** A paced read of those deletions at each removal, and of the site's servers.
 
 **Tests.** `tests/compute/test_removed_host_in_a_restore.py`.

@@ -6,9 +6,9 @@
 
 **Cause.** After a move, `_has_fallen` in `compute/sets/planning.py` goes by the history, which the restore took back.
 
-**Fix.** A restored site never goes by the history.
+**Fix.** At first a restored site never went by the history. A guest that had both crashed and moved then stayed off.
+Keepsakes now carry the history, and say whether it is whole. The site goes by it if the keepsake of the guest's last order says so, and notes that in `SetMember.history_at`.
 
-**Cost.** A guest that was moved since the backup, and crashed before the restore, stays off: its host shows the same as for one that was stopped and then moved. At a site that was ever restored, so does one that crashed and was moved before its set could start it.
+**Cost.** A restore writes each member's row. If that keepsake was lost, or was written by 0.7.0, such a guest still stays off.
 
-**Test.** `test_a_restore_starts_no_server_that_was_stopped_and_then_moved` in `tests/compute/sets/test_stalls.py`.
-The guest that stays off is expected to fail in `tests/compute/sets/test_open_members.py`.
+**Tests.** `test_a_restore_starts_no_server_that_was_stopped_and_then_moved` in `tests/compute/sets/test_stalls.py`, and `tests/compute/sets/test_altered_members.py`.

@@ -1,6 +1,6 @@
 # A restore undoes what no host was told
 
-**Fixed, but for the case at the end.** Found by a model, reading [the design of the hosts' notes](../design/notes-for-a-restore.md). The simulator shows each case.
+**Fixed.** Found by a model, reading [the design of the hosts' notes](../design/notes-for-a-restore.md). The simulator shows each case.
 
 | What was undone | Cause | Test |
 |---|---|---|
@@ -11,7 +11,7 @@
 **Fix.** The leader stores the revision up to which hosts have every note, and its successor makes the later ones again from the records. A port's deletion leaves a `GonePort` row for that.
 The row stays while any host is unheard, so a late note can be believed if there is none.
 
-**Cost.** One small write in 10 s while notes flow, and a paced scan of ports and keys at each change of leader. A port that comes back late can pass its project's limit, and is dropped if its address has a newer holder.
+**Cost.** One small write in 10 s while notes flow, and a paced scan of ports and keys at each change of leader. A port that comes back late can pass its project's limit.
 
 ## Settings, fences, BMCs and actions
 
@@ -31,13 +31,16 @@ A server's actions go in its keepsake, and are merged with the backup's. One tha
 
 Meanwhile the site listed the backup's aggregates and disabled hosts as current. Those lists now name the site. Its hosts are still listed, as an operator must see which to fence.
 
-## What is open
+## A fenced port's address
 
-A new free port is lost if all its hosts are fenced and its address is given out. In one history those hosts have its note, and in the other no such port was made. The machines that answer hold the same in both,
-so only giving out no address would close it, and fencing three hosts would then end a site's launches. The second case of `test_a_new_port_comes_back_with_its_fenced_hosts` is expected to fail.
+A new free port was still lost if all its hosts were fenced and its address was given out. We first held that no design could mend that, and a second reader showed that one can refuse.
 
-**A second reader's verdict: it holds only for a port that was made in a cut, with no other host in reach.** Otherwise the region, or more hosts, could have had the note.
-Nor need launches end to mend the tested case. It asks for that very address, at a site whose hosts are all fenced. Refusing a chosen address while three hosts are unheard, as `require_notes_heard` does
-a key, would leave only an address that the site picks itself. And a late port could come back with no address, where it is now dropped. None of these is built.
+While three hosts are unheard, or all of a smaller site's, the site now gives out no address at all, and gives up no block, network or share that such a port could need (`compute/restores/unheard_notes.py`).
+Refusing only a chosen address would have left the ones that the site draws. Bringing the port back with no address would have lost what its tenant most relies on.
+
+**Cost.** Until one of the three returns or is removed, new ports, floating addresses and launches that need an address get 503 there, and so does deleting a network or group that the site may use.
+A router gets no new outlet. A site that was ever restored reads its hosts' rows for each address.
+
+`test_no_address_is_given_out_while_only_fenced_hosts_may_know_of_a_port` shows it.
 
 The tests are in `tests/networks/test_notes_of_ports.py`, `tests/compute/test_what_no_host_keeps.py` and `tests/compute/test_restored_settings.py`.

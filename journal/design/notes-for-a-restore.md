@@ -36,5 +36,5 @@ The leader decodes each changed port, reads a keyed server's key at its delete, 
 ## What can still be lost
 
 - A change that no agent has had when the site loses its disks.
-- A new port whose three hosts are all fenced at the restore, if its address is given out before one returns.
+- What only hosts have that the operator removes unheard.
 - Whatever is older than a host's last million notes.

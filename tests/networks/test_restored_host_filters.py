@@ -9,6 +9,7 @@ from skerry.models.hosts import Address
 from skerry.models.ports import Outlet
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up
+from tests.networks.neutron import in_groups
 from tests.networks.test_far_ports import EAST, NORTH, WEST
 from tests.networks.test_far_ports import boot as boot
 
@@ -59,3 +60,32 @@ def test_a_restore_takes_no_way_to_a_silent_site_from_a_host(fleet, boot, neutro
     fleet.world.run_for(15)
     neutron.destroy(east.id)
     assert ways_of_the_host() == set()
+
+
+DROPPED = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/restore-without-regions-drops-far-members.md",
+)
+
+
+@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=DROPPED)])
+def test_far_members_outlast_a_restore_while_the_region_is_down(
+    fleet, boot, neutron, monkeypatch, is_restored
+):
+    network, web = neutron.network(), neutron.make("security_group", name="web")
+    neutron.allow(web, remote_group_id=web["id"]).expect(201)
+    east, west = (boot(site, network, **in_groups("web")) for site in (EAST, WEST))
+    backup, (region,) = back_up(west.site), fleet.regions
+    for node in fleet.nodes(region):
+        node.power_off()
+    with monkeypatch.context() as impatient:
+        impatient.setattr(fleet, "wait_until_serving", lambda: fleet.world.run_for(10))
+        if is_restored:
+            go_back(west.site, backup)
+    fleet.world.run_for(40)
+    senders = east.filters.groups[east.port.groups[0]].far_senders
+    for node in fleet.nodes(region):
+        node.start()
+    fleet.world.run_for(60)
+    assert senders and east.admits(west)
