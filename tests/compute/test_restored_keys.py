@@ -5,8 +5,11 @@ from functools import partial
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from simulation.fleet.racks import add_rack
+from simulation.fleet.racks import RackHost, add_rack
 from skerry.compute.idempotency.key_life import KEY_LIFE_S
+from skerry.compute.restores.reconcile import Reconciler
+from skerry.models.hosts import Host
+from skerry.runtime.errors import Unavailable
 from tests.compute.sites import HOST_1, Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_recalled_deletes import boot, delete, fence
@@ -127,3 +130,18 @@ def test_hosts_that_were_down_at_a_launch_are_given_its_key_when_they_return(mak
     go_back(site, backup)
     site.change(host.name, fenced=True)
     assert launch().expect(202).id == first
+
+
+def test_hosts_that_are_joining_a_restored_site_hold_no_launch_up(site, monkeypatch):
+    def not_yet(*_):
+        raise Unavailable("It has yet to list its guests.")
+
+    go_back(site, back_up(site))
+    with monkeypatch.context() as slow:
+        slow.setattr(Reconciler, "reconcile", not_yet)
+        for number in 1, 2, 3:
+            RackHost(site.fleet, site.name, number, 16).start()
+        site.world.run_for(5)
+        assert sum(not host.reconciled_restore for host in site.store.query(Host)) == 3
+        site.tenant.launch(1, site.name, key="a", networks="auto").expect(202)
+    site.world.run_for(30)

@@ -38,9 +38,18 @@ def require_keys_heard(reader: Reader) -> None:
 
 
 def _enough_unheard(reader: Reader, keepers: int) -> list[Host]:
-    """The unheard hosts, if they could be all that keep some note."""
+    """The unheard hosts that the site goes on without, if they could be all that keep some note.
+
+    Those are fenced, or were named to the site and have never greeted it. Any other is awaited
+    (`reconciled_settings`), or is just joining, which must hold nothing up.
+    """
     if not (restored_at := reader.restored_at):
         return []
     hosts = reader.query(Host).all()
-    unheard = [host for host in hosts if host.reconciled_restore < restored_at]
+    unheard = [
+        host
+        for host in hosts
+        if host.reconciled_restore < restored_at
+        and (host.fenced_restore >= restored_at or not host.format)
+    ]
     return unheard if len(unheard) >= min(keepers, len(hosts)) else []
