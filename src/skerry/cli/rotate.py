@@ -97,13 +97,16 @@ def certificates_(fleet_dir: Path, as_json: bool, names: tuple[str, ...]) -> Non
     is_flag=True,
     help="Go on without machines that do not answer. Each will need `skerry rejoin`.",
 )
-def authority(fleet_dir: Path, as_json: bool, abandon: bool) -> None:
+@wait_option
+def authority(fleet_dir: Path, as_json: bool, abandon: bool, patience_s: int) -> None:
     """Replace the fleet's certificate authority, every certificate, and the backups' key.
 
     If it stops part-way, the fleet works, and running it again goes on from there.
     """
     run_alone(fleet_dir)
-    left = with_crew(fleet_dir, lambda c: certificates.rotate_authority(c, abandon=abandon))
+    left = with_crew(
+        fleet_dir, lambda c: certificates.rotate_authority(c, abandon=abandon), patience_s
+    )
     text = (
         "The fleet trusts only the new authority. Back up the operator's directory, as no earlier "
         "copy opens the backups that are made from now on."

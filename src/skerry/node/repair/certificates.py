@@ -5,11 +5,15 @@ reached keeps working on what it has, and the command is simply run again later.
 """
 
 import time
+from contextlib import suppress
+from functools import partial
 from urllib.parse import urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
+from skerry.directory.standing import DIRECTORY
+from skerry.monitoring.reports import Ask, ask_group
 from skerry.net.certificates import NO_END, Authority, identity_in, key_to_pem
 from skerry.net.topology import Group, Identity
 from skerry.node.care import keyring
@@ -22,15 +26,19 @@ from skerry.node.care.orders import (
 )
 from skerry.node.install.inventory import Machine
 from skerry.node.install.register import Register
+from skerry.node.operator import MAP_TIMEOUT_S
 from skerry.node.private_files import write_private
 from skerry.node.repair import backup_files
 from skerry.node.repair.crew import Crew, Failures, listed
+from skerry.recovery.deposits.taking_back import DEPOSITS
 from skerry.runtime.errors import Conflict, Unavailable
 
 # Present from the start of an authority's rotation to its end. It holds the new one's certificate.
 ROTATION_FILE = "authority-rotation"
 # How long releases up to 0.3.0 let a certificate last.
 DATED_LIFE_S = 365 * 86_400
+# A region that waits for one of these may have yet to read its trustees' copies.
+_TAKING_BACK = (DEPOSITS.name, DIRECTORY.name)
 
 
 def renew_operator(register: Register) -> None:
@@ -120,6 +128,7 @@ async def rotate_authority(crew: Crew, *, abandon: bool) -> Failures:
     go_on_without(failures, "answer")
     due = [machine for machine in machines if reports[machine.name].issuer != new_name]
     go_on_without(await renew(crew, due), "take a new certificate")
+    await _await_regions(crew)
 
     # Every connection is closing by now, and an agent is reached only once its site has a leader.
     _, missed = await crew.order_all(machines, Trust(new))
@@ -134,6 +143,27 @@ async def rotate_authority(crew: Crew, *, abandon: bool) -> Failures:
         write_private(register.tls.authorities, new)
     (register.path / ROTATION_FILE).unlink()
     return left
+
+
+async def _await_regions(crew: Crew) -> None:
+    """Trustees' copies lapse with the old authority, and only a region that works signs them anew.
+
+    So even an abandoned region is awaited, as those copies may be all that is left of its networks.
+    """
+
+    async def obstacle(region: Group) -> str | None:
+        with suppress(Unavailable):
+            report = await ask_group(crew.operator.homes, region.name, Ask(None), MAP_TIMEOUT_S)
+            if report.has_leader:
+                return next((str(w) for w in report.awaited if w.resource in _TAKING_BACK), None)
+        return (
+            "It has no leader, and its trustees' copies would end with the old authority. "
+            "First start it, restore it, or run `skerry region rehome`."
+        )
+
+    for region in crew.operator.topology.regions():
+        if region.is_enrolled:
+            await crew.until(region.name, partial(obstacle, region))
 
 
 def _next_authority(register: Register) -> bytes:
