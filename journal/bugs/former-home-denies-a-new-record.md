@@ -20,4 +20,4 @@ A group polls the log of no home that it has fenced, and polls come every 2 s. S
 
 **Limits.** A keeper that the operator gives up while it still runs is never fenced, so it renews the lease as it confirms changes. A poll counts from its arrival, so polls that lay in a paused node's sockets can renew the lease once, for 3 s.
 
-**Test.** `test_a_region_that_was_only_cut_does_not_deny_what_its_heir_has_made` in `tests/directory/test_moves.py`.
+**Test.** `test_a_region_that_was_only_cut_does_not_deny_what_its_heir_has_made` in `tests/directory/test_moves.py`, and `tests/directory/test_leases.py`.

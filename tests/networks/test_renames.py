@@ -1,7 +1,10 @@
 """The names by which a server shows its networks and groups."""
 
+import asyncio
+
 import pytest
 
+from skerry.networks.copier import Copier
 from tests.networks.neutron import in_groups, on
 
 FAR = "site-004"
@@ -42,10 +45,15 @@ def test_a_server_shows_a_rename_as_soon_as_that_is_answered(neutron, network, s
 
 
 @pytest.mark.parametrize("entry", ["site-001", FAR])
-def test_so_it_does_for_a_group(fleet, neutron, entry):
+def test_so_it_does_for_a_group(fleet, neutron, monkeypatch, entry):
+    async def begin_late(*arguments, attempt=Copier._try):
+        await asyncio.sleep(1)
+        return await attempt(*arguments)
+
     group = neutron.make("security_group", name="old")
     server_id = fleet.tenant.boot(1, FAR, **in_groups("old"))
     fleet.world.run_for(5)
+    monkeypatch.setattr(Copier, "_try", begin_late)
     neutron.put("security_group", group, name="new").expect(200)
     server = fleet.tenant.at(entry).show(server_id).expect(200).json["server"]
     assert server["security_groups"] == [{"name": "new"}]
