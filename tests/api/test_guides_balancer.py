@@ -3,6 +3,9 @@
 import re
 from pathlib import Path
 
+import pytest
+
+from skerry.api import unread_refusals
 from skerry.api.server import SWEEP_EVERY_S
 from skerry.api.websocket import SILENCE_S
 
@@ -31,3 +34,13 @@ def test_only_an_images_data_may_take_days():
     assert int(count) * UNITS[unit] > UNITS["d"]
     assert re.search(paths, "/image/v2/images/665c0659-76cf-4fc2-a55e-b94098c73ae7/file")
     assert not re.search(paths, "/compute/v2.1/servers")
+
+
+@pytest.mark.parametrize("call", unread_refusals._UNREAD)
+def test_its_own_errors_are_redirected_wherever_a_nodes_are(call):
+    (paths,) = setting("acl unread path_reg (.*)")
+    path = re.sub(r"\.[+*]|\[.*?\](\+|\{32\})", "x", call.split()[1]).replace(
+        "(users|groups)", "users"
+    )
+    assert any(re.search(pattern, path) for pattern in paths.split())
+    setting("http-after-response set-status 303 .* !from_node")
