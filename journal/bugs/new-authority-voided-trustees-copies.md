@@ -6,7 +6,7 @@
 
 **Cause.** A trustee's copy [counts only with its region's seal](stolen-trustee-forges-its-copy.md), and a seal lapses with its authority. A region that works seals its copies again when it gets a new certificate. A lost one cannot. In most fleets the rotation stopped by accident, as the lost region was the home of another group's record in the fleet map.
 
-**Fix.** The rotation keeps the old authority until every region has a leader that is not waiting for its trustees or for the directory's changes. `--wait` bounds that wait, as it does for other commands. Accepting seals of a former authority was not tried, as a thief of that authority could then forge a copy.
+**Fix.** The rotation keeps the old authority until every region has a leader that is not waiting for its trustees or for the directory's changes. With `--abandon-unreachable` it looks before it abandons anything, so that a stopped region can simply be started. It always looks before it drops that authority. `--wait` bounds each wait, as it does for other commands. Accepting seals of a former authority was not tried, as a thief of that authority could then forge a copy.
 
 **Cost.** A stolen authority stays good until a lost region is started, restored or re-homed.
 

@@ -33,3 +33,13 @@ def test_the_old_authority_lasts_until_a_lost_region_is_rehomed(make_desk):
     # The heir takes no change of the fleet map until it has counted what the lost one gave out.
     eventually(lambda: desk.attempt("rotate", "authority").returncode == 0)
     eventually(lambda: (reply := tenant.get(path)).status != 503 and reply).expect(200)
+
+
+def test_a_region_that_was_only_stopped_comes_back_and_is_rotated(make_desk):
+    desk = make_desk(sites=4, regions=3, hosts=1)
+    desk.lab.kill(LOST)
+    said = desk.refusal("rotate", "authority", "--abandon-unreachable", "--wait", 2)
+    assert f"Stopped waiting for {LOST}" in said
+    desk.lab.start(LOST)
+    desk.until_well(LOST)
+    assert desk.run("rotate", "authority")["failures"] == {}

@@ -113,6 +113,9 @@ async def rotate_authority(crew: Crew, *, abandon: bool) -> Failures:
         left.update(failures)
         machines[:] = [machine for machine in machines if machine.name not in left]
 
+    if abandon:
+        # Also now, while a region that is only stopped can still come back as it is.
+        await _await_regions(crew)
     machines += newcomers()
     both = Trust(register.tls.authorities.read_bytes())
     go_on_without((await crew.order_all(machines, both))[1], "take the new authority")
