@@ -28,6 +28,7 @@ B, C and every host hold the same bytes in both. A site that resumes in the seco
 So only refusing the option, or never resuming, would close it. `test_a_vouch_that_every_witness_missed_loses_no_write_to_an_old_disk` is expected to fail.
 
 **A second reader's verdict: it holds,** for a cut site that must resume with a node dead. A site that reaches its region could tell the two apart, if the vouch had been stored there.
+A third reader agrees. Hosts with no seat could store the vouch too, but that would only narrow the case, as they may all be down as well. It was not built.
 
 We had listed a restore as having the same hole, as it does not wait for witnesses either. It has none: every node of a site takes part in one, so a majority lacks it only if most disks go back.
 `test_a_restore_that_every_witness_missed_loses_no_write_to_an_old_disk` passes with no change to the store.
