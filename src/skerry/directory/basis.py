@@ -30,6 +30,12 @@ class Basis:
         recent = (at_most_ms(age_s) for name, age_s in ages.items() if name not in silent)
         return max([int(bool(names)), *recent]), sorted(silent)
 
+    def afresh(self) -> "Basis":
+        """That of the same answer, were the copy read now."""
+        again = Basis(self._dates, self._may_be_exact)
+        again.homes, again.ahead = self.homes, self.ahead
+        return again
+
 
 current: ContextVar[Basis | None] = ContextVar("basis", default=None)
 

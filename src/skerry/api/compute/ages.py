@@ -12,7 +12,7 @@ from skerry.api.messages import Request, Response
 from skerry.api.services import Services
 from skerry.directory import basis
 from skerry.listing import Showing
-from skerry.mapper.ages import BOUND_MS, Age, Freshness, some_of
+from skerry.mapper.ages import BOUND_MS, Age, Freshness, PastBound, some_of
 from skerry.mapper.fleet import FleetReader
 from skerry.runtime.errors import Unavailable
 
@@ -60,7 +60,9 @@ def with_copies(
     age_ms, silent = read.age_at(now)
     lacked = [] if is_about_sites else silent
     if lacked and wants_every_site(request):
-        raise Unavailable(
+        # If only this answer has grown old, as it waited for other sites, it is made once more.
+        refusal = Unavailable if read.afresh().age_at(now)[1] else PastBound
+        raise refusal(
             f"Nothing recent is known of {some_of(silent)}. Leave out complete=true to get what "
             "this site last heard."
         )
