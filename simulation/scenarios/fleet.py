@@ -89,6 +89,7 @@ class FleetScenario:
         log.info("a %s storm over %s", self.style, layout)
         self.fleet = fleet = Fleet(world, layout)
         self.records = Records(world, fleet.hypervisors, Limits(world))
+        self.agent_upset_at: dict[str, float] = {}
         # Every machine that has ever been in each group.
         self.machines: dict[str, list[Process]] = {group: [] for group in fleet.groups}
         self.true_logs = {
@@ -302,6 +303,7 @@ class FleetScenario:
             lambda: storm.sever([(agent, node) for node in nodes]),
             lambda: storm.sever([(node, agent) for node in nodes]),
         )
+        self.agent_upset_at[site] = self.world.now
         storm.chance.choice(upsets)()
 
     def _upset_hypervisor(self, storm: Storm) -> None:

@@ -1,9 +1,10 @@
 """Two tenants build networks and use them, through cuts, crashes and restores."""
 
+import math
 from collections import Counter
 from contextlib import suppress
 from functools import partial
-from typing import Any, ClassVar
+from typing import Any, ClassVar, NamedTuple
 
 from simulation.checks import Violation
 from simulation.checks.networks import (
@@ -13,7 +14,7 @@ from simulation.checks.networks import (
     count_moved_ports,
     unknown_far_ports,
 )
-from simulation.faults import KINDS, Storm
+from simulation.faults import KINDS, LONGEST_FAULT_S, Storm
 from simulation.fleet import Client, Layout, Reply
 from simulation.fleet.client import IMAGE_ID
 from simulation.fleet.desk import Desk
@@ -35,20 +36,39 @@ MEAN_FAULT_GAP_S = 2.5
 MEAN_REQUEST_GAP_S = 0.05
 MOST_REPAIR_GAP_S = 10.0
 CHECK_EVERY_S = 0.25
+# A change reaches a site's hosts within the first. An agent is back within the second of its fault.
+UNSAVED_S, REATTACH_S = 1.0, 3.0
 SERVER = {"name": "vm", "flavorRef": "c1", "imageRef": IMAGE_ID, "metadata": {"launch": ""}}
 # With this shrunk, a replica may never catch up under load, and so a repair may never end.
 AS_SHIPPED = ("store.leadership.MAX_UNACKNOWLEDGED_BYTES",)
 
 
+class _Change(NamedTuple):
+    item_id: str
+    sent_at: float
+    answered_at: float
+
+
 class _PatientRepairs(Repairs):
     """Its operator gives no site up, so a restored region must lose nothing that it confirmed."""
+
+    def __init__(self, agent_upset_at: dict[str, float], *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._agent_upset_at = agent_upset_at
+        # The spans of time in which a site that then went back may have told no host of a change.
+        self.unsaved: list[tuple[float, float]] = []
 
     def _going_back(
         self, group: str, since: float, command: Command, *arguments: Any, **options: Any
     ) -> Steps:
-        trusted = tuple(self._fleet.sites) if group in self._fleet.regions else ()
+        is_region, began = group in self._fleet.regions, self._world.now
+        trusted = tuple(self._fleet.sites) if is_region else ()
         self.doomed_since, self.word = since, Word(trusted=trusted)
+        upset_at = self._agent_upset_at.get(group, -math.inf)
+        were_hosts_out = upset_at + LONGEST_FAULT_S + REATTACH_S > began
         yield from self._insist(command, group, *arguments, word=self.word, **options)
+        if not is_region:
+            self.unsaved += [(since if were_hosts_out else began - UNSAVED_S, self._world.now)]
 
 
 class _WithTunnels(Layout):
@@ -76,12 +96,15 @@ class NetworkScenario(FleetScenario):
         tenants = [(client, NetworkTenant(load.chance, flat, SERVER)) for client in clients]
         for client in clients:
             fleet.admin.put(f"{NETWORK}/quotas/{client.project_id}", {"quota": LIMITS}).expect(200)
-        load.start({partial(_call, load, *each): (1, 3) for each in tenants}, MEAN_REQUEST_GAP_S)
+        changes: list[_Change] = []
+        load.start(
+            {partial(_call, load, changes, *each): (1, 3) for each in tenants}, MEAN_REQUEST_GAP_S
+        )
         self._check_ports(load)
         world.run_for(CALM_S)
         targets = self._targets()
         self.repairs = repairs = _PatientRepairs(
-            fleet, desk, targets, records, [], self._watch, lambda: None
+            self.agent_upset_at, fleet, desk, targets, records, [], self._watch, lambda: None
         )
         own = {"cut_site": self._cut_site, "upset_agent": self._upset_agent}
         kinds = own | KINDS if self.style == "crashes" else own
@@ -106,8 +129,14 @@ class NetworkScenario(FleetScenario):
         audit.eventually("sites know each other's ports", lambda: unknown_far_ports(fleet))
         load.tally["far ports"] = count_far_ports(fleet)
         load.tally["moved ports"] = count_moved_ports(fleet)
+        unsaved = {
+            change.item_id
+            for change in changes
+            for since, until in repairs.unsaved
+            if change.sent_at <= until and since <= change.answered_at
+        }
         for each in tenants:
-            self._audit(*each)
+            self._audit(*each, unsaved)
         audit.check_replicas(self.true_logs)
         return load.tally + storm.counts + Counter(servers=len(records.servers))
 
@@ -121,9 +150,9 @@ class NetworkScenario(FleetScenario):
         if load.is_running:
             self.world.after(CHECK_EVERY_S, partial(self._check_ports, load))
 
-    def _audit(self, client: Client, tenant: NetworkTenant) -> None:
-        world, went_back = self.world, self.records.went_back_at.keys() & set(self.fleet.sites)
-        steps, deadline = tenant.audit(bool(went_back)), world.now + 2 * RECOVERY_S
+    def _audit(self, client: Client, tenant: NetworkTenant, unsaved: set[str]) -> None:
+        world = self.world
+        steps, deadline = tenant.audit(unsaved), world.now + 2 * RECOVERY_S
         try:
             with suppress(StopIteration):
                 call = next(steps)
@@ -138,9 +167,12 @@ class NetworkScenario(FleetScenario):
             raise Violation(f"networks: {wrong.args[0]}", wrong.args[1]) from None
 
 
-def _call(load: Load, client: Client, tenant: NetworkTenant) -> None:
-    def judge(call: Call, _: float, reply: Reply) -> None:
+def _call(load: Load, changes: list[_Change], client: Client, tenant: NetworkTenant) -> None:
+    def judge(call: Call, sent_at: float, reply: Reply) -> None:
         tenant.note(call, reply.status, reply.body and reply.json)
+        if reply.status in (201, 204):
+            ids = [row["id"] for row in reply.json.values()] if reply.body else [call.path]
+            changes.append(_Change(ids[0].rpartition("/")[2], sent_at, load.world.now))
         if call.method == "POST" and reply.status < 300:
             load.tally[f"made: {call.path.rpartition('/')[2]}"] += 1
 

@@ -54,7 +54,7 @@ class NetworkLoad:
 
     async def audit(self) -> Tally:
         await asyncio.sleep(self._ended_at + BOUND_MS / 1000 - asyncio.get_running_loop().time())
-        steps, token = self._tenant.audit(has_a_site_gone_back=False), self._account.token
+        steps, token = self._tenant.audit(), self._account.token
         try:
             with suppress(StopIteration):
                 call = next(steps)

@@ -4,7 +4,7 @@ It does no I/O, so the simulator and `skerry chaos` both run it.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Set
 from ipaddress import IPv4Network
 from random import Random
 from typing import Any, NamedTuple
@@ -168,29 +168,34 @@ class NetworkTenant:
         path = f"{path_of('server', self._any('server'))}/os-interface"
         return Call("POST", path, {"interfaceAttachment": nic})
 
-    def audit(self, has_a_site_gone_back: bool) -> Audit:
-        """Once the faults have ended. It raises Wrong, and leaves the project empty."""
+    def audit(self, unsaved: Set[str] = frozenset()) -> Audit:
+        """Once the faults have ended. It raises Wrong, and leaves the project empty.
+
+        `unsaved` are the ids of what was made or deleted at a time when a site could lose its
+        disks before any host had the change. A restore may undo those, and no others.
+        """
         found = yield from self._everything()
-        if self._denied and not has_a_site_gone_back:
-            raise Wrong("durability", f"the port {min(self._denied)} got 404")
+        if denied := self._denied - unsaved:
+            raise Wrong("durability", f"the port {min(denied)} got 404")
         for port_id in sorted(self._made["port"].keys() & found["port"].keys()):
             was, now = self._made["port"][port_id], found["port"][port_id]
             if any(was[name] != now[name] for name in ("mac_address", "fixed_ips")):
                 raise Wrong("durability", f"the port {was} has become {now}")
         for kind, made in self._made.items():
-            # A restore undoes a change to a free port if its leader died before any host had it.
-            if kind == "server" or (kind in _AT_SITES and has_a_site_gone_back):
+            if kind == "server":
                 continue
-            for item_id in made.keys() - found[kind].keys():
+            excused = unsaved if kind in _AT_SITES else frozenset()
+            for item_id in made.keys() - found[kind].keys() - excused:
                 paths = [path_of(kind, item_id)]
                 paths += (
                     [path_of("network", made[item_id]["network_id"])] if kind == "subnet" else []
                 )
                 if not any(self._deletes[path] for path in paths):
                     raise Wrong("durability", f"the {kind} {item_id} has gone")
-            if revived := self._deleted & found[kind].keys():
+            if revived := self._deleted & found[kind].keys() - excused:
                 raise Wrong("durability", f"the deleted {kind} {min(revived)} is back")
-            counted = [row for row in found[kind].values() if not row.get("device_id")]
+            free = {item_id for item_id, row in found[kind].items() if not row.get("device_id")}
+            counted = free - excused
             if len(counted) > LIMITS[kind]:
                 raise Wrong("quota", f"the project has {len(counted)} of the kind {kind}")
         for evidence in _contradictions(found):
