@@ -16,6 +16,7 @@ Where it could, it put that bug in and saw whether a check failed. [An earlier p
 | `tests/api/test_refusals.py` | A join with no port | Any join counts. Its case of a new port still passes if a site never leaves again, so `test_refused_first_port.py` is the test of that. |
 | A chaos run's tenant of networks | Any 501 dropped that tenant in silence. | Only 0.6.0's own refusal does. |
 | `verification/record`, an admin's 401 | Every one after a region was retired | None after a later login that met no fault |
+| The audit of networks | After any site's restore, every lost or revived port | Only one that changed in the last second before that site went back, or since its backup if its agent had just been out. `redo_nothing_that_hosts_noted` is planted for it. |
 | Reads after a restore and a fence, and ports after a restore | Tests asserted the old row, and the lost port, as right. | They assert 503, and that nothing is undone. |
 
 `tests/simulation/test_excuses.py` plants a bug for the roll, the stand-in and the mark. The former checks of sets caught neither of theirs.
@@ -65,7 +66,5 @@ Another model read each change to a check from 56f9af65 to 81708ab6.
 
 - **A chaos run excuses a 429 while under 15% of its cores are idle,** and a record only notes late answers under 10%. On a busy machine they say nothing of time.
   They run on CI's shared cores, where a stricter bound would fail by chance. `tests/overload` judges refusals in the simulator.
-- **After any site's restore, the audit of networks excuses every lost or revived port.** Only a change that no host had yet may be undone.
-  With the excuse off, 11 seeds that took a site back lost one port, confirmed under 0.1 s before its site's disks went. A narrower excuse would have to know what each host had.
 - **A roll to smaller servers** may pass over unfilled places whether or not a launch lacked room. The check sees no refusals.
 - **A pinned flavor's 409** is not judged by the simulator's count of room.

@@ -31,3 +31,8 @@ def grant_a_block_that_another_site_has(_free, grants, lack):
 @plant("networks.moves.span_of", "an address is at one site", "networks: durability")
 def move_a_port_with_its_neighbours_addresses(span_of, port):
     return tuple((start - 1, stop + 1) for start, stop in span_of(port))
+
+
+@plant("compute.restores.free_ports.redo", "networks: durability")
+def redo_nothing_that_hosts_noted(_redo, _tx, _note):
+    return None
