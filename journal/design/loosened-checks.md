@@ -16,7 +16,7 @@ Where it could, it put that bug in and saw whether a check failed. [An earlier p
 | `tests/api/test_refusals.py` | A join with no port | Any join counts. Its case of a new port still passes if a site never leaves again, so `test_refused_first_port.py` is the test of that. |
 | A chaos run's tenant of networks | Any 501 dropped that tenant in silence. | Only 0.6.0's own refusal does. |
 | `verification/record`, an admin's 401 | Every one after a region was retired | None after a later login that met no fault |
-| The audit of networks | After any site's restore, every lost or revived port | Only one that changed in the last second before that site went back, or since its backup if its agent had just been out. `redo_nothing_that_hosts_noted` is planted for it. |
+| The audit of networks | After any site's restore, every lost or revived port | Only one that changed in the last second before that site went back, or in the time that was taken back if its hosts had just lost their leader. A first try left that case out for an accepted loss, and seed 76 showed a port that no host had. `redo_nothing_that_hosts_noted` is planted for it. |
 | Reads after a restore and a fence, and ports after a restore | Tests asserted the old row, and the lost port, as right. | They assert 503, and that nothing is undone. |
 
 `tests/simulation/test_excuses.py` plants a bug for the roll, the stand-in and the mark. The former checks of sets caught neither of theirs.

@@ -30,6 +30,7 @@ from skerry.directory.taking_back import Word
 from skerry.lab.chaos.network_tenant import ANSWERS, LIMITS, NETWORK, Call, NetworkTenant, Wrong
 from skerry.mapper import replace
 from skerry.networks.ids import site_network_id
+from skerry.node.repair.replicas import vouch
 
 CALM_S, STORM_S = 6.0, 30.0
 MEAN_FAULT_GAP_S = 2.5
@@ -65,10 +66,12 @@ class _PatientRepairs(Repairs):
         trusted = tuple(self._fleet.sites) if is_region else ()
         self.doomed_since, self.word = since, Word(trusted=trusted)
         upset_at = self._agent_upset_at.get(group, -math.inf)
-        were_hosts_out = upset_at + LONGEST_FAULT_S + REATTACH_S > began
+        # Before an accepted loss the leader may lose its power, and hosts must find the next.
+        were_hosts_out = command is vouch or upset_at + LONGEST_FAULT_S + REATTACH_S > began
         yield from self._insist(command, group, *arguments, word=self.word, **options)
         if not is_region:
             self.unsaved += [(since if were_hosts_out else began - UNSAVED_S, self._world.now)]
+            self._agent_upset_at[group] = self._world.now
 
 
 class _WithTunnels(Layout):
