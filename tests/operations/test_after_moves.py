@@ -6,6 +6,7 @@ from zlib import crc32
 import pytest
 
 from simulation.fleet import COMPUTE, PASSWORD
+from skerry.directory.moves import giving
 from skerry.directory.taking_back import Word
 from skerry.mapper import replace
 from skerry.monitoring.homes import home_troubles
@@ -46,6 +47,36 @@ def test_new_names_are_taken_once_an_heir_that_was_given_up_is_back(make_office,
         office.start(TWO)
     office.world.run_for(40)
     make_project(office).expect(201)
+
+
+@pytest.mark.parametrize("is_alive", [False, True])
+def test_an_heir_is_rehomed_though_only_the_operator_saw_its_move_end(
+    make_office, monkeypatch, is_alive
+):
+    def log_and_cut(node, tx, move, log_move=giving.log_move):
+        if move.is_done and move.heir == TWO:
+            others = (each.name for name in (ONE, *fleet.sites) for each in fleet.nodes(name))
+            office.world.internet.partition((each.name for each in fleet.nodes(TWO)), others)
+        log_move(node, tx, move)
+
+    office = make_office(sites=4, founders=1)
+    fleet = office.fleet
+    monkeypatch.setattr(giving, "log_move", log_and_cut)
+    balancing = office.begin(homes.balance)
+    office.world.run_until(lambda: balancing.done, 1000)
+    assert any(move.is_done for move in office.crew.register.moves())
+    office.stop(TWO)
+    if is_alive:  # It returns once it has been shut out, and shows the operator that move again.
+        rehoming = office.begin(homes.rehome, [TWO], None, [])
+        office.world.run_until(lambda: fleet.leader(ONE).program.homes.topology.slots.lost, 100)
+        office.start(TWO)
+        office.world.run_until(lambda: rehoming.done, 1000)
+        rehoming.result()
+    else:
+        office.run(homes.rehome, [TWO], None, [])
+    office.world.run_for(10)
+    for number in range(8):
+        fleet.admin.post("/identity/v3/projects", {"project": {"name": f"p{number}"}}).expect(201)
 
 
 @pytest.mark.parametrize("region", [ONE, TWO])

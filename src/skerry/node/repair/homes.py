@@ -33,7 +33,11 @@ async def survey(crew: Crew) -> dict[str, Standing]:
             )
 
     await asyncio.gather(*map(ask, regions := operator.topology.possible_homes()))
-    _learn(crew, found.values(), is_everybody=len(found) == len(regions))
+    # An heir has every move of a lost region that ever counted. That region may know one more.
+    lost = {name for each in found.values() for move in each.moves for name in move.lost}
+    heard = [each for name, each in found.items() if name not in lost]
+    silent = {region.name for region in regions} - lost - found.keys()
+    _learn(crew, heard, is_everybody=bool(heard) and not silent)
     return dict(sorted(found.items()))
 
 
@@ -123,6 +127,8 @@ async def rehome(
         heir = heir or topology.nearest(lost[0], begun or able)[0].name
         crew.tell(f"{heir} takes the {len(topology.slots.of(*lost))} slots of {listed(lost)}")
         await _inherit(crew, heir, Order(lost=lost, given_up=(*given_up,), trusted=(*trusted,)))
+        if not topology.slots.homes().isdisjoint(lost):
+            await survey(crew)
     await _finish_moves(crew)
     await _strike_off(crew, names)
     if {*topology.index_parts()} - _index_parts(crew, _keepers(topology.possible_homes())):
@@ -208,7 +214,7 @@ async def _inherit(crew: Crew, heir: str, order: Order) -> None:
 
 
 def _learn(crew: Crew, standings: Collection[Standing], is_everybody: bool = False) -> None:
-    """Only all the regions together can say that a restore has undone the last move."""
+    """Only all the regions together can say that a restore or a loss has undone a move."""
     known = [] if is_everybody else crew.register.moves()
     moves = dict.fromkeys([*known, *(move for each in standings for move in each.moves)])
     if moves.keys() != {*crew.register.moves()}:
