@@ -16,7 +16,7 @@ A group polls the log of no home that it has fenced, and polls come every 2 s. S
 | Ask the keepers at each read | Every miss would take one more round trip. |
 | Take any one other region's word | Two regions can be cut off together, and be re-homed in one command. |
 
-**Cost.** `region rehome` takes 3 s longer. A region that reaches neither half of its keepers nor every other region answers no miss, and dates no copy. The operator's commands are exempt, and so is a fleet until its upgrade has ended.
+**Cost.** `region rehome` takes 3 s longer. A miss can take one more round trip, at a node that has to ask, which the table of waits showed at 100 sites. A region that reaches neither half of its keepers nor every other region answers no miss, and dates no copy. The operator's commands are exempt, and so is a fleet until its upgrade has ended.
 
 **Limits.** A keeper that the operator gives up while it still runs is never fenced, so it renews the lease as it confirms changes. A poll counts from its arrival, so polls that lay in a paused node's sockets can renew the lease once, for 3 s.
 
