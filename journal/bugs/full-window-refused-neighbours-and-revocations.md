@@ -5,12 +5,12 @@
 **Cause.** The window counted all open requests alike. One project's calls to a cut site filled it for seconds, so a brief lateness on a crowded machine had every other project refused.
 It also refused every kind of delete, revocations included, both where they entered and at their home region.
 
-**Fix.** A project that fills the window alone counts only against itself. Shortage of CPU refuses no delete or edit in the identity API.
+**Fix.** Each project that fills the window alone counts only against itself. At first only the largest did, so two could still shut a third out. Shortage of CPU refuses no delete or edit in the identity API.
 A region's window also spares calls made for no one client. Without that, a revocation was stored but got 504, as its site could not bring its directory level.
 
-These are the neighbour's 429s, of 78 calls in 20 s. All nodes share one simulated core with other programs. Each figure is one run, on seed 1.
+These are the neighbour's 429s, of 78 calls in 20 s. All nodes share one simulated core with other programs. Each figure is one run, on seed 1, when only one project was set aside.
 
-| The other tenant | Other programs | No window | First window | Now |
+| The other tenant | Other programs | No window | First window | Mended |
 |---|---|---|---|---|
 | 40 reads of a cut site, and one very crowded second | 15 | 0 | 9 | 0 |
 | The same | 30 | 0 | 19 | 5 |
@@ -19,9 +19,9 @@ These are the neighbour's 429s, of 78 calls in 20 s. All nodes share one simulat
 | 60 launches at once | 50 | 2 | 12 | 7 |
 | 40 launches a second | 50 | 53, and 15 other errors | 75 | 70, and 1 other error |
 
-**Cost.** A starved node may hold one project's requests besides its window. While one project fills it, a refusal reads the token. We did not rerun `benchmarks/collapse.py`.
+**Cost.** A starved node may hold those projects' requests besides its window. While they fill it, a refusal reads the token.
 
-**Open.** Only one project is set aside, so the waiting calls of several can still fill the window of a node that is late and crowded.
+**Open.** The window cannot tell a call that only waits from one that needs the core. So projects with a waiting call or two each can still fill it together, at a node that is late and crowded.
 A region that keeps running late still refuses a share of the calls that bring a site's directory level.
 
-**Tests.** `test_calls_that_wait_for_a_cut_site_get_no_other_project_refused` and `test_a_full_window_refuses_no_end_of_access`. The open case is `test_waiting_calls_of_two_projects_get_no_third_refused`.
+**Tests.** `test_calls_that_wait_for_a_cut_site_get_no_other_project_refused` and `test_a_full_window_refuses_no_end_of_access`. `test_waiting_calls_of_several_projects_get_no_other_refused` has the later fix, and the open case as an expected failure.

@@ -92,15 +92,26 @@ def test_a_full_window_refuses_no_end_of_access(make_fleet, monkeypatch, at):
     admin.delete(f"/identity/v3/users/{user}").expect(204)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Only one project is set aside.")
-def test_waiting_calls_of_two_projects_get_no_third_refused(make_fleet, monkeypatch):
+_FEW_EACH = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="Only a project that fills the window is set aside."
+)
+
+
+@pytest.mark.parametrize(
+    ("projects", "calls"), [(2, QUEUE), (5, NARROWEST), pytest.param(5, 1, marks=_FEW_EACH)]
+)
+def test_waiting_calls_of_several_projects_get_no_other_refused(
+    make_fleet, monkeypatch, projects, calls
+):
     fleet = make_fleet(1)
     node = fleet.leader(SITE)
-    *waiters, neighbour = (fleet.new_tenant(name).at(node) for name in "abc")
+    neighbour, *waiters = (fleet.new_tenant(f"t{n}").at(node) for n in range(1 + projects))
     far, near = [each.boot(site="site-002") for each in waiters], neighbour.boot(site=SITE)
     fleet.cut("site-002")
-    for waiter, id in list(zip(waiters, far, strict=True)) * QUEUE:
+    for waiter, id in list(zip(waiters, far, strict=True)) * calls:
         waiter.begin("GET", f"{COMPUTE}/servers/{id}")
     fleet.world.run_for(0.1)
     narrow_window(node, monkeypatch)
     neighbour.show(near).expect(200)
+    for waiter, id in zip(waiters, far, strict=True):
+        waiter.show(id).expect(429)

@@ -4,8 +4,8 @@ With a fiftieth of a core, a hundred requests take many seconds each. Their call
 them, and the work that it has acknowledged waits behind them all. So it takes on a request only as
 it finishes another, and refuses the rest at once (journal/design/refuse-only-for-a-queue.md).
 
-One project can fill it alone, as with a flood, or with calls that wait for a cut site. Its requests
-then count only against itself. That holds for one project at a time, so the total stays bounded.
+A project can fill it alone, as with a flood, or with calls that wait for a cut site. Its requests
+then count only against itself. It is refused from then on, and counts again once it holds fewer.
 """
 
 import math
@@ -41,9 +41,8 @@ class Window:
         if len(self.unfinished) < room:
             return False
         held = Counter(self.unfinished.values())
-        most = max(held.values())
-        has_room_for_others = most >= self.width and len(self.unfinished) - most < room
-        if has_room_for_others and held[whose()] < most:
+        shared = sum(count for count in held.values() if count < self.width)
+        if shared < room and held[whose()] < self.width:
             return False
         self._unused_s = 0.0
         return True
