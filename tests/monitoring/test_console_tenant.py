@@ -130,6 +130,19 @@ def test_a_refusal_that_may_be_of_the_browsers_own_repeat_keeps_the_key(real, co
     assert "not known whether the stop" in console.wait_for("#outcome .banner")
 
 
+def test_a_conflict_with_the_state_that_was_asked_for_is_no_refusal(real, console):
+    tenant = real.new_tenant("twice")
+    server_id = launch(tenant, SITE, "db")
+    console.log_in(SITE, **tenant.account)
+    console.find(".filters")
+    console.go(f"#server?id={server_id}")
+    for button, status in ("Stop", "SHUTOFF"), ("Start", "ACTIVE"):
+        replace_next_answer(console, 409, {})
+        press(console, button)
+        assert "already" in console.wait_for("#outcome .banner", f"The {button.lower()}")
+        console.wait_for(".badge", status)
+
+
 def test_a_name_metadata_and_a_log_stay_text(real, console):
     tenant = real.new_tenant("marked")
     launch(tenant, SITE, MARKUP, metadata={"motto": MARKUP})

@@ -10,6 +10,8 @@ import { call, get, nameAt, session } from "./session.js";
 const LOG_LINES = 1000;
 // The commands that end the statuses in which neither Start nor Stop works.
 const WAYS_OUT = { PAUSED: "unpause", SUSPENDED: "resume", VERIFY_RESIZE: "resize confirm" };
+// The task and the status that each button leads to.
+const AIMS = { stop: ["powering-off", "SHUTOFF"], start: ["powering-on", "ACTIVE"] };
 
 export const hasSilentHost = ({ status, host_status: host }) =>
   status !== "UNKNOWN" && host === "UNKNOWN";
@@ -33,11 +35,7 @@ export async function serverPage({ id = "", launched }, refresh) {
       if (noun === "deletion") forgetLaunchOf(server);
       outcome.replaceChildren(banner("good", `The ${noun} was accepted.`));
     } catch (error) {
-      const verdict = error.isUnknown
-        ? `It is not known whether the ${noun} was accepted, and it may still take effect.`
-        : `The ${noun} was refused.`;
-      const tone = error.isUnknown ? "warning" : "critical";
-      outcome.replaceChildren(banner(tone, `${verdict} ${error.message}`));
+      outcome.replaceChildren(await verdictOn(error, noun, path));
     }
     isSending = false;
     refresh();
@@ -85,6 +83,21 @@ export async function serverPage({ id = "", launched }, refresh) {
   }
 
   return { fixed: [div("title", heading, buttons), outcome], load, below: [log] };
+}
+
+async function verdictOn({ status, isUnknown, message }, noun, path) {
+  if (isUnknown) {
+    const doubt = `It is not known whether the ${noun} was accepted, and it may still take effect.`;
+    return banner("warning", `${doubt} ${message}`);
+  }
+  // The browser's unseen repeat is refused for the very state that its first attempt caused.
+  if (status === 409 && AIMS[noun]) {
+    const { server } = await get(path).catch(() => ({}));
+    if (server && AIMS[noun].includes(server["OS-EXT-STS:task_state"] ?? server.status)) {
+      return banner("good", `The ${noun} is already under way or done.`);
+    }
+  }
+  return banner("critical", `The ${noun} was refused. ${message}`);
 }
 
 function projectName(id) {
