@@ -220,3 +220,39 @@ def test_a_launchs_token_is_stored_only_sealed(fleet, stranger):
     (voucher,) = stranger.homes.local.query(ImageVoucher).all()
     assert fleet.tenant.token not in repr(voucher)
     assert fleet.leader(stranger.site).program.tokens.unseal(voucher.sealed_token)
+
+
+def refuse_at(monkeypatch, refuses):
+    """Those sites give a block only for a token. Returns each token that a site is shown."""
+    shown, require = set(), readers.Gate.require
+
+    async def demanding(self, site, name, token):
+        if token:
+            shown.add((self._homes.site, token))
+        elif refuses(self._homes.site) and site != self._homes.site:
+            raise Forbidden("Show a token.")
+        await require(self, site, name, token)
+
+    monkeypatch.setattr(readers.Gate, "require", demanding)
+    return shown
+
+
+@pytest.mark.parametrize("keeper", [0, 1])
+@pytest.mark.parametrize("is_public", [False, True])
+def test_a_stolen_keeper_gets_no_token_by_refusing(fleet, stranger, monkeypatch, keeper, is_public):
+    stolen = sorted(holding_sites(fleet, stranger.image_id))[keeper]
+    shown = refuse_at(monkeypatch, stolen.__eq__)
+    if is_public:
+        stranger.set_visibility("public")
+        lose_the_region(fleet)
+    assert download(fleet.admin.at(stranger.site), stranger.image_id).expect(200).body == DATA
+    assert shown == set()
+
+
+def test_the_only_keeper_in_reach_takes_a_token_if_it_has_not_heard(fleet, stranger, monkeypatch):
+    behind, lost = sorted(holding_sites(fleet, stranger.image_id))
+    shown = refuse_at(monkeypatch, behind.__eq__)
+    for node in fleet.nodes(lost):
+        node.pause()
+    assert download(fleet.tenant.at(stranger.site), stranger.image_id).expect(200).body == DATA
+    assert shown == {(behind, fleet.tenant.token)}

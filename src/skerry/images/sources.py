@@ -20,7 +20,7 @@ from skerry.images.protocol import (
     site_nodes,
     within,
 )
-from skerry.images.readers import Admission, Gate, admit
+from skerry.images.readers import Admission, Gate, admit, is_admitted
 from skerry.images.shelf import BLOCK_BYTES, Shelf, blocks_in
 from skerry.images.vouchers import Vouchers
 from skerry.mapper import Homes, replace
@@ -40,6 +40,10 @@ BULK_LINKS = 4
 SOURCES_REMEMBERED = 256
 # It outlasts the longest pause between two tries at a copy.
 NO_OFFER_AFTER_FAILURE_S = 30.0
+
+
+class _Unaware(Forbidden):
+    """A node refused a site that may read the image. It is behind, or stolen."""
 
 
 class Sources:
@@ -73,15 +77,8 @@ class Sources:
         if node := self._last.pop(name, None):
             with suppress(Forbidden):
                 data = await self._fetch_with_reason(node, wanted)
-        while not data:
-            node = await self._find(replace(wanted, token=""), sites)
-            try:
-                data = await self._fetch_with_reason(node, wanted)
-                break
-            except Forbidden as refusal:
-                # Another site's copy of the directory may be fresher.
-                if not (sites := [site for site in sites if site != group_of(node)]):
-                    raise Unavailable(refusal.message) from None
+        if not data:
+            node, data = await self._search(wanted, sites)
         if not (node and data):
             raise Unavailable(f"{node} stopped sending the image.")
         self._last[name] = node
@@ -89,6 +86,26 @@ class Sources:
             del self._last[next(iter(self._last))]
         self._homes.runtime.counts["image_bytes_fetched"] += len(data)
         return data
+
+    async def _search(self, wanted: Range, sites: Sequence[str]) -> tuple[str, bytes]:
+        """A stolen site would refuse just to be shown a token, so every other is tried first."""
+        unaware, failure = list[str](), None
+        while sites or not failure:
+            try:
+                node = await self._find(replace(wanted, token=""), sites)
+            except Unavailable as error:
+                failure = error
+                break
+            try:
+                return node, await self._fetch_with_reason(node, wanted)
+            except Forbidden as refusal:
+                unaware += [node] * isinstance(refusal, _Unaware)
+                failure = Unavailable(refusal.message)
+                sites = [site for site in sites if site != group_of(node)]
+        for node in unaware:
+            with suppress(Forbidden):
+                return node, await self._fetch_with_token(node, wanted, Forbidden(failure.message))
+        raise failure
 
     async def _find(self, wanted: Range, sites: Sequence[str]) -> str:
         rpc = self._rpc
@@ -116,21 +133,35 @@ class Sources:
         )
 
     async def _fetch_with_reason(self, node: str, wanted: Range) -> bytes:
-        """That node may be a stolen one too, so it is shown a token only as a last resort."""
-        image_id, plain = image_id_of(wanted.file.name), replace(wanted, token="")
+        """It shows that node a token only if the image's region has not admitted this site."""
+        homes, plain = self._homes, replace(wanted, token="")
         try:
             return await self._fetch_from(node, plain)
         except Forbidden as error:
             refusal = error
-        tokens = [wanted.token] if wanted.token else self._vouchers.tokens_for(image_id)
-        if tokens:
-            with suppress(SkerryError):
-                await admit(self._homes, Admission(image_id, self._homes.site, tokens[0]))
-                return await self._fetch_from(node, plain)
-        for token in tokens:
+        image = homes.local.get(Image, image_id := image_id_of(wanted.file.name))
+        if image and is_admitted(image, homes.topology.group(homes.site).number):
+            raise _Unaware(refusal.message)
+        if not (tokens := self._tokens_for(wanted)):
+            raise refusal
+        try:
+            await admit(homes, Admission(image_id, homes.site, tokens[0]))
+        except SkerryError:
+            return await self._fetch_with_token(node, wanted, refusal)
+        with suppress(Forbidden):
+            return await self._fetch_from(node, plain)
+        raise _Unaware(refusal.message)
+
+    async def _fetch_with_token(self, node: str, wanted: Range, refusal: Forbidden) -> bytes:
+        for token in self._tokens_for(wanted):
             with suppress(Forbidden):
                 return await self._fetch_from(node, replace(wanted, token=token))
         raise refusal
+
+    def _tokens_for(self, wanted: Range) -> list[str]:
+        if wanted.token:
+            return [wanted.token]
+        return self._vouchers.tokens_for(image_id_of(wanted.file.name))
 
     async def _fetch_from(self, node: str, wanted: Range) -> bytes:
         """Across the WAN each block is a call, so that no frame holds up a link for long."""
