@@ -14,7 +14,7 @@
 
 **Fix.** It takes the first two, each where the other fails. A private image's record lists the sites that its region has admitted (`Image.readers`), and a node gives blocks only to those, to keepers and to staging sites (`images/readers.py`).
 The region admits a site on a token, on a server set of the project that names it, or on the operator's word. A launch or rebuild stores its token, sealed, in its own transaction, and the leader hands it in until the region answers (`images/vouchers.py`).
-Meanwhile a keeper takes the same evidence itself. It is shown a token only if the region does not answer or has not reached it, as a keeper may be stolen too.
+Meanwhile a keeper takes the same evidence itself. It is shown a token only if the region does not answer or every copy has refused, as [a keeper may be stolen too](stolen-keeper-draws-tokens.md).
 
 A member's token counts after it has expired or been revoked, since a job may log out just after its launch, and a region may be lost for days. What counts is the user's own signature on the login, which no site can make.
 An admin's token opens other projects' images only while it is good.
@@ -31,5 +31,7 @@ Whoever has a site's log and a node's token key can read those launches' tokens.
 
 A first fetch now fails in four cases. The user's password, credential or role ended before any region or keeper had seen the token. An admin uses another project's image with a token that only one site signed, or that ended before that.
 `skerry image stage` runs while the image's region is down. Or a fake host's server is evacuated whose image was only a name at its launch.
+
+A later fetch fails if [a restore made the region forget the site](restored-region-forgets-an-images-readers.md).
 
 **Tests.** `tests/images/test_stolen_site.py`.

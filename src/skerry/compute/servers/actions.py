@@ -186,7 +186,8 @@ class Actions:
             case _:
                 verb = action.verb if isinstance(action, SetPower) else _VERBS[type(action)]
                 name, server = STEPS[verb].action, self._start(tx, server, verb, act)
-        if act.has_stored_image:
+        # An evacuation vouches anew, in case the image's region has no record of the launch's word.
+        if act.has_stored_image or (isinstance(action, Evacuate) and server.has_stored_image):
             vouchers.note(tx, self._tokens, server, caller.user_id, act.token)
         if isinstance(action, Edit | Lock | Unlock | Rebuild | Resize):
             server = keepsakes.edited(tx, server)
