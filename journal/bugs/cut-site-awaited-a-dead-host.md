@@ -1,6 +1,6 @@
 # A cut site awaits a dead host after a power cut
 
-**Found by** a model, reading the limits of 0.7.0, and then on real processes. **It is open.** Three fixes each gave wrong answers, and were undone.
+**Found by** a model, reading the limits of 0.7.0, and then on real processes. **It is fixed for a host that was down before, while another host kept its power.** The rest is open. Three wider fixes each gave wrong answers, and were undone.
 
 **How it shows.** A host dies, the site is cut off, and its nodes lose power. Launches within a reserve then get 503 until the heal, or until that host is fenced.
 
@@ -24,7 +24,15 @@ A model that tested the change on real processes, at a cut site of four hosts, n
 Both times an ACTIVE server got 404, and its key made a second server, which was the third under a quota of two. 0.7.0 answers 503 in the first case, which is the one that we ran on it.
 
 For longest, we did without a host that was down before the power cut, and widened an exception in the guarantees to allow for it. The table's second row defeats that too, and the site then
-answered without acknowledged writes where 0.7.0 refused. A refusal that a fence ends is better than those answers, so the rule and the guarantee are those of 0.7.0 again.
+answered without acknowledged writes where 0.7.0 refused.
+
+## The fix
+
+Hosts that were off know nothing of that time, but an agent that runs is told of each write within 2 s. So the site does without a host that was down before, once every host that was up has been heard, and one of their agents
+has run since before the site's first unsettled blackout. Its greeting already said when it first attached. A first draft compared that with the latest blackout, so a second power cut let a host speak for the first.
+
+**Cost.** One history is left in which the site answers without lost writes, where 0.7.0 refused. It takes all of these: the site is cut, all its nodes' disks go back with no command, a down host returned in the lost time and is silent again,
+and every other host missed that, one of them while it ran, parted from every node. That host cannot tell this from a power cut of the nodes. We judged the old bug the worse, as a dead host, a cut and a reboot were enough for it.
 
 ## What would tell the histories apart
 
@@ -37,5 +45,5 @@ answered without acknowledged writes where 0.7.0 refused. A refusal that a fence
 
 **Tests**, in `tests/compute/test_restored_guests.py`.
 
-- `test_a_cut_site_with_a_dead_host_launches_after_a_power_cut` is expected to fail.
-- `test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one` fails with each of the three tries.
+- `test_a_cut_site_with_a_dead_host_launches_after_a_power_cut` shows the fix. Its case of a host that dies in the power cut is expected to fail.
+- `test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one` fails with each of the three tries. Its case of a parted agent and a host that was down is expected to fail.

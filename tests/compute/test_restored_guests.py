@@ -677,10 +677,12 @@ def test_disks_that_all_went_back_unannounced_are_noticed_with_no_region_either(
     site.admin.launch(networks="auto").expect(409, 503)
 
 
-@pytest.mark.xfail(
+AWAITED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/cut-site-awaited-a-dead-host.md"
 )
-@pytest.mark.parametrize("dead_for_s", [30, 0])
+
+
+@pytest.mark.parametrize("dead_for_s", [30, pytest.param(0, marks=AWAITED)])
 def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatch, dead_for_s):
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
     site.switch_off(HOST_2)
@@ -691,9 +693,18 @@ def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatc
     assert not site.store.restored_at
 
 
-@pytest.mark.parametrize("was_down", [False, True])
+@pytest.mark.parametrize(
+    ("was_down", "others", "power_cuts"),
+    [
+        (False, "off", 1),
+        (True, "off", 1),
+        (True, "off", 2),
+        (False, "parted", 1),
+        pytest.param(True, "parted", 1, marks=AWAITED),
+    ],
+)
 def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
-    make_site, monkeypatch, was_down
+    make_site, monkeypatch, was_down, others, power_cuts
 ):
     """Only the nodes' disks go back."""
     site = make_site(hosts=4)
@@ -703,7 +714,11 @@ def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
     if was_down:
         silent.power_off()
         site.world.run_for(30)
-    site.agent.power_off()
+    if others == "off":
+        site.agent.power_off()
+    else:
+        nodes = (node.name for node in site.fleet.nodes(site.name))
+        site.world.internet.partition([site.agent.name], nodes)
     images = {node: node.drive.image() for node in site.fleet.nodes(site.name)}
     if was_down:
         silent.start()
@@ -712,8 +727,13 @@ def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
     site.world.run_for(3)
     silent.power_off()
     power_cycle(site, lambda node: node.drive.restore(images[node]))
-    site.agent.start()
+    site.world.internet.blocked.clear()
+    if others == "off":
+        site.agent.start()
     site.world.run_for(30)
+    for _ in range(power_cuts - 1):
+        power_cycle(site)
+        site.world.run_for(30)
     answers = site.admin.show(server_id).status, site.admin.launch().status
     silent.start()
     site.world.run_for(20)
@@ -728,7 +748,9 @@ def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut_once_that_is_fen
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
     site.switch_off(HOST_2)
     site.world.run_for(dead_for_s)
+    site.agent.power_off()
     power_cycle(site, lambda _: None)
+    site.agent.start()
     site.world.run_for(30)
     assert HOST_2.encode() in site.admin.launch().expect(503).body
     do(site, server_id, "os-stop", status="SHUTOFF")
