@@ -6,12 +6,14 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A 409 named a stage of a revert that no read shows](refusal-named-a-reverts-stage.md)
 - [A BMC is accepted with a probe to which the nodes have no route](bmc-accepted-with-unroutable-probe.md)
 - [A backup of a revert that had lost its former disk could not be restored](restore-of-a-half-lost-revert.md)
+- [A balancer's own error passed for success](balancers-error-passed-for-success.md)
 - [A batch made 4 servers where 72 fitted](batch-in-a-cut.md)
 - [A begun move and its giver's recovery waited for each other](move-and-recovery-waited-for-each-other.md)
 - [A burst of failed boots rests a host for ten minutes](burst-of-failed-boots-rests-a-host-for-ten-minutes.md)
 - [A burst of large listings froze its node](listing-burst-froze-its-node.md)
 - [A busy node's listing waited past its deadline for a shared answer](shared-answer-outlasted-a-page.md)
 - [A busy site refused the launches that an election had held up](election-backlog-taken-for-overload.md)
+- [A busy site was down for 25 s while one node copied the other's log](slow-copy-after-a-reboot.md)
 - [A busy site's core was too full in the test of a leader's death](core-too-full-after-a-leaders-death.md)
 - [A census overlooked a site that had spent all it was paid](census-overlooks-a-holder.md)
 - [A change of leader failed two kinds of launch](election-outlasted-a-launch.md)
@@ -30,7 +32,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A credential was deleted for a role that was lost before it was made](credential-deleted-by-an-earlier-removal.md)
 - [A crowded node refused calls that it had time for](crowded-node-refused-with-no-queue.md)
 - [A cut during a project's first edit hid all its groups](cut-during-a-first-edit-hid-all-groups.md)
-- [A cut site awaited a dead host after a power cut](cut-site-awaited-a-dead-host.md)
+- [A cut site awaits a dead host after a power cut](cut-site-awaited-a-dead-host.md)
 - [A cut site dated its restore by its own clocks](restore-dated-by-unchecked-clocks.md)
 - [A cut site drops a project's plan with its last server](cut-site-dropped-its-plan-with-its-last-server.md)
 - [A cut site found a floating address only by its id](cut-site-needs-a-floating-id.md)
@@ -136,6 +138,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A named site's server is in one listing and not in the next](named-sites-server-comes-and-goes.md)
 - [A named site's servers were missing from a listing](named-sites-rows-missing.md)
 - [A network with many subnets stopped a site](many-subnets-stopped-a-site.md)
+- [A new authority voided a lost region's last copies](new-authority-voided-trustees-copies.md)
 - [A new leader's refusal blamed a healthy site](new-leader-blamed-a-healthy-site.md)
 - [A new port can wait 7 s and blame a healthy site](new-port-blames-a-healthy-site.md)
 - [A new port got its network's settings from before a confirmed edit](new-port-misses-a-confirmed-edit.md)
@@ -164,9 +167,11 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A power cut lost the receipts that the log still held](power-cut-lost-replayed-receipts.md)
 - [A power cut that took the leader last needed a vouch](staggered-power-cut-needed-a-vouch.md)
 - [A project's first floating address or port is not yet listed or counted at other sites](first-floating-address-is-not-counted.md)
+- [A proxy's date hid changes from a poller](proxys-date-hid-changes.md)
 - [A qcow2 file that was cut inside its last cluster became active](qcow2-cut-in-its-last-cluster.md)
 - [A rack with all witnesses but one stops its site](rack-with-most-witnesses-stops-a-site.md)
 - [A re-homed region that still runs denies what its heir has made](former-home-denies-a-new-record.md)
+- [A re-homing believed a move that never counted](rehome-believed-a-move-that-never-counted.md)
 - [A re-homing brought back a user whose deletion a live site held](rehoming-undid-what-a-live-site-held.md)
 - [A re-homing dropped networks that three trustees still held](rehoming-ignored-the-copies-that-were-left.md)
 - [A read by id got 404 for its query](read-by-id-applies-its-query.md)
@@ -219,6 +224,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore did not wait for a revoked host](restore-ignores-revoked-host.md)
 - [A restore discarded a group that had come back](restore-discards-a-group-that-came-back.md)
 - [A restore drops the ways to a silent site](restore-drops-the-ways-to-a-silent-site.md)
+- [A restore ends a move that was not yet confirmed](restore-ends-an-unconfirmed-move.md)
 - [A restore forgot where a rebuilt server's image is kept](restore-forgot-where-an-image-is-kept.md)
 - [A restore gave half of all projects back to a retired region](restore-gave-slots-to-a-retired-region.md)
 - [A restore gives the spare a vote](restore-gives-the-spare-a-vote.md)
@@ -282,6 +288,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A second restore lost the free ports that the first had yet to take back](second-restore-lost-free-ports.md)
 - [A security group is deleted under a project's first launch at a site](group-is-deleted-under-a-first-launch.md)
 - [A serial console goes mute with its guest's log](console-goes-mute-with-its-log.md)
+- [A serial console outlasted its user's access at a site with full disks](console-outlasted-access-at-full-disks.md)
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
 - [A server shows the former name of its network or group](server-shows-a-former-name.md)
 - [A server that lost its disk did not return to a copy that was set aside](server-does-not-return-to-a-copy-set-aside.md)
@@ -300,7 +307,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site missed a short loss that its host had seen](short-loss-at-a-site.md)
 - [A site said that a group or a tag did not exist, just after its 201](false-404-for-networks.md)
 - [A site that had missed a change denied it with 404](false-404-from-a-copy.md)
+- [A site that is restored while its region is down drops far members](restore-without-regions-drops-far-members.md)
 - [A site that was restored while cut took tokens that had been revoked](restored-site-takes-revoked-token.md)
+- [A site that went back by itself removed a host that had rejoined](site-that-went-back-removed-a-rejoined-host.md)
 - [A site was retired though the other copies of its image had rotted](retired-beside-a-rotten-copy.md)
 - [A site whose addresses were corrected before it was built never started](corrected-site-never-starts.md)
 - [A site whose disks had gone back paid out rights that it had spent](site-pays-before-its-hosts-are-heard.md)
@@ -311,6 +320,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site with no server kept half of the spare quota](empty-site-keeps-half.md)
 - [A site's founders were told different voters](founders-told-different-voters.md)
 - [A site's restore changed its usage reports](restore-changed-usage.md)
+- [A slow list blamed a healthy region](slow-list-blamed-a-healthy-region.md)
 - [A small image made an agent take gigabytes](small-image-swelled-the-agent.md)
 - [A small limit makes a search of ports fail](small-limit-fails-a-search.md)
 - [A snapshot at a host that missed an upgrade vanished](snapshot-at-an-old-host.md)
@@ -339,6 +349,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A test's port was taken before its node started](test-lost-its-port.md)
 - [A token could not be revoked while its user's slot was stuck in a move](revocation-refused-in-a-stuck-move.md)
 - [A token that a lost change had ended was good again after the take-back](regiven-role-revived-a-token.md)
+- [A transfer outlasted its user's access at a node that was behind](transfer-outlasted-access-at-a-lagging-node.md)
 - [A transfer went on after its token's key was withdrawn](transfers-outlasted-a-withdrawn-key.md)
 - [A trust is deleted for a deletion that a restore could undo](unconfirmed-deletion-cost-a-trust.md)
 - [A trustee cannot exchange a token for an admin's trust](trustee-cannot-use-admins-trust-with-a-token.md)
@@ -421,6 +432,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Losing one rack of two stopped a site](one-rack-of-two-stopped-a-site.md)
 - [Mixed versions passed quotas, and only the changelog warned](mixed-versions.md)
 - [New names stay refused after a region that was given up returns](names-stay-closed-after-given-up-heir-returns.md)
+- [Nodes on empty disks refused their scraper](empty-node-refused-its-scraper.md)
 - [Nodes that have yet to enrol stop a site's quota](added-nodes-stop-a-sites-quota.md)
 - [Notes of ports could fill a host's disk](notes-of-ports-fill-a-hosts-disk.md)
 - [Notes that had piled up overflowed an agent's news](piled-up-notes-overflowed-an-agents-news.md)
@@ -465,6 +477,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Revoking a node and a host stopped a healthy site](revoke-held-a-site-up.md)
 - [Room stays held on a host that its flavor can no longer use](kept-room-is-held-where-its-flavor-cannot-go.md)
 - [Saved memory and cached images were trusted without a check](stale-memory-and-damaged-images.md)
+- [Slow disks left a site with no leader](slow-disks-left-a-site-leaderless.md)
 - [Small breaks of the API's rules](small-api-rules.md)
 - [Some polls went by a clock that nobody had checked](polls-went-by-unchecked-clocks.md)
 - [Some requests took time or memory that nothing bounded](work-that-nobody-paid-for.md)
@@ -483,6 +496,9 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
 - [The doctor says nothing of an image whose keepers have lost it](doctor-misses-a-lost-image.md)
 - [The edits of deleted servers filled hosts' disks](edits-of-deleted-servers-filled-hosts.md)
+- [The guide's balancer dropped quiet serial consoles](guides-balancer-dropped-quiet-consoles.md)
+- [The guide's balancer failed long uploads](guides-balancer-failed-long-uploads.md)
+- [The guide's balancer hid a client's own writes](guides-balancer-hid-own-writes.md)
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
 - [The manual contradicted itself or the brief in 31 places](manual-contradicted-itself.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
@@ -493,6 +509,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The simulator outgrew its machine, and then hung](simulator-outgrew-its-machine.md)
 - [The slowest host to boot after a power cut was switched off](slow-host-switched-off.md)
 - [The test for leaks weighed a cache](leak-test-weighed-a-cache.md)
+- [The web console called a launch refused that was made](console-took-a-repeats-refusal-for-the-first.md)
 - [The workers' chaos test failed on a busy machine](workers-test-needed-an-idle-machine.md)
 - [Three answers misled stock clients](answers-that-mislead-clients.md)
 - [Three mended faults last while 0.6.0 runs](faults-of-0.6.0-last-through-its-upgrade.md)

@@ -1,6 +1,6 @@
 # A failed job holds up other work
 
-**Partly open.** Its cases in `tests/monitoring/test_failed_jobs.py` pass. What is left is expected to fail in `tests/monitoring/test_open_failed_jobs.py`.
+**Partly open.** Its cases in `tests/monitoring/test_failed_jobs.py` pass. What is left has no test.
 
 **Found by** a model, testing [the change](../design/failed-jobs.md) by which a failed job no longer ends its node. Each case took a planted error in the simulator. No real trigger is known.
 
@@ -16,4 +16,4 @@ dead hosts' boots, endings, uploads and plans have `Runtime.isolated` around eac
 
 **Still open.**
 - A duty that writes many rows in one transaction is held up by a row whose write always fails. The directory's cascades pass over a row that cannot be judged, and come back to it. Not every other duty was read.
-- A few jobs still run only once, such as the undoing of a refused first port in `networks/copier.py`.
+- A few short jobs still run only once.

@@ -726,8 +726,12 @@ def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
     server_id = site.admin.boot(1, f"{site.name}:{silent.name}")
     site.world.run_for(3)
     silent.power_off()
-    power_cycle(site, lambda node: node.drive.restore(images[node]))
-    site.world.internet.blocked.clear()
+
+    def go_back(node):
+        node.drive.restore(images[node])
+        site.world.internet.blocked.clear()
+
+    power_cycle(site, go_back)
     if others == "off":
         site.agent.start()
     site.world.run_for(30)
