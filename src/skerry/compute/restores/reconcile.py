@@ -175,10 +175,10 @@ class Reconciler:
         elif claim and claim.guest and claim.guest.address is None:
             attachments.set_aside(tx, host, guest)  # 0.5.0 noted no address for it.
         if guest and server and server.power == "absent":
-            self._fall_back(tx, server_id)
+            self.fall_back(tx, server_id)
         return False
 
-    def _fall_back(self, tx: Transaction, server_id: str) -> None:
+    def fall_back(self, tx: Transaction, server_id: str) -> None:
         """Put a server that has lost its guest on the newest copy that was set aside.
 
         That disk may be older than the lost one, so it stays off until its tenant asks.
@@ -384,7 +384,7 @@ class Reconciler:
             seen = in_error(tx, seen, NO_GUEST)
         if seen != server:
             engine.save(tx, self._books, seen)
-        self._fall_back(tx, server.id)
+        self.fall_back(tx, server.id)
 
     def _adopt(
         self, tx: Transaction, host: str, guest: Guest, claim: Claim | None, server: Server | None
