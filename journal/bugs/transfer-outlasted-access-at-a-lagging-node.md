@@ -20,3 +20,6 @@ which has only expired, and a transfer may outlast its token's time.
 
 A transfer now stands still while its node is behind, and fails after 25 s of that. A quiet node confirms its copy
 once for each second of a transfer.
+
+The first fix had a worker wait for its node's whole standing, which also ends at a cut site that hears none of its hosts. A second model found in the simulator
+that a worker's download then broke off, while the node's own went on. A worker is now told separately whether the copy is level.

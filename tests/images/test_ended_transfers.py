@@ -131,3 +131,19 @@ def test_a_download_waits_for_its_site_to_come_back(make_fleet, workers):
     for node in others:
         node.start()
     assert piece.result()
+
+
+@pytest.mark.parametrize("workers", [0, 1])
+def test_a_download_goes_on_at_a_cut_site_that_hears_no_host(make_fleet, workers):
+    fleet = make_fleet(workers=workers)
+    process = fleet.workers(fleet[NODE])[0] if workers else fleet[NODE]
+    (reply,) = begin(fleet, "GET", uploaded(fleet.tenant), process=process)
+    fleet.cut("site-001")
+    fleet.agent("site-001").kill()
+    fleet.world.run_for(20)
+    assert not fleet[NODE].program.tokens.copy.standing.acceptance.is_current()
+
+    async def read_on():
+        return await anext(reply.rest)
+
+    assert process.run(read_on())

@@ -123,6 +123,8 @@ class Condition(Struct, array_like=True, gc=False):
     is_short_handed: bool
     has_stalled: bool = False
     is_in_doubt: bool = False
+    # Its copy alone. A node that may take no write has no standing, but its transfers go on.
+    is_level: bool = False
 
 
 class Lent(_Message):

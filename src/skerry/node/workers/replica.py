@@ -37,7 +37,7 @@ class BorrowedReplica:
     ) -> None:
         self.leader: str | None = None
         self.is_stuck, self._is_served, self.synced_from = False, False, -math.inf
-        self.has_standing = self.has_stalled = self.is_in_doubt = False
+        self.has_standing = self.is_level = self.has_stalled = self.is_in_doubt = False
         self._now, self._line, self._borrower = runtime.clock.monotonic, line, Borrower()
         self._machine = self._borrower.machine
         self.board = Board(runtime, posts, self._borrower, self._release, self._ask_node)
@@ -112,6 +112,7 @@ class BorrowedReplica:
         self.leader, self.is_stuck = condition.leader, condition.is_stuck
         self.has_standing, self._is_served = condition.has_standing, condition.is_served
         self.has_stalled, self.is_in_doubt = condition.has_stalled, condition.is_in_doubt
+        self.is_level = condition.is_level
         self._on_news(condition)
 
     def _release(self, waiters: Waiters, condition: Condition, confirmed_from: float) -> None:

@@ -197,10 +197,11 @@ class Seat:
 def condition_of(node: SiteNode) -> messages.Condition:
     replica, standing = node.homes.replica, node.tokens.copy.standing
     assert isinstance(replica, Replica)
-    has_standing = standing.is_level() and standing.acceptance.is_current()
+    has_standing = (is_level := standing.is_level()) and standing.acceptance.is_current()
     state = replica.leader, replica.is_stuck, replica.is_served, has_standing
     is_short_handed = node.homes.runtime.charges.is_short_handed()
-    return messages.Condition(*state, is_short_handed, replica.has_stalled, replica.is_in_doubt)
+    doubts = replica.has_stalled, replica.is_in_doubt
+    return messages.Condition(*state, is_short_handed, *doubts, is_level)
 
 
 @lru_cache

@@ -104,7 +104,8 @@ class Worker:
         self.services, self.api = start_worker_services(Homes(rpc, store, is_worker=True))
         self.api.usual_way = self._refer_or_serve
         standing = self.services.tokens.copy.standing
-        self.api.may_glance = standing.is_node_level = lambda: self._replica.has_standing
+        self.api.may_glance = lambda: self._replica.has_standing
+        standing.is_node_level = lambda: self._replica.is_level
         self.api.after_level = self._replica.after_level
         self.services.listing.forwarded.on_added = self._share_note
         self.services.monitoring.trail.hand_on = self._share_entry
