@@ -13,7 +13,7 @@ from skerry.models.deletions import Deletion
 from skerry.models.hosts import Host
 from skerry.models.servers import Server, ServerFlavor, Shape
 from skerry.quota import SiteQuota
-from skerry.runtime.errors import Conflict, NoCapacity
+from skerry.runtime.errors import Conflict, NoCapacity, Unavailable
 
 # A server whose own image, flavor or disk is at fault gets this many tries. A broken host takes
 # only a small part of one, so that a server which fails everywhere does not visit a whole site.
@@ -39,6 +39,10 @@ class Books:
             avoid = need.avoid + ways_out.hosts_without(tx, refusal)
             with suppress(NoCapacity):
                 return self.scheduler.choose(tx, need._replace(avoid=avoid))
+        except Unavailable:
+            # A restored site may give out no address until this server's host is emptied and
+            # removed. No outlet is claimed here, and the new host asks until it has one.
+            pass
         return host
 
     def next_host(self, tx: Transaction, server: Server, need: Need) -> Host | None:
