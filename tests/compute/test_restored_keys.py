@@ -145,3 +145,16 @@ def test_hosts_that_are_joining_a_restored_site_hold_no_launch_up(site, monkeypa
         assert sum(not host.reconciled_restore for host in site.store.query(Host)) == 3
         site.tenant.launch(1, site.name, key="a", networks="auto").expect(202)
     site.world.run_for(30)
+
+
+def test_the_doctor_names_an_empty_fenced_host_for_as_long_as_it_holds_keys_up(site):
+    backup = back_up(site)
+    site.switch_off(HOST_1)
+    go_back(site, backup)
+    fence(site, HOST_1)
+    site.tenant.launch(1, site.name, key="a").expect(503)
+    (finding,) = site.findings()
+    assert (finding.kind, finding.subject) == ("fenced", HOST_1) and "remove" in finding.message
+    site.run(site.hosts.remove(None, site.host(HOST_1)))
+    site.tenant.launch(1, site.name, key="a").expect(202)
+    assert site.findings() == []

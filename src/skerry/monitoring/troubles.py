@@ -68,7 +68,7 @@ ADVICE = {
     "fence_held": "Start its agent. If it is dead, switch it off and run `skerry host fence`.",
     "fence_failed": "Its site keeps trying. Or switch it off, and run `skerry host fence`.",
     "bmc": "Its site would not fence it. Mend that, or run `skerry host set-bmc` again.",
-    "fenced": "See `skerry host evacuate`.",
+    "fenced": "See `skerry host evacuate`. If it will never return, `skerry host remove` it then.",
     "unknown_guest": "A restore leaves these. If nobody needs it: `skerry host remove-guest`.",
     "missing_guest": "Rebuild or delete the server.",
     "split_group": "A restore forgot a fence. Migrate the members on one host to the other.",

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from skerry.compute import attachments
 from skerry.compute.attachments.pins import books as pins
-from skerry.compute.claims import claims_of, is_unheard
+from skerry.compute.claims import claims_of, is_declared_off, is_unheard
 from skerry.compute.orders import Finding
 from skerry.compute.server_groups.groups import is_deleted
 from skerry.compute.steps.boot import is_unanswered
@@ -22,6 +22,10 @@ STUCK_AFTER_S = 120
 # The kind of finding for each state of a host's BMC.
 _SWITCHED_OFF = {"off": "switched_off", "on_again": "switched_off"}
 _NOT_FENCED = {"held": "fence_held", "failed": "fence_failed", "unfit": "bmc"}
+_HOLDS_KEYS_UP = (
+    "It is unheard since its site's restore, so launches with a new idempotency key get 503 there. "
+    "Start its agent, or remove it."
+)
 
 # None marks a step that found nothing, after which other work may run.
 Steps = Iterator[Finding | None]
@@ -85,6 +89,8 @@ def _host(reader: Reader, host: Host, now_ms: int) -> Steps:
         yield Finding(host.refusal, name, f"{host.trouble}. It holds {host.guests} guests.")
     elif host.fenced and host.guests:
         yield Finding("fenced", name, f"It is fenced with {host.guests} guests. Evacuate it.")
+    elif is_declared_off(reader, host) and is_unheard(reader, name):
+        yield Finding("fenced", name, _HOLDS_KEYS_UP)
     elif not host.up and not host.fenced:
         cause = host.trouble or "Its agent is silent"
         yield Finding("down", name, f"{cause}, and it holds {host.guests} guests.")
