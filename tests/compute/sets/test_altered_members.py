@@ -7,6 +7,7 @@ import pytest
 from simulation.fleet import COMPUTE
 from simulation.fleet.sets import template
 from skerry.compute.restores import keepsakes
+from skerry.compute.sets import members
 from tests.api.things import PUBLIC_KEY
 from tests.compute.sets.owner import OwnedSet
 from tests.compute.sets.test_keeping import crash
@@ -74,3 +75,21 @@ def test_a_server_is_not_up_to_date_while_a_rebuild_has_given_it_another_setup(
             go_back(site, backup)
         assert web.active() == {server_id}
         assert web.status()["up_to_date"] == is_up_to_date
+
+
+def test_a_rebuild_undoes_one_that_left_no_trace_in_the_stamp(site, monkeypatch):
+    """As those of 0.7.0 did."""
+    server = template(user_data=b64encode(b"old").decode())
+    web = OwnedSet(site.tenant, server=server, per_site=1).whole()
+    (server_id,) = web.ids()
+
+    def rebuild(user_data):
+        body = {"imageRef": server["imageRef"], "user_data": user_data}
+        site.tenant.using("2.57").act(server_id, "rebuild", body).expect(202)
+        site.world.run_for(30)
+
+    with monkeypatch.context() as older:
+        older.setattr(members, "with_user_data", lambda server, *_: server)
+        rebuild(b64encode(b"new").decode())
+    rebuild(server["user_data"])
+    assert (web.active(), web.status()["up_to_date"]) == ({server_id}, 1)

@@ -229,8 +229,8 @@ class Adoption:
         else:
             self._tx.delete(GuestSetup(server_id=server.id))
         if server.in_set and record.in_set:
-            first = record.in_set.first_user_data
-            server = replace(server, in_set=replace(server.in_set, first_user_data=first))
+            digest = record.in_set.rebuilt_user_data
+            server = replace(server, in_set=replace(server.in_set, rebuilt_user_data=digest))
         return replace(
             server,
             image_id=record.image_id,

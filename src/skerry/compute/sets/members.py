@@ -1,6 +1,7 @@
 """Which of a site's servers belong to a set, and which of those have its template."""
 
 from collections.abc import Callable
+from functools import lru_cache
 from hashlib import blake2b
 from operator import attrgetter
 
@@ -29,14 +30,14 @@ def note_history(tx: Transaction, server: Server, is_whole: bool) -> None:
         tx.put(row, history_at=tx.restored_at if is_whole else 0)
 
 
-def with_user_data(server: Server, old: str | None, new: str | None) -> Server:
-    """Listings do not carry user data, so its stamp says if that has changed since its launch."""
+def with_user_data(server: Server, user_data: str | None) -> Server:
+    """Listings do not carry user data, so its stamp says what a rebuild has left it with."""
     if (stamp := server.in_set) is None:
         return server
-    first = stamp.first_user_data or _digest(old)
-    return replace(server, in_set=replace(stamp, first_user_data=first * (first != _digest(new))))
+    return replace(server, in_set=replace(stamp, rebuilt_user_data=_digest(user_data)))
 
 
+@lru_cache(maxsize=8)
 def _digest(user_data: str | None) -> bytes:
     return blake2b("".join((user_data or "").split()).encode(), digest_size=8).digest()
 
@@ -67,7 +68,8 @@ def note_filled(tx: Transaction, set_id: str, before: int, wanted: int) -> None:
 
 def is_altered(server: Server, template: Template) -> bool:
     """By a resize or a rebuild. Nobody gave its disk up, so that is no reason to replace it."""
-    if server.in_set and server.in_set.first_user_data:
+    rebuilt = server.in_set and server.in_set.rebuilt_user_data
+    if rebuilt and rebuilt != _digest(template.user_data):
         return True
     has = server.flavor.id, server.image_id, server.key_name or None
     return has != (template.flavor_id, template.image_id, template.key_name or None)

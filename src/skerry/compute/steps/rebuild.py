@@ -104,8 +104,7 @@ def end(tx: Transaction, server: Server, obeyed: int) -> Server:
 
 
 def _with_setup(tx: Transaction, server: Server, setup: GuestSetup) -> Server:
-    old = tx.get(GuestSetup, server.id)
-    server = members.with_user_data(server, old.user_data if old else None, setup.user_data)
+    server = members.with_user_data(server, setup.user_data)
     if setup.is_empty:
         tx.delete(setup)
     else:
