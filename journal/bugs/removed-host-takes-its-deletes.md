@@ -19,6 +19,9 @@ The restored site removed it again, and answered 404 for its running server. So 
 as five bytes for each (`compute/restores/survivors.py`). One that the backup has on that host, and that is not among them, was deleted. No such note is made while a host is unheard.
 A server that is among them, but has no guest, still comes back in ERROR with no host.
 
+A model that tested this found that only the automatic removal read that note. If another host was dead, or the disks had gone back with no command, the operator fenced and evacuated the removed host,
+and the deleted server was ACTIVE again. So an evacuation from an unheard host reads it too, and deletes such a server (`compute/steps/evacuate.py`).
+
 **Cost.** A paced read of those deletions at each removal, and of the site's servers.
 
 **Tests.** `tests/compute/test_removed_host_in_a_restore.py`.

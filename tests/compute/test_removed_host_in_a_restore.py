@@ -9,6 +9,7 @@ from skerry.compute.restores.removed_hosts import HOST_REMOVED
 from skerry.compute.site import rosters
 from skerry.listing import deletions
 from skerry.mapper import replace
+from skerry.models.deletions import Survivors
 from skerry.models.hosts import Host
 from skerry.node.install.inventory import Machine
 from skerry.node.repair import backups
@@ -120,6 +121,67 @@ def test_a_server_whose_delete_the_site_had_forgotten_stays_deleted(
         assert site.store.get(Host, host.name) is None
     delete(site, moved)
     assert site.findings() == []
+
+
+@pytest.mark.parametrize(
+    ("is_forgotten", "is_alone"), [(False, False), (True, False), (True, True)]
+)
+@pytest.mark.parametrize("awaited_as", ["another host is dead", "no command was given"])
+def test_evacuating_a_removed_host_that_is_awaited_starts_no_deleted_server(
+    attended, monkeypatch, awaited_as, is_forgotten, is_alone
+):
+    site = attended
+    if is_forgotten:
+        monkeypatch.setattr(deletions, "MAX_KEPT", 1)
+    host, other, *_ = add_rack(site.fleet, site.name, 3)
+    deleted, backup = site.admin.boot(1, f"{site.name}:{host.name}"), back_up(site)
+    delete(site, deleted)
+    delete(site, site.admin.boot(1, f"{site.name}:{HOST_1}"))
+    site.world.run_for(15)
+    remove(site, host)
+    if awaited_as == "another host is dead":
+        other.power_off()
+        site.restore_by_hand(backup)
+        dead = host, other
+    else:
+        restore(site, backup)
+        dead = (host,)
+    site.world.run_for(30)
+    for each in dead:
+        site.change(each.name, fenced=True)
+    site.world.run_for(15)
+    if is_alone:
+        site.admin.act(deleted, "evacuate", {}).expect(200)
+    else:
+        site.run(site.hosts.evacuate(None, site.host(host.name)))
+    site.world.run_for(15)
+    for each in dead:
+        site.run(site.hosts.remove(None, site.host(each.name)))
+    site.admin.show(deleted).expect(404)
+    assert site.findings() == []
+
+
+def test_a_server_that_outlived_a_removed_host_is_evacuated(attended, monkeypatch):
+    """It had moved to another host, which is dead."""
+    site = attended
+    monkeypatch.setattr(deletions, "MAX_KEPT", 1)
+    host, other, *_ = add_rack(site.fleet, site.name, 3)
+    moved, backup = site.admin.boot(1, f"{site.name}:{host.name}"), back_up(site)
+    migrate(site, moved, other.name)
+    do(site, moved, "confirmResize")
+    for _ in range(2):
+        delete(site, site.admin.boot(1, f"{site.name}:{HOST_1}"))
+    remove(site, host)
+    other.power_off()
+    site.restore_by_hand(backup)
+    site.world.run_for(30)
+    for each in host, other:
+        site.change(each.name, fenced=True)
+    site.world.run_for(15)
+    assert site.store.get(Survivors, host.name)
+    site.run(site.hosts.evacuate(None, site.host(host.name)))
+    site.world.run_for(15)
+    assert site.admin.show(moved).server["status"] == "ACTIVE"
 
 
 @pytest.mark.parametrize("in_a_restore", [False, True])
