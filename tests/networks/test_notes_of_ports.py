@@ -136,6 +136,9 @@ def test_no_address_is_given_out_while_only_fenced_hosts_may_know_of_a_port(
     site.world.run_for(30)
     assert neutron.show("port", port)["fixed_ips"] == port["fixed_ips"]
     neutron.port(network)
+    assert [(each.kind, each.subject) for each in site.findings()] == [("fenced", keepers[1].name)]
+    keepers[1].start()
+    site.world.run_for(10)
 
 
 @pytest.mark.parametrize("is_heard_between", [False, True])
