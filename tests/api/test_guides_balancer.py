@@ -36,6 +36,14 @@ def test_only_an_images_data_may_take_days():
     assert not re.search(paths, "/compute/v2.1/servers")
 
 
+def test_no_upload_waits_days_for_a_node_that_has_lost_its_power():
+    setting("option srvtcpka")
+    idle_s, gap_s, probes = (
+        int(*setting(rf"srvtcpka-{name} (\d+)s?")) for name in ("idle", "intvl", "cnt")
+    )
+    assert idle_s + gap_s * probes <= 120
+
+
 @pytest.mark.parametrize("call", unread_refusals._UNREAD)
 def test_its_own_errors_are_redirected_wherever_a_nodes_are(call):
     (paths,) = setting("acl unread path_reg (.*)")
