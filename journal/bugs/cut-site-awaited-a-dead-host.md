@@ -31,8 +31,18 @@ answered without acknowledged writes where 0.7.0 refused.
 Hosts that were off know nothing of that time, but an agent that runs is told of each write within 2 s. So the site does without a host that was down before, once every host that was up has been heard, and one of their agents
 has run since before the site's first unsettled blackout. Its greeting already said when it first attached. A first draft compared that with the latest blackout, so a second power cut let a host speak for the first.
 
-**Cost.** One history is left in which the site answers without lost writes, where 0.7.0 refused. It takes all of these: the site is cut, all its nodes' disks go back with no command, a down host returned in the lost time and is silent again,
-and every other host missed that, one of them while it ran, parted from every node. That host cannot tell this from a power cut of the nodes. We judged the old bug the worse, as a dead host, a cut and a reboot were enough for it.
+**Cost.** The site can still answer without lost writes, where 0.7.0 refused. It takes all of these: the site is cut, all its nodes' disks go back with no command, a down host returned in the lost time and is silent again,
+and every other host missed that, one of them while it ran. We judged the old bug the worse, as a dead host, a cut and a reboot were enough for it.
+
+We first wrote that a running agent misses it only if it is parted from every node. A second reader found more ways:
+
+| The agent that kept running | Shown |
+|---|---|
+| Was parted from every node | In the simulator. It sees just what it would in a power cut of the nodes. |
+| Was parted from the leader alone | In the simulator. Only the leader tells it a revision. A long pause should do the same. |
+| Was in touch, but the down host returned in the last 2 s | On real processes. With 0.13 s lost, an ACTIVE server got 404 and a launch 202, where 0.7.0 answered 503 to both. With 3 s lost, the site noticed. |
+
+The last is no wider than at a connected site, whose region is also up to 2 s behind. Telling every agent at once of each host's return would narrow it. That was not built, as it does not close it, and thousands of hosts may return together.
 
 ## What would tell the histories apart
 
@@ -43,7 +53,8 @@ and every other host missed that, one of them while it ran, parted from every no
 | Hold each boot until another host has saved its revision | A site with one host in reach boots nothing. |
 | Take a host up again only once another has saved that | A mended host stays down while the others are dead, even at a site that has had no cut and no power cut. |
 
-**Tests**, in `tests/compute/test_restored_guests.py`.
+**Tests**, in `tests/compute/test_awaited_hosts.py`.
 
 - `test_a_cut_site_with_a_dead_host_launches_after_a_power_cut` shows the fix. Its case of a host that dies in the power cut is expected to fail.
-- `test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one` fails with each of the three tries. Its case of a parted agent and a host that was down is expected to fail.
+- `test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one` fails with each of the three tries. Its two cases of a newly parted agent and a host that was down are expected to fail.
+- `test_a_running_agent_shows_the_loss_of_a_down_hosts_return` is expected to fail for the last 2 s.

@@ -56,4 +56,4 @@ a neighbour store each revision before a host obeys it would close the gap of 4 
 **Cost.** After a whole site's power cut, launches and steps wait for the agents, and for up to 20 s if a host is dead. An agent syncs one
 small file at most every 2 s, and a site that writes costs its region one commit as often. A cut site's launches wait for the first 5 s after a power cut or its first start. A power cut while a site runs both 0.5.0 and this release can be taken for a loss, which costs a recount.
 
-**Test.** The tests of `tests/compute/test_restored_guests.py` from `power_cycle` on. The very last shows what is not fixed.
+**Test.** The tests of `tests/compute/test_restored_guests.py` from `power_cycle` on. `test_awaited_hosts.py` shows what is not fixed.

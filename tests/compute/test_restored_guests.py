@@ -3,7 +3,6 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
-from simulation.fleet.racks import RackHost
 from skerry.compute import claims
 from skerry.compute.restores import region_witness
 from skerry.compute.site.settings import region_doubt, unheard_hosts
@@ -675,89 +674,3 @@ def test_disks_that_all_went_back_unannounced_are_noticed_with_no_region_either(
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
     roll_back_all_but_a_silent_host(site)
     site.admin.launch(networks="auto").expect(409, 503)
-
-
-AWAITED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/cut-site-awaited-a-dead-host.md"
-)
-
-
-@pytest.mark.parametrize("dead_for_s", [30, pytest.param(0, marks=AWAITED)])
-def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatch, dead_for_s):
-    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
-    site.switch_off(HOST_2)
-    site.world.run_for(dead_for_s)
-    power_cycle(site, lambda _: None)
-    site.world.run_for(45 - dead_for_s)
-    site.admin.boot()
-    assert not site.store.restored_at
-
-
-@pytest.mark.parametrize(
-    ("was_down", "others", "power_cuts"),
-    [
-        (False, "off", 1),
-        (True, "off", 1),
-        (True, "off", 2),
-        (False, "parted", 1),
-        pytest.param(True, "parted", 1, marks=AWAITED),
-    ],
-)
-def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
-    make_site, monkeypatch, was_down, others, power_cuts
-):
-    """Only the nodes' disks go back."""
-    site = make_site(hosts=4)
-    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
-    (silent := RackHost(site.fleet, site.name, 1, 16)).start()
-    site.world.run_for(5)
-    if was_down:
-        silent.power_off()
-        site.world.run_for(30)
-    if others == "off":
-        site.agent.power_off()
-    else:
-        nodes = (node.name for node in site.fleet.nodes(site.name))
-        site.world.internet.partition([site.agent.name], nodes)
-    images = {node: node.drive.image() for node in site.fleet.nodes(site.name)}
-    if was_down:
-        silent.start()
-    site.world.run_for(30)
-    server_id = site.admin.boot(1, f"{site.name}:{silent.name}")
-    site.world.run_for(3)
-    silent.power_off()
-
-    def go_back(node):
-        node.drive.restore(images[node])
-        site.world.internet.blocked.clear()
-
-    power_cycle(site, go_back)
-    if others == "off":
-        site.agent.start()
-    site.world.run_for(30)
-    for _ in range(power_cuts - 1):
-        power_cycle(site)
-        site.world.run_for(30)
-    answers = site.admin.show(server_id).status, site.admin.launch().status
-    silent.start()
-    site.world.run_for(20)
-    site.admin.show(server_id).expect(200)
-    assert answers == (503, 503)
-
-
-@pytest.mark.parametrize("dead_for_s", [30, 0])
-def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut_once_that_is_fenced(
-    site, server_id, monkeypatch, dead_for_s
-):
-    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
-    site.switch_off(HOST_2)
-    site.world.run_for(dead_for_s)
-    site.agent.power_off()
-    power_cycle(site, lambda _: None)
-    site.agent.start()
-    site.world.run_for(30)
-    assert HOST_2.encode() in site.admin.launch().expect(503).body
-    do(site, server_id, "os-stop", status="SHUTOFF")
-    site.change(HOST_2, fenced=True)
-    site.admin.boot()
-    assert not site.store.restored_at
