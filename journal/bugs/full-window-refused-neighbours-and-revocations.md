@@ -19,7 +19,7 @@ These are the neighbour's 429s, of 78 calls in 20 s. All nodes share one simulat
 | 60 launches at once | 50 | 2 | 12 | 7 |
 | 40 launches a second | 50 | 53, and 15 other errors | 75 | 70, and 1 other error |
 
-**Cost.** A starved node may hold those projects' requests besides its window. While they fill it, a refusal reads the token.
+**Cost.** A starved node may hold those projects' requests besides its window. While they fill it, a refusal reads the token. [A starved fleet](../design/refuse-only-for-a-queue.md#setting-several-projects-aside) served about as much after the later fix as before it.
 
 **Open.** The window cannot tell a call that only waits from one that needs the core. So projects with a waiting call or two each can still fill it together, at a node that is late and crowded.
 A region that keeps running late still refuses a share of the calls that bring a site's directory level.

@@ -8,6 +8,6 @@
 
 **Cost.** Such a node may refuse deletes. As first written, the window also [refused too much](full-window-refused-neighbours-and-revocations.md).
 
-**Open.** Calls of the first seconds can still get 503 or 504, and a fleet needs 8 s or more to recover. The two expected failures in `tests/overload/test_short_of_cpu.py` remain.
+**Open.** Calls of the first seconds can still get 503 or 504, and a fleet can need 12 s or more to recover. The two expected failures in `tests/overload/test_short_of_cpu.py` remain.
 
 **Test.** `tests/overload/test_starved_nodes.py`.

@@ -139,11 +139,20 @@ These labs ran as those of the last table did. Rows with the same seed and wait 
 Closing it sooner serves a starved fleet a little better, but refuses at crowded nodes that keep up: of those 39 simulated cases, 3 failed from 12 requests and 9 from 8.
 We chose its rates from six earlier runs on seed 913207, in which it closed with no queue. Those served 29 to 48% with 0 to 96 late steps, and we took the best.
 
-**Cost.** A starved node now refuses deletes too, once twice its window is taken. The window goes to whoever comes first, unless [one project fills it alone](../bugs/full-window-refused-neighbours-and-revocations.md). The table was measured without that exception.
+**Cost.** A starved node now refuses deletes too, once twice its window is taken. The window goes to whoever comes first, unless [a project fills it alone](../bugs/full-window-refused-neighbours-and-revocations.md). The table was measured without that exception.
+
+### Setting several projects aside
+
+One lab ran alone on seed 913811, three times on each commit, in turn. The host took under a second. No answer was wrong.
+
+| Set aside | Served, % | Of launches, % | Late steps | A 429's p50, ms | Its p99, s | Normal after, s | Elections |
+|---|---|---|---|---|---|---|---|
+| The largest project (`ca6c6c11`) | 33, 31, 36 | 14, 14, 14 | 72, 1, 1 | 233, 191, 235 | 5.1, 7.8, 11.7 | 12, 2, 4 | 1, 6, 1 |
+| Each that fills the window (`10662119`) | 32, 33, 30 | 13, 17, 14 | 0, 0, 0 | 213, 181, 247 | 6.8, 5.3, 7.9 | 4, 4, 12 | 2, 0, 1 |
 
 ## What remains
 
-A starved fleet takes 8 s or more to recover, and on a slow machine some steps are still late. Calls that come in the first seconds, before the window closes, can get 503 or 504.
+A starved fleet can take 12 s or more to recover, and on a slow machine some steps are still late. Calls that come in the first seconds, before the window closes, can get 503 or 504.
 The hottest leader stays a second late while it refuses everything, as its followers' writes and the refusals fill its share.
 
 Two more runs of `verification/one_machine` on seed 760080400 failed. The first had an early form of the window. The second also copied logs in pieces of 512 KiB, which we dropped, as that run could not show a gain.
@@ -171,3 +180,5 @@ In `verification/one_machine`, the hottest site's nodes do have a queue when the
 
 **It did not help, and we dropped it.** In several spells the refused calls had already waited 3 to 6 s, and most spells had no fault at their site. So the hottest site lacks CPU, whatever the rule.
 The others were mostly 503s as that site came back from a power cut, and 429s from the index. The third run also had calls over 10 s and a slow election, and 11,842 429s in all. We did not keep that total for the first two.
+
+[Later runs](idle-cores-of-a-large-lab.md) show why it lacks CPU on a machine with idle cores.
