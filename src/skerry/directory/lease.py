@@ -1,13 +1,15 @@
 """How long a home may answer reads, given that it may have been re-homed while it was cut off.
 
-An heir fences most of the home's keepers, and every other region. So if half of the keepers, or all
-of those regions, had not fenced the home at some moment, no heir decides anything within `LEASE_S`
-of it. A group polls the log of no home that it has fenced, so the feed renews this at no cost. The
-home asks only if too few polls have come (journal/bugs/former-home-denies-a-new-record.md).
+An heir fences most of the home's keepers, all but one of its trustees, and every other region. So
+if half of the keepers, a quorum of the trustees, or all of those regions had not fenced the home at
+some moment, no heir decides anything within `LEASE_S` of it. A group polls the log of no home that
+it has fenced, so the feed renews a leader's lease at no cost. A node asks only if too few polls
+have come, as at a follower (journal/bugs/former-home-denies-a-new-record.md).
 """
 
 import asyncio
 import math
+from collections.abc import Iterable
 from contextlib import suppress
 
 from skerry.directory.copied import keepers_of
@@ -16,13 +18,17 @@ from skerry.mapper import Homes, Lagging, Procedure, Reader
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.moves import Fence
+from skerry.models.recovery import Trustees
 from skerry.net.rpc import regions
 from skerry.net.topology import group_of
+from skerry.recovery.deposits.quorums import seated, to_store
 from skerry.runtime.errors import SkerryError, Unavailable
 
 # Longer than a quiet poll is held.
 LEASE_S = 3.0
 OUTLASTED_S = LEASE_S * (1 + MAX_DRIFT)
+# Trustees are far, so they are asked only once the keepers are late.
+TRUSTEES_AFTER_S = 0.5
 
 _HAS_FENCED = Procedure[None, bool]("directory.has_fenced", None, bool)
 
@@ -54,14 +60,24 @@ class Lease:
 
     def _lapsed(self) -> str:
         return (
-            f"{self._homes.group} reaches too few of the sites where its nodes stand, and of the "
-            "other regions, to know that it has not been re-homed. Nothing was done. Try again."
+            f"{self._homes.group} reaches too few sites and regions to know that it has not been "
+            "re-homed. Nothing was done. Try again."
         )
 
     def _holds(self) -> bool:
         since, (keepers, others) = self._now() - LEASE_S, self._grantors()
-        lately = {g for g in keepers | others if self._unfenced_at.get(g, -math.inf) > since}
-        return 2 * len(keepers & lately) >= len(keepers) > 0 or others <= lately
+
+        def count(groups: Iterable[str]) -> int:
+            return sum(self._unfenced_at.get(group, -math.inf) > since for group in groups)
+
+        if 2 * count(keepers) >= len(keepers) > 0 or count(others) == len(others):
+            return True
+        trustees = self._trustees()
+        return count(seated(trustees)) >= to_store(trustees)
+
+    def _trustees(self) -> tuple[str, ...]:
+        trustees = self._homes.local.get(Trustees, self._homes.group)
+        return trustees.sites if trustees else ()
 
     def _grantors(self) -> tuple[set[str], set[str]]:
         homes, topology = self._homes, self._homes.topology
@@ -78,12 +94,16 @@ class Lease:
     async def _renew(self) -> None:
         asked_at, (keepers, others) = self._now(), self._grantors()
 
-        async def ask(group: str) -> None:
+        async def ask(group: str, after_s: float = 0.0) -> None:
+            if after_s:
+                await asyncio.sleep(after_s)
             with suppress(SkerryError):
-                if not await self._homes.read(group, _HAS_FENCED, None, LOOK_TIMEOUT_S):
+                if not await self._homes.read(group, _HAS_FENCED, None, LOOK_TIMEOUT_S - after_s):
                     self._unfenced_at[group] = max(asked_at, self._unfenced_at.get(group, asked_at))
 
         asked = [asyncio.ensure_future(ask(group)) for group in sorted(keepers | others)]
+        for site in sorted({*seated(self._trustees())} - keepers):
+            asked.append(asyncio.ensure_future(ask(site, TRUSTEES_AFTER_S if keepers else 0.0)))
         try:
             while not self._holds() and (running := [each for each in asked if not each.done()]):
                 await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
