@@ -82,3 +82,13 @@ def test_of_two_launches_that_race_for_a_port_the_one_with_room_keeps_it(fleet, 
     fleet.world.run_for(5)
     assert len(sites_with(fleet, port)) == 1
     assert neutron.show("port", port)["device_id"] == (reply.id if reply.status == 202 else "")
+
+
+def test_every_port_of_a_refused_launch_goes_back_over_slow_links(fleet, neutron):
+    network = neutron.network()
+    ports = [neutron.at(FAR).port(network) for _ in range(8)]
+    fill(fleet, OTHER)
+    fleet.world.internet.round_trip_s = lambda *_: 0.2
+    fleet.tenant.launch(site=OTHER, networks=[{"port": each["id"]} for each in ports]).expect(409)
+    fleet.world.run_for(5)
+    assert [sites_with(fleet, each) for each in ports] == [[FAR]] * len(ports)

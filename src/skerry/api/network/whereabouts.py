@@ -86,9 +86,11 @@ async def chasing(services: Services, request: Request, attempt: Callable[[], Aw
         raise
     except Refused:
         # A port that another request has taken meanwhile cannot move, and so stays with it.
-        for port_id, (project_id, site) in [*origins.items()]:
-            with suppress(SkerryError):
-                await bring(services, request, project_id, [port_id], site)
+        with suppress(SkerryError):
+            await _each(
+                bring(services, request, project_id, [port_id], site)
+                for port_id, (project_id, site) in origins.items()
+            )
         raise
     finally:
         _origins.reset(before)
