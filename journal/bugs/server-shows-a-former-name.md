@@ -17,6 +17,7 @@ A rename is now answered only once the sites that may show the name have rewritt
 We did not have endpoints show the names that they know. That helps only at an endpoint which has heard of the rename, and a row does not say which name is the later.
 
 **Cost.** A rename of a network or group waits for the sites that use it: up to three more round trips, and 3 s if one is silent. Reads cost no more.
+It waits only once the upgrade has ended. A site of 0.7.0 cannot be asked, and at first made every rename take 3.3 s.
 
 **Still open.** The rename does not fail for a silent site. Until that site hears, its servers show the former name with an age of 0.
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from skerry.networks import service
 from skerry.networks.copier import Copier
 from tests.networks.neutron import in_groups, on
 
@@ -57,6 +58,17 @@ def test_so_it_does_for_a_group(fleet, neutron, monkeypatch, entry):
     neutron.put("security_group", group, name="new").expect(200)
     server = fleet.tenant.at(entry).show(server_id).expect(200).json["server"]
     assert server["security_groups"] == [{"name": "new"}]
+
+
+def test_a_rename_waits_for_no_site_until_an_upgrade_has_ended(
+    fleet, neutron, network, shown, monkeypatch
+):
+    """A site of 0.7.0 cannot be asked, and so counts as silent."""
+    monkeypatch.setattr(service, "fleet_uses", lambda *_: False)
+    fleet.cut(FAR)
+    began_at = fleet.world.now
+    neutron.put("network", network, name="1").expect(200)
+    assert fleet.world.now - began_at < 1
 
 
 @still_open

@@ -14,6 +14,7 @@ from skerry.directory.isolation import Isolation
 from skerry.directory.placement import UUID_ID, home_of
 from skerry.mapper import Homes, replace
 from skerry.mapper.ages import some_of
+from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import ALLOWED_KINDS, Join, Limits, NetworkNames, Plan
 from skerry.net.channel import PATIENCE_S
 from skerry.net.topology import Identity
@@ -159,7 +160,7 @@ class Networks:
             OutcomeUnknown(f"{region} has stored the change, but did not confirm it in time."),
         )
         self._held.keep(project_id, outcome.plan)
-        if outcome.shown_at:
+        if outcome.shown_at and fleet_uses(self._homes.local, V0_8):  # 0.7.0 cannot be asked.
             await self._await_relabelled(caller, project_id, outcome)
         if (wait_s := turn_at - self._clock.monotonic()) > 0:
             self._homes.runtime.counts["bulky_changes_paced"] += 1
