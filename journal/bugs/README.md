@@ -239,6 +239,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restore undoes what no host was told](restore-undoes-what-no-host-was-told.md)
 - [A restored entry site let one key make two servers](restored-entry-site-made-a-twin.md)
 - [A restored ledger dropped reserves, showed no limit and ignored a lower one](restored-ledger.md)
+- [A restored region forgets which sites may read an image](restored-region-forgets-an-images-readers.md)
 - [A restored region forgot where keyed launches had gone](restore-forgets-claims.md)
 - [A restored region minted under an old limit as the site with the new one returned](recount-ends-before-take-back.md)
 - [A restored region undid what only a silent site held](restore-undoes-what-a-silent-site-holds.md)
@@ -289,6 +290,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A security group is deleted under a project's first launch at a site](group-is-deleted-under-a-first-launch.md)
 - [A serial console goes mute with its guest's log](console-goes-mute-with-its-log.md)
 - [A serial console outlasted its user's access at a site with full disks](console-outlasted-access-at-full-disks.md)
+- [A server is not put on its set-aside copy until a host lists its guests again](set-aside-copy-awaits-another-listing.md)
 - [A server named with 255 dots could not be sought by name](name-of-dots-cannot-be-sought.md)
 - [A server shows the former name of its network or group](server-shows-a-former-name.md)
 - [A server that lost its disk did not return to a copy that was set aside](server-does-not-return-to-a-copy-set-aside.md)
@@ -337,6 +339,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A stand-in that 0.7.0 launched can cost another server its disk](unmarked-stand-in.md)
 - [A starved follower went on calling its dead leader](late-follower-kept-a-dead-leader.md)
 - [A starved node took on more than it could finish](starved-node-took-on-too-much.md)
+- [A stolen keeper could draw users' tokens by refusing](stolen-keeper-draws-tokens.md)
 - [A stolen operator's directory opened every later backup](backups-key-never-changed.md)
 - [A stolen site reads the images of projects that never used it](stolen-site-reads-images.md)
 - [A stolen trustee can forge its copy of a region's deposits](stolen-trustee-forges-its-copy.md)
