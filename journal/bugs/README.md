@@ -88,6 +88,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A healthy disk was called damaged while its guest wrote to it](busy-disk-called-damaged.md)
 - [A healthy site's poll was refused as another site's cut ended](polls-refused-at-a-heal.md)
 - [A hinted site got no address of a small subnet](hinted-site-got-no-address.md)
+- [A home's lease needed every other region](lease-needed-every-other-region.md)
 - [A host gave its former site's usage to its new one](moved-host-billed-its-former-site.md)
 - [A host joined two projects' fragments into one packet](fragments-of-two-projects-were-joined.md)
 - [A host named SITE/x could act for every host of its site](slashed-host-name.md)
@@ -186,6 +187,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A refused first port left a note behind](refused-port-left-a-note.md)
 - [A refused import leaves a queued image](refused-import-leaves-a-queued-image.md)
 - [A refused launch left its key's route or its group's pin behind](refused-launch-binds.md)
+- [A refused launch ran out of time to send its ports back](refused-launch-ran-out-of-time-for-its-ports.md)
 - [A region of an older release looked leaderless to its own sites](old-region-looks-leaderless.md)
 - [A region split its vote five times in a row](region-split-its-vote.md)
 - [A region that forgot everything about a moved port could lose or revive it](forgotten-moves.md)
@@ -250,6 +252,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A restored site forgot a live server's key](restored-key-was-swept.md)
 - [A restored site gave out another site's addresses](restored-site-gives-out-another-sites-addresses.md)
 - [A restored site gives out a router's address](restored-site-gives-out-a-routers-address.md)
+- [A restored site refused the evacuation that it asked for](restored-site-refused-the-evacuation-that-it-asked-for.md)
 - [A restored site removed a host that it had not heard](unheard-host-removed.md)
 - [A restored site showed its backup's servers as current](restored-site-showed-old-servers.md)
 - [A restored site showed ports that had left, and denied ports that existed](restored-site-showed-old-ports.md)
@@ -307,6 +310,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site could resume without acknowledged writes](one-witness-could-spoil-a-resumption.md)
 - [A site keeps no rows for a project whose first launch there was bulky](bulky-first-launch-is-never-kept.md)
 - [A site missed a short loss that its host had seen](short-loss-at-a-site.md)
+- [A site node's memory grows under load](site-nodes-memory-grows.md)
 - [A site said that a group or a tag did not exist, just after its 201](false-404-for-networks.md)
 - [A site that had missed a change denied it with 404](false-404-from-a-copy.md)
 - [A site that is restored while its region is down drops far members](restore-without-regions-drops-far-members.md)
@@ -496,6 +500,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The console said untrue things](console-untruths.md)
 - [The doctor advised a vouch that a held-up site refuses](held-up-sites-remedy-was-refused.md)
 - [The doctor found no problem while a region could not store its feed](doctor-missed-a-stuck-feed.md)
+- [The doctor found nothing at a site that refused every new key](doctor-missed-a-host-that-held-keys-up.md)
 - [The doctor makes a good snapshot read as failed](doctor-makes-good-snapshots-read-as-failed.md)
 - [The doctor says nothing of an image whose keepers have lost it](doctor-misses-a-lost-image.md)
 - [The edits of deleted servers filled hosts' disks](edits-of-deleted-servers-filled-hosts.md)
