@@ -31,6 +31,12 @@ const { token } = JSON.parse(sessionStorage["skerry-session"]);
 const headers = { "X-Auth-Token": token, "X-Subject-Token": token };
 return fetch("/identity/v3/auth/tokens", { method: "DELETE", headers }).then(() => token);
 """
+# The page's own polls have a query, and go on.
+FAIL_EXACT_READS = """
+const [serverId] = arguments, fetch = window.fetch;
+window.fetch = (url, options) =>
+  url.endsWith(`${serverId}?`) ? Promise.reject(new TypeError()) : fetch(url, options);
+"""
 
 
 def replace_next_answer(console, status=None, body=None):
@@ -141,6 +147,21 @@ def test_a_conflict_with_the_state_that_was_asked_for_is_no_refusal(real, consol
         press(console, button)
         assert "already" in console.wait_for("#outcome .banner", f"The {button.lower()}")
         console.wait_for(".badge", status)
+
+
+def test_a_conflict_is_a_refusal_only_once_the_server_has_been_read(real, console):
+    tenant = real.new_tenant("locked")
+    server_id = launch(tenant, SITE, "db")
+    console.log_in(SITE, **tenant.account)
+    console.find(".filters")
+    console.go(f"#server?id={server_id}")
+    console.wait_for(".badge", "ACTIVE")
+    tenant.at(SITE).send("POST", f"{SERVERS}/{server_id}/action", {"lock": None}).expect(202)
+    press(console, "Stop")
+    console.wait_for("#outcome .banner", "The stop was refused")
+    console.browser.execute_script(FAIL_EXACT_READS, server_id)
+    press(console, "Stop")
+    console.wait_for("#outcome .banner", "not known whether the stop")
 
 
 def test_a_name_metadata_and_a_log_stay_text(real, console):

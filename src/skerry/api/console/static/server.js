@@ -86,14 +86,13 @@ export async function serverPage({ id = "", launched }, refresh) {
 }
 
 async function verdictOn({ status, isUnknown, message }, noun, path) {
-  if (isUnknown) {
-    const doubt = `It is not known whether the ${noun} was accepted, and it may still take effect.`;
-    return banner("warning", `${doubt} ${message}`);
-  }
+  const doubt = `It is not known whether the ${noun} was accepted, and it may still take effect.`;
+  if (isUnknown) return banner("warning", `${doubt} ${message}`);
   // The browser's unseen repeat is refused for the very state that its first attempt caused.
   if (status === 409 && AIMS[noun]) {
     const { server } = await get(path).catch(() => ({}));
-    if (server && AIMS[noun].includes(server["OS-EXT-STS:task_state"] ?? server.status)) {
+    if (!server || server.status === "UNKNOWN") return banner("warning", `${doubt} ${message}`);
+    if (AIMS[noun].includes(server["OS-EXT-STS:task_state"] ?? server.status)) {
       return banner("good", `The ${noun} is already under way or done.`);
     }
   }
