@@ -40,7 +40,7 @@ We first wrote that a running agent misses it only if it is parted from every no
 |---|---|
 | Was parted from every node | In the simulator. It sees just what it would in a power cut of the nodes. |
 | Was parted from the leader alone | In the simulator. Only the leader tells it a revision. A long pause should do the same. |
-| Was in touch, but the down host returned in the last 2 s | On real processes. With 0.13 s lost, an ACTIVE server got 404 and a launch 202, where 0.7.0 answered 503 to both. With 3 s lost, the site noticed. |
+| Was in touch, but the down host returned in the last 2 s | On real processes. With under 0.2 s lost, an ACTIVE server got 404 and a launch 202 in three runs of five. One run of 0.7.0 answered 503 to both, and so did one with 3 s lost. |
 
 The last is no wider than at a connected site, whose region is also up to 2 s behind. Telling every agent at once of each host's return would narrow it. That was not built, as it does not close it, and thousands of hosts may return together.
 

@@ -62,8 +62,33 @@ Another model read each change to a check from 56f9af65 to 81708ab6.
 | An admin's 401, and the chaos run's 501 | Stricter. The text that is looked for is 0.6.0's. |
 | The test of a leader's death | Its file is as in 0.7.0. Its meter no longer counts finalizers, which moved one of four cases by 0.1 of a point. The meter's own test fails without either change. |
 
+## A third reading
+
+Another model read the changes to checks from ca6c6c11 to b6788d2c, except the table of waits and the tests of homes' moves and of restores.
+
+| Change | Verdict |
+|---|---|
+| The audit of networks | Stricter, as any site's restore used to excuse every port. It is [still too wide](#still-wider-than-their-promises). |
+| A cut site's launch once a dead host is fenced | Switching the other hosts off suits the new rule, but dropped the case in which they keep running. That is back. |
+| The [word of an agent that kept running](../bugs/cut-site-awaited-a-dead-host.md) | Two of its four conditions had no test. Taking out any one now fails a case. |
+| Repeated fetches on a slow link | It now runs on a region, with the same bound. A site's pieces are larger on purpose. |
+| A port that has come back to a site | It turns off the return after a refused launch, to reach the same state as before. |
+| Tests that left `test_open_*` files, and those of the roll call, of fenced hosts' ports and of a starved node | Each asserts as much as before, or more. |
+
+It also read each file of `simulation/checks`, `src/skerry/lab/chaos/checks` and `verification` that has lost lines of code since 0.6.0. These excuses were not on this page. They were judged by reading, with no bug planted.
+
+| Excuse | Why it is sound |
+|---|---|
+| A launch may be answered from entries that a restore was just replacing. | Those entries must have been committed, and must create that launch's servers. |
+| A server may be created, or renamed, a second time. | Only as a host gives it back. Its site must have had no record of it since it went back, and the edit must keep its old revision. |
+| A restored server with no guest needs no room if the backup was deleting it. | It never gets a guest again, and a guest with no claim still fails another check. |
+| A set's members are left out of "server groups hold". | Their policy is soft, so two may share a host. |
+| The escrow's model has sites that keep a deleted project's totals. | Only in the new searches of deposited ledgers, as the product does. The search must fail without that rule. |
+| The recovery model's `SOUND_DISKS` | Only one new search uses it. Every older search is still run, and judged by the same script. |
+
 ## Still wider than their promises
 
+- **The audit of networks** goes by time alone. It also excuses ports that changed at other sites, or while the restore's command ran. In three seeds with a site's restore, that was 7%, 27% and 37% of the items changed.
 - **A chaos run excuses a 429 while under 15% of its cores are idle,** and a record only notes late answers under 10%. On a busy machine they say nothing of time.
   They run on CI's shared cores, where a stricter bound would fail by chance. `tests/overload` judges refusals in the simulator.
 - **A roll to smaller servers** may pass over unfilled places whether or not a launch lacked room. The check sees no refusals.
