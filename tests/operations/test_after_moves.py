@@ -11,6 +11,7 @@ from skerry.directory.taking_back import Word
 from skerry.mapper import replace
 from skerry.monitoring.homes import home_troubles
 from skerry.node.repair import homes
+from skerry.runtime.errors import SkerryError
 from tests.directory.test_login_keys import (
     as_the_last_release_stored,
     credential_login,
@@ -49,19 +50,33 @@ def test_new_names_are_taken_once_an_heir_that_was_given_up_is_back(make_office,
     make_project(office).expect(201)
 
 
-@pytest.mark.parametrize("is_alive", [False, True])
-def test_an_heir_is_rehomed_though_only_the_operator_saw_its_move_end(
-    make_office, monkeypatch, is_alive
-):
+def cut_off_as_its_move_ends(office, monkeypatch):
+    """Only the operator can then reach the second region."""
+
     def log_and_cut(node, tx, move, log_move=giving.log_move):
         if move.is_done and move.heir == TWO:
+            fleet = office.fleet
             others = (each.name for name in (ONE, *fleet.sites) for each in fleet.nodes(name))
             office.world.internet.partition((each.name for each in fleet.nodes(TWO)), others)
         log_move(node, tx, move)
 
+    monkeypatch.setattr(giving, "log_move", log_and_cut)
+
+
+def make_projects_in_many_slots(office):
+    office.world.run_for(10)
+    for number in range(8):
+        body = {"project": {"name": f"p{number}"}}
+        office.fleet.admin.post("/identity/v3/projects", body).expect(201)
+
+
+@pytest.mark.parametrize("is_alive", [False, True])
+def test_an_heir_is_rehomed_though_only_the_operator_saw_its_move_end(
+    make_office, monkeypatch, is_alive
+):
     office = make_office(sites=4, founders=1)
     fleet = office.fleet
-    monkeypatch.setattr(giving, "log_move", log_and_cut)
+    cut_off_as_its_move_ends(office, monkeypatch)
     balancing = office.begin(homes.balance)
     office.world.run_until(lambda: balancing.done, 1000)
     assert any(move.is_done for move in office.crew.register.moves())
@@ -74,9 +89,21 @@ def test_an_heir_is_rehomed_though_only_the_operator_saw_its_move_end(
         rehoming.result()
     else:
         office.run(homes.rehome, [TWO], None, [])
-    office.world.run_for(10)
-    for number in range(8):
-        fleet.admin.post("/identity/v3/projects", {"project": {"name": f"p{number}"}}).expect(201)
+    make_projects_in_many_slots(office)
+
+
+def test_so_is_the_heir_of_a_lost_region_and_then_that_region(make_office, monkeypatch):
+    office, first = make_office(regions=3, sites=6, founders=3), "region-03"
+    cut_off_as_its_move_ends(office, monkeypatch)
+    office.stop(first)
+    rehoming = office.begin(homes.rehome, [first], TWO, [])
+    office.world.run_until(lambda: rehoming.done, 1000)
+    assert any(move.lost for move in office.crew.register.moves())
+    office.stop(TWO)
+    with pytest.raises(SkerryError, match=f"{first} is unavailable"):
+        office.run(homes.rehome, [TWO], None, [])
+    office.run(homes.rehome, [first], None, [])
+    make_projects_in_many_slots(office)
 
 
 @pytest.mark.parametrize("region", [ONE, TWO])

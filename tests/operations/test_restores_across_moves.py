@@ -25,8 +25,8 @@ from tests.quota.test_restored_projects import tenant_homed_in
 def make_office():
     with ExitStack() as stack:
 
-        def make(**layout):
-            fleet = Fleet(stack.enter_context(World(1)), GrownLayout(regions=2, **layout))
+        def make(regions=2, **layout):
+            fleet = Fleet(stack.enter_context(World(1)), GrownLayout(regions=regions, **layout))
             office = Office(fleet, stack.enter_context(Desk.opened(fleet, lambda *_: None)))
             fleet.world.run_for(2)
             return office

@@ -10,7 +10,7 @@ from skerry.directory.moves.heir import INHERIT, STANDING, Order, Standing
 from skerry.directory.placement import home_of
 from skerry.directory.procedures import COPY_NOW
 from skerry.directory.taking_back import GIVE_WORD, Word
-from skerry.net.slots import Slots
+from skerry.net.slots import Move, Slots
 from skerry.net.topology import Group, IndexPart
 from skerry.node.operator import MAP_TIMEOUT_S
 from skerry.node.repair.crew import Crew, listed
@@ -34,10 +34,13 @@ async def survey(crew: Crew) -> dict[str, Standing]:
 
     await asyncio.gather(*map(ask, regions := operator.topology.possible_homes()))
     # An heir has every move of a lost region that ever counted. That region may know one more.
-    lost = {name for each in found.values() for move in each.moves for name in move.lost}
+    lost = {name for move in _moves_of(found.values()) for name in move.lost}
     heard = [each for name, each in found.items() if name not in lost]
     silent = {region.name for region in regions} - lost - found.keys()
-    _learn(crew, heard, is_everybody=bool(heard) and not silent)
+    ended = {name for m in _moves_of(heard) if m.heir in found.keys() - lost for name in m.lost}
+    known = [move for move in crew.register.moves() if not (move.is_done and move.heir in ended)]
+    # Only all the regions together can say that a restore has undone a move.
+    _learn(crew, heard, known if silent or not heard else [])
     return dict(sorted(found.items()))
 
 
@@ -195,7 +198,7 @@ async def _inherit(crew: Crew, heir: str, order: Order) -> None:
                 )
             )
         standing = await homes.read(heir, STANDING, None)
-        _learn(crew, [standing])
+        _learn(crew, [standing], crew.register.moves())
         table, coming = topology.slots, standing.coming
         if coming and (
             coming.is_logged
@@ -213,10 +216,12 @@ async def _inherit(crew: Crew, heir: str, order: Order) -> None:
     await crew.until(f"the move to {heir}", obstacle)
 
 
-def _learn(crew: Crew, standings: Collection[Standing], is_everybody: bool = False) -> None:
-    """Only all the regions together can say that a restore or a loss has undone a move."""
-    known = [] if is_everybody else crew.register.moves()
-    moves = dict.fromkeys([*known, *(move for each in standings for move in each.moves)])
+def _moves_of(standings: Collection[Standing]) -> list[Move]:
+    return [move for each in standings for move in each.moves]
+
+
+def _learn(crew: Crew, standings: Collection[Standing], known: Collection[Move]) -> None:
+    moves = dict.fromkeys([*known, *_moves_of(standings)])
     if moves.keys() != {*crew.register.moves()}:
         crew.register.note_moves(moves)
     crew.operator.topology.set_moves(moves)
