@@ -2,7 +2,7 @@
 
 import pytest
 
-from simulation.world import World
+from simulation.world import TimedOut, World
 from tests.store.group import SimulatedGroup
 
 
@@ -50,3 +50,16 @@ def test_a_leader_still_leaves_a_disk_that_alone_is_slow(group):
     slow_down(group, [leader := group.leader()], 1.5)
     group.world.run_for(3)
     assert leaders(group) not in ([], [leader])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimedOut, reason="journal/bugs/fast-voters-void-slow-votes.md"
+)
+@pytest.mark.parametrize(("voters", "sync_s"), [(5, 2), (3, 7)])
+def test_fast_disks_elect_a_leader_with_slow_ones_votes(world, voters, sync_s):
+    group = SimulatedGroup(world, voters)
+    leader, *followers = group.roles()
+    slow_down(group, followers[: voters // 2], sync_s)
+    world.run_for(30)
+    leader.kill()
+    world.run_until(lambda: leaders(group), 20 * sync_s, "a leader")
