@@ -9,6 +9,6 @@ and took a turn of two full loops. In the simulator, 6.6 MB with round trips of 
 
 **Fix.** Within a site a fetch carries 512 KiB, and that case takes 3.9 s. We had tried this before, and dropped it as a crowded machine could not show a gain.
 
-**Cost.** A fetch that is not answered within a heartbeat is repeated, which can now waste 2 MiB a second within a site.
+**Cost.** Repeats of such a fetch [filled a thin network](large-pieces-filled-a-sites-network.md), so pieces now grow to that size only while they come promptly.
 
 **Test.** `test_a_busy_site_with_a_dead_node_soon_copies_what_was_in_flight_at_a_reboot` in `tests/store/test_recovery.py`.

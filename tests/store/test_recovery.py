@@ -176,13 +176,12 @@ def test_a_disk_from_an_abandoned_history_does_not_pass_for_the_one_that_replace
     assert group.replica(node).is_recovering
 
 
-def test_repeated_fetches_cannot_fill_a_slow_link(world):
-    group = SimulatedGroup(world, kind="region")
+def test_repeated_fetches_cannot_fill_a_slow_link(group):
     leader = group.leader()
     raft = leader.program.store.replica.raft
 
     def bytes_copied(after):
-        answer_fetch(raft.stable, "asker", Fetch(raft.state.term, {}, 1, after), raft.timing)
+        answer_fetch(raft.stable, "asker", Fetch(raft.state.term, {}, 1, after))
         return sum(len(entry.data) for entry in raft.stable.outbox.pop()[1].entries)
 
     group.do("add")
@@ -193,7 +192,7 @@ def test_repeated_fetches_cannot_fill_a_slow_link(world):
     assert 0 < bytes_copied(raft.log.base.index) <= (32 << 10) + 10_000
 
 
-def test_a_busy_site_with_a_dead_node_soon_copies_what_was_in_flight_at_a_reboot(world):
+def reboot_with_much_in_flight(world):
     site = WitnessedSite(world)
     leader, behind, dead = site.roles()
     dead.power_off()
@@ -206,5 +205,22 @@ def test_a_busy_site_with_a_dead_node_soon_copies_what_was_in_flight_at_a_reboot
     log = site.replica(leader).raft.log
     assert sum(len(each.data) for each in log.between(log.commit, log.durable)) > 5e6
     site.lose_power(dead)
+    return site
+
+
+@pytest.mark.parametrize("bytes_per_s", [250e3, 600e3, 1.2e6, 2.5e6])
+def test_a_sites_thin_network_is_not_filled_with_repeats_of_a_copy(world, bytes_per_s):
+    def queue_s(sender, receiver, size_bytes):
+        link = sender.name, receiver.name
+        free_at[link] = max(free_at.get(link, 0), world.now) + size_bytes / bytes_per_s
+        return free_at[link] - world.now
+
+    site, free_at = reboot_with_much_in_flight(world), {}
+    world.internet.thin_sites[site.name], world.internet.queue_s = bytes_per_s, queue_s
+    assert site.add_within(3 + 16e6 / bytes_per_s) == 3
+
+
+def test_a_busy_site_with_a_dead_node_soon_copies_what_was_in_flight_at_a_reboot(world):
+    site = reboot_with_much_in_flight(world)
     world.internet.delay_s = lambda *_: 0.05  # As between two loops that are full.
     assert site.add_within(8) == 3

@@ -21,6 +21,8 @@ BLACKOUTS = "blackouts"
 FORMAT_IN_USE = "format"
 # Left out in place of a replica, this voids every ticket that those witnesses stand for, for good.
 EVERYBODY = "every replica"
+# A fetch is repeated every heartbeat, so a thin or lossy link must carry this in less than one.
+SMALL_COPY_BYTES = 32 << 10
 
 
 class Stage(IntEnum):
@@ -208,6 +210,7 @@ class SurveyReply(_Message, frozen=True, tag=8):
 class Fetch(_Message, frozen=True, tag=9):
     nonce: int
     after: Count
+    most_bytes: Count = SMALL_COPY_BYTES
 
 
 class Copy(_Message, frozen=True, tag=10):

@@ -367,7 +367,7 @@ class Raft:
                     self.stable.set_blackout(True)
                 self.recovery.hear(sender, message, now)
             case Fetch():
-                answer_fetch(self.stable, sender, message, self.timing)
+                answer_fetch(self.stable, sender, message)
             case Copy() if self.recovery and self.leader is None:
                 self._agreed = self.stable.sync_through = 0
                 is_awaited = self.recovery.awaits(message) and self._predates_a_vouch(

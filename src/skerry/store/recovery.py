@@ -26,6 +26,7 @@ from random import Random
 
 from skerry.store.messages import (
     LOSS_ACCEPTED,
+    SMALL_COPY_BYTES,
     VOUCHED,
     Config,
     Copy,
@@ -75,7 +76,7 @@ class Recovery:
         self.is_unwitnessed = False
         self.source = ""
         self.target: Position = (0, 0)
-        self._fetch_after = 0
+        self._fetch_after, self._piece_bytes = 0, SMALL_COPY_BYTES
         self._progress_at = now
         stable.state.epoch = 0
         stable.is_dirty = True
@@ -136,8 +137,12 @@ class Recovery:
         agreed = log.merge(copy.after, copy.entries, copy.commit)
         self.seal_if_copied()
         if agreed > self._fetch_after and self.phase is Phase.COPY:
+            # A piece that took longer than an election would end this copy, again and again.
+            is_prompt = now - self._progress_at < self._timing.heartbeat_s
+            larger = min(2 * self._piece_bytes, self._timing.copy_bytes)
+            self._piece_bytes = larger if is_prompt else SMALL_COPY_BYTES
             self._progress_at, self._fetch_after = now, agreed
-            self._fetch()
+            self._fetch(self._piece_bytes)
         return False
 
     def seal_if_copied(self) -> None:
@@ -193,11 +198,13 @@ class Recovery:
             if name != stable.name:
                 stable.send(name, survey)
 
-    def _fetch(self) -> None:
+    def _fetch(self, most_bytes: int = SMALL_COPY_BYTES) -> None:
+        """A repeat asks for little, as the last answer may still be on its way."""
         stable = self._stable
         after = max(self._fetch_after, stable.log.commit)
         state = stable.state
-        stable.send(self.source, Fetch(state.term, state.incarnations, self._nonce, after))
+        fetch = Fetch(state.term, state.incarnations, self._nonce, after, most_bytes)
+        stable.send(self.source, fetch)
 
     def _best(self) -> tuple[Position, str, Config]:
         log = self._stable.log
@@ -296,7 +303,7 @@ class Recovery:
             self._survey(Phase.ANNOUNCE, now)
             return
         self.phase, self.target, self.source = Phase.COPY, position, holder
-        self._progress_at, self._fetch_after = now, 0
+        self._progress_at, self._fetch_after, self._piece_bytes = now, 0, SMALL_COPY_BYTES
         self.seal_if_copied()
         if self.phase is Phase.COPY:
             self._fetch()
@@ -318,11 +325,11 @@ def answer_survey(stable: Stable, asker: str, survey: Survey, is_recovering: boo
     stable.promise(asker, reply)
 
 
-def answer_fetch(stable: Stable, asker: str, fetch: Fetch, timing: Timing) -> None:
+def answer_fetch(stable: Stable, asker: str, fetch: Fetch) -> None:
     state, log = stable.state, stable.log
     after = min(max(fetch.after, log.base.index), log.last)
     # A replica that may need a snapshot first could not use any entries yet.
-    entries = log.batch_after(after, timing.copy_bytes)[0] if fetch.after >= after else []
+    entries = log.batch_after(after, fetch.most_bytes)[0] if fetch.after >= after else []
     copy = Copy(
         state.term,
         state.incarnations,

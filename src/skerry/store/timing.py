@@ -18,8 +18,7 @@ class Timing(NamedTuple):
     laggard_s: float = 0.05
     # If not, replicas are awaited only while they are a bare majority, which costs nothing.
     awaits_all: bool = True
-    # Of a log, for each fetch of a recovery. That is repeated every heartbeat, so a lossy WAN link
-    # must carry its answer in less than one.
+    # The most of a log that a recovery fetches at once, while its pieces come promptly.
     copy_bytes: int = 32 << 10
 
 
