@@ -311,6 +311,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site keeps no rows for a project whose first launch there was bulky](bulky-first-launch-is-never-kept.md)
 - [A site missed a short loss that its host had seen](short-loss-at-a-site.md)
 - [A site node's memory grows under load](site-nodes-memory-grows.md)
+- [A site on a thin network never finished copying a log](large-pieces-filled-a-sites-network.md)
 - [A site said that a group or a tag did not exist, just after its 201](false-404-for-networks.md)
 - [A site that had missed a change denied it with 404](false-404-from-a-copy.md)
 - [A site that is restored while its region is down drops far members](restore-without-regions-drops-far-members.md)
@@ -476,6 +477,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Removing a role twice ended the tokens of the role that was left](repeated-removal-ended-new-tokens.md)
 - [Removing an odd tag deletes a server](removing-an-odd-tag-deletes-a-server.md)
 - [Replacing a site's nodes in turn loses an upload that awaits its second site](re-addressing-loses-a-stored-upload.md)
+- [Replicas with fast disks void the votes of slow ones](fast-voters-void-slow-votes.md)
 - [Retiring a region can give a tenant 403](retiring-a-region-gives-tenants-403.md)
 - [Retiring a region ends some members' tokens](region-retire-ends-members-tokens.md)
 - [Retiring a region undid a command that ran meanwhile](retirement-undid-another-command.md)
