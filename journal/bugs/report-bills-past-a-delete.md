@@ -1,0 +1,14 @@
+# A usage report bills a moment past a delete
+
+**Open.** It comes from 0.8.0's [fix for a follower's slow clock](slow-replica-lowers-a-bill.md).
+
+**Found by** a model, tracing a run of `verification/record --profile five --replicas 5` (seed 1040113).
+
+**How it shows.** Two servers were deleted as a report began. It showed both as running until 21 and 25 ms after their deletes had been acknowledged. The cores were about 9% idle just then.
+Only a report that races a delete is wrong, by at most the 1 s that a follower waits for its leader. Nothing that is stored is wrong. It has been seen once on real processes.
+
+**Cause.** `share` in `compute/usage/at_site.py` freezes its view of the servers, and then asks its leader for the time. A server that is deleted in between is counted up to that later time.
+
+**Not yet tried.** The follower could ask for the time first, and end every span there.
+
+**Test.** `tests/compute/test_usage_during_a_delete.py`, a strict xfail. It delays the question by 0.5 s, and a report bills 10.54 s for a life of 10.14 s.
