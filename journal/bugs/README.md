@@ -162,6 +162,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A poll began again after it had waited for a silent region](poll-began-again-after-a-silent-region.md)
 - [A poll could lack both a server and its deletion](poll-lacks-a-server-and-its-deletion.md)
 - [A poll lost a change for good](polls-lose-changes.md)
+- [A port cannot move while its group's deletion is undecided](port-cannot-move-during-a-deletion.md)
 - [A port passed for a member that had its address on another network](port-passed-for-a-member-with-its-address.md)
 - [A port ties a launch to its site, and a refused launch moves it](port-ties-a-launch-to-its-site.md)
 - [A power cut just after a rotation lost the passwords of BMCs](rotation-lost-bmc-passwords.md)
@@ -199,6 +200,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A region's leader that alone lost another region hid revocations from its sites](region-leader-hides-revocations.md)
 - [A region's restore dropped a limit that had just been confirmed](restore-drops-a-fresh-limit.md)
 - [A region's restore dropped a reserve that had just been confirmed](restore-drops-a-fresh-reserve.md)
+- [A region's restore revives an image whose data is erased](restore-revives-an-erased-image.md)
 - [A removed directory of images killed its node](lost-image-directory-killed-its-node.md)
 - [A removed host brought a deleted port back](removed-host-brought-a-deleted-port-back.md)
 - [A removed host came back with guests that had been deleted](removed-host-returns.md)
@@ -309,6 +311,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A site caught up with a region that was itself behind, or never caught up](woken-region-levels-its-sites.md)
 - [A site could resume without acknowledged writes](one-witness-could-spoil-a-resumption.md)
 - [A site keeps no rows for a project whose first launch there was bulky](bulky-first-launch-is-never-kept.md)
+- [A site leaves a project while it checks a port's quota](site-leaves-during-a-port-request.md)
 - [A site missed a short loss that its host had seen](short-loss-at-a-site.md)
 - [A site node's memory grows under load](site-nodes-memory-grows.md)
 - [A site on a thin network never finished copying a log](large-pieces-filled-a-sites-network.md)
@@ -362,6 +365,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A trust is deleted for a deletion that a restore could undo](unconfirmed-deletion-cost-a-trust.md)
 - [A trustee cannot exchange a token for an admin's trust](trustee-cannot-use-admins-trust-with-a-token.md)
 - [A trustee's change pauses a set](trustees-put-pauses-a-set.md)
+- [A usage report bills a moment past a delete](report-bills-past-a-delete.md)
 - [A walk by id markers skipped servers once a marker's old place was lost](second-listing-moves-a-page-end.md)
 - [A whole qcow2 file with zstd was refused as cut short](whole-zstd-image-was-refused.md)
 - [A withdrawal of token keys that failed says that it is in the register](failed-withdrawal-says-it-is-registered.md)
@@ -513,6 +517,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The manual contradicted itself or the brief in 31 places](manual-contradicted-itself.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
 - [The outside check failed while regions failed](untraced-violations-in-region-faults.md)
+- [The outside check replays a host's record after a failed start](checker-replays-a-hosts-record.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)
 - [The same public key from another file replaces a set's servers](same-key-rolls-a-set.md)
 - [The same template, spelt another way, replaced every server of a set](reordered-tags-rolled-a-set.md)

@@ -1,6 +1,6 @@
 # A usage report bills a moment past a delete
 
-**Open.** It comes from 0.8.0's [fix for a follower's slow clock](slow-replica-lowers-a-bill.md).
+It came from 0.8.0's [fix for a follower's slow clock](slow-replica-lowers-a-bill.md).
 
 **Found by** a model, tracing a run of `verification/record --profile five --replicas 5` (seed 1040113).
 
@@ -9,6 +9,6 @@ Only a report that races a delete is wrong, by at most the 1 s that a follower w
 
 **Cause.** `share` in `compute/usage/at_site.py` freezes its view of the servers, and then asks its leader for the time. A server that is deleted in between is counted up to that later time.
 
-**Not yet tried.** The follower could ask for the time first, and end every span there.
+**Fix.** The follower asks for the time first, and then catches up and reads its servers. That costs one more round trip inside the site.
 
-**Test.** `tests/compute/test_usage_during_a_delete.py`, a strict xfail. It delays the question by 0.5 s, and a report bills 10.54 s for a life of 10.14 s.
+**Test.** `tests/compute/test_usage_during_a_delete.py`. It delays the question by 0.5 s, and without the fix a report bills 10.54 s for a life of 10.14 s.

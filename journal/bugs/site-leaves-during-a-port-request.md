@@ -1,6 +1,6 @@
 # A site leaves a project while it checks a port's quota
 
-**Open.** It is new in 0.8.0, and comes from [taking back a refused first port's join](refused-port-leaves-its-site-joined.md).
+No release had it. It came from [taking back a refused first port's join](refused-port-leaves-its-site-joined.md).
 
 **Found by** a model, tracing a run of `verification/record --profile homes` (seed 1040104).
 
@@ -10,6 +10,6 @@ On real processes, 3 of 196 requests and 4 of 275 got it. None of 201 did at a s
 **Cause.** 8 s after a refused first port, `Departures._undo_if_unused` has the site leave the project, though a later request may be asking other sites for quota in `Copier._gain_room`.
 That request then calls `confirmed_copy`, whose refusal asks the endpoint to prepare the site and try again. But it is raised while the site is being prepared, and only its text reaches the endpoint.
 
-**Not yet tried.** `_gain_room` could return once the site's share is no longer confirmed, so that the endpoint asks again. Or the site could put off leaving while a request waits. A search for addresses may have the same race.
+**Fix.** `_gain_room` returns once the site's share is no longer confirmed, so the endpoint asks again. That request is slower. A search for addresses may have the same race, which was not tried.
 
-**Test.** `tests/networks/test_leaving_during_a_port.py`, a strict xfail.
+**Test.** `tests/networks/test_leaving_during_a_port.py`.

@@ -1,4 +1,4 @@
-"""A follower reads its servers, and only then asks its leader for the time."""
+"""A follower asks its leader for the time, and only then reads its servers."""
 
 import asyncio
 
@@ -8,12 +8,9 @@ from skerry.compute.usage import at_site
 from tests.compute.test_usage import ALWAYS, USAGE, core_seconds
 
 SITE = "site-002"
-still_open = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/report-bills-past-a-delete.md"
-)
 
 
-@pytest.mark.parametrize("delay_s", [pytest.param(0.5, marks=still_open), 0])
+@pytest.mark.parametrize("delay_s", [0.5, 0])
 def test_a_report_bills_no_time_after_a_delete(fleet, monkeypatch, delay_s):
     async def pass_late(*arguments):
         await asyncio.sleep(delay_s)

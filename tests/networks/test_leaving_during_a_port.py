@@ -5,12 +5,9 @@ import pytest
 from tests.networks.neutron import Neutron
 
 SITE = "site-004"
-still_open = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/site-leaves-during-a-port-request.md"
-)
 
 
-@pytest.mark.parametrize("has_had_a_port", [pytest.param(False, marks=still_open), True])
+@pytest.mark.parametrize("has_had_a_port", [False, True])
 def test_every_port_past_the_quota_gets_409(make_fleet, has_had_a_port):
     fleet = make_fleet(sites=4)
     neutron = Neutron(fleet.tenant)

@@ -177,6 +177,8 @@ class Copier:
                     f"Cannot check the quota, as {holders} may hold some. Nothing was done."
                 )
             held, silent = await ask_each(homes, protocol.RECALL, rivals)
+            if not shares.is_confirmed(homes.local, shares.share_of(homes.local, project_id)):
+                return  # The site has left the project meanwhile, so the request asks again.
             held[homes.site] = _holding(homes.local, project_id, kind)
             limit = limit_of(shares.confirmed_copy(homes.local, project_id), kind)
             if sum(each.used for site, each in held.items() if each == seen.get(site)) >= limit:

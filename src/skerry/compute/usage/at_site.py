@@ -67,9 +67,11 @@ def serve_usage(homes: Homes, tokens: Tokens) -> None:
         await tokens.confirm(question.token)
         caller, project_id = tokens.check(question.token), question.project_id
         caller.require("admin" if project_id is None else "reader", project_id)
+        await homes.sync()
+        # The rows are read after the time, so they lack no delete from before it.
+        now_ms = await leaders_present()
         require_all_known(await homes.sync(), homes.site)
         count = _Count(Reader(homes.replica.view.frozen(), peer), question)
-        now_ms = await leaders_present()
         await homes.runtime.long_work.collect(caller.project_id, count.steps(now_ms))
         return count.result()
 
