@@ -1,0 +1,14 @@
+# The outside check does not know that a failed boot frees a port
+
+**Open.** The bug is in `verification/record`, and not in Skerry.
+
+**Found by** a model, tracing a run of `--profile hosts` (seed 1040118).
+
+**How it shows.** Two reads were flagged for showing a port as free, after a launch with that port had got 202.
+
+**Cause.** The fault had set every host of that site to fail boots, and the agent's log has all three failures. A server that cannot boot [frees its address](../../docs/reference/lifecycle.md#failures), and so its port.
+The check does not count that among the ways in which a port can lose its server.
+
+**Not yet tried.** The check could allow it for a launch at a site whose hosts were made to fail. That loosens a fault test, so a second model should read it.
+
+**Test.** None.
