@@ -33,7 +33,7 @@ Real guests, images, pins, consoles, upgrades, packets and full disks were not j
 
 ## The final source
 
-A third model that wrote none of the fixes ran commit `d5d53299` at `--pace .5`, three runs at a time, on six cores each. It changed nothing in the checker, and repeated no failed run. Every profile but `none` ran. The last row is a second run, on a new seed, as the first had held on busy cores.
+A third model that wrote none of the fixes ran commit `d5d53299` at `--pace .5`, three runs at a time, on six cores each. It changed nothing in the checker, and repeated no failed run. Every profile but `none` ran. The last rows are second runs, on new seeds, of profiles that had held on busy cores.
 
 | Profile | Seed | Calls | Median idle | Verdict |
 |---|---|---|---|---|
@@ -60,6 +60,7 @@ A third model that wrote none of the fixes ran commit `d5d53299` at `--pace .5`,
 | `leaders` | 1040121 | 48,644 | 38% | Held |
 | `busy` | 1040122 | 50,761 | 31% | **Failed:** [5 alarms that appear false](../bugs/checker-misses-a-lists-silent-sites.md) |
 | `all --hosts 6` | 1040123 | 47,818 | 37% | Held |
+| `site_restore` | 1040124 | 51,621 | 40% | Held |
 
 No run lost data. Four failures are Skerry's, and three appear to be the checker's. No fix of them is in these runs.
 Other tests were still on the cores during the first three runs, which therefore say nothing about time or needless refusals. They also shared the cores for part of the next three, and small labs that repeated the finds ran beside some later ones.
