@@ -489,6 +489,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Revocations arrived late, behind a tenant's images or a silent region](late-revocations.md)
 - [Revoking a node and a host stopped a healthy site](revoke-held-a-site-up.md)
 - [Room stays held on a host that its flavor can no longer use](kept-room-is-held-where-its-flavor-cannot-go.md)
+- [Rotations and hand-overs refuse a few calls](rotations-and-hand-overs-refuse-calls.md)
 - [Saved memory and cached images were trusted without a check](stale-memory-and-damaged-images.md)
 - [Slow disks left a site with no leader](slow-disks-left-a-site-leaderless.md)
 - [Small breaks of the API's rules](small-api-rules.md)
@@ -516,8 +517,10 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [The last site with an image's data could be retired without a word](retired-the-last-keeper.md)
 - [The manual contradicted itself or the brief in 31 places](manual-contradicted-itself.md)
 - [The network API ignored If-Match](if-match-was-ignored.md)
+- [The outside check does not know that a failed boot frees a port](checker-misses-a-failed-boots-port.md)
 - [The outside check failed while regions failed](untraced-violations-in-region-faults.md)
 - [The outside check replays a host's record after a failed start](checker-replays-a-hosts-record.md)
+- [The outside check takes a cut site's last known aggregates for current ones](checker-misses-a-lists-silent-sites.md)
 - [The quota page called sites unreachable that it had not asked](quota-page-blames-unasked-sites.md)
 - [The same public key from another file replaces a set's servers](same-key-rolls-a-set.md)
 - [The same template, spelt another way, replaced every server of a set](reordered-tags-rolled-a-set.md)
