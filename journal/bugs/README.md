@@ -211,6 +211,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A repeated upload from a pipe becomes active with only its tail](piped-upload-resumes-with-its-tail.md)
 - [A replaced serial console ends its successor](replaced-console-ends-its-successor.md)
 - [A replacement lost its outer addresses, and a cut site stopped a rotation](replacement-and-rotation-stumble.md)
+- [A replayed log outran a sound disk, and receipts were dropped](replay-outran-a-sound-disk.md)
 - [A replica deleted another group's snapshot, and stopped at a read error](strange-and-unreadable-files.md)
 - [A request with a bare line feed was read in two ways](known-head-with-a-bare-line-feed.md)
 - [A rescued server stays down after one failed boot](ha-server-stays-down-after-one-failed-boot.md)

@@ -51,8 +51,8 @@ class Scribe:
             self._next = _Batch()
             if self._writing is None:
                 self._runtime.keep("write the audit trail", self._write_all)
-        # With no write under way the disk is not at fault: a replayed log comes all at once.
-        if self._writing and self._next.entries >= MOST_WAITING:
+        # Until a write is late the disk is not at fault: a replayed log comes in large pieces.
+        if self._next.entries >= MOST_WAITING and self._writing and self._writing.replies is None:
             return self._on_loss(OSError("its disk does not answer"), count)
         self._next.writes.append((write, count))
         self._next.entries += count
