@@ -34,7 +34,7 @@ from skerry.mapper import Homes, replace
 from skerry.net.mesh import Mesh
 from skerry.net.rpc import Method, Rpc, any_node
 from skerry.net.topology import INDEX_PARTS, Identity, Topology
-from skerry.node.install.index_places import MOST_SITES_UNSPLIT
+from skerry.operator.install.index_places import MOST_SITES_UNSPLIT
 from skerry.runtime.charges import Ticket, stop_sampling, ticket
 from skerry.runtime.errors import SkerryError
 

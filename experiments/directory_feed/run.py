@@ -80,10 +80,10 @@ def time_one_change(fleet: Fleet, name: str) -> float:
 
 
 async def add_tenants(node, token: str, todo: deque[str]) -> None:
-    admin, accounts = node.tokens.check(token), node.directory.accounts
+    admin, accounts = node.tokens.check(token), node.identity.accounts
     while todo:
         name = todo.popleft()
-        password = await node.directory.passwords.hash(name)
+        password = await node.identity.passwords.hash(name)
         project = await accounts.create(admin, Project(id="", name=name))
         user = await accounts.create(admin, User(id="", name=name, password=password))
         await accounts.grant(admin, project.id, user.id, "member")

@@ -4,7 +4,7 @@ import timeit
 
 from simulation.fleet import Fleet
 from simulation.world import World
-from skerry.directory import passwords
+from skerry.identity import passwords
 
 
 def main() -> None:

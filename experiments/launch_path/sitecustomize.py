@@ -15,7 +15,7 @@ from time import monotonic, thread_time
 
 STEPS = """
 api.server:_Connection.data_received api.gateway:Gateway.handle api.gateway:Gateway._serve
-directory.tokens:Tokens._verify directory.tokens:Tokens._check_afresh
+identity.tokens:Tokens._verify identity.tokens:Tokens._check_afresh
 directory.standing:Standing.ask
 directory.acceptance:Acceptance.require compute.service:Compute.launch
 store.routing:RoutingStore.write store.routing:RoutingStore._serve_forwarded

@@ -15,7 +15,7 @@ import gc
 from experiments.listing.compare import LAUNCHES_PER_S, PAGES_PER_S, SERVERS, Trial, _summary
 from skerry.listing import ListQuery
 from skerry.listing.endpoint.keeper import Keeper
-from skerry.node.install import index_places
+from skerry.operator.install import index_places
 
 # Of the long-lived servers and of the pages, which keeps a run within one machine.
 BASE_SHARE, PAGE_SHARE = 0.01, 0.03

@@ -1,7 +1,7 @@
 """An operator's directory and commands for a simulated fleet, and the machines that obey them.
 
-The commands are the product's own, from `skerry.node.repair`, and so are the files through which a
-restore passes. Enrolment, certificates and the restart of a process are played here.
+The commands are the product's own, from `skerry.operator.repair`, and so are the files through
+which a restore passes. Enrolment, certificates and the restart of a process are played here.
 """
 
 import asyncio
@@ -28,11 +28,11 @@ from skerry.node.care import orders, restoring
 from skerry.node.care.agents import AgentMailbox, take_orders
 from skerry.node.care.briefing import Briefings
 from skerry.node.care.caretaker import ACT_AFTER_S
-from skerry.node.install import register, token_keys
-from skerry.node.install.inventory import Machine
-from skerry.node.operator import CALLS_AT_ONCE, Operator
-from skerry.node.repair.crew import Crew
 from skerry.node.version import VERSION
+from skerry.operator.connection import CALLS_AT_ONCE, Operator
+from skerry.operator.install import register, token_keys
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair.crew import Crew
 from skerry.runtime.errors import Conflict
 
 # Short, so that commands often give up half-way and are run again.

@@ -10,7 +10,7 @@ from simulation.world import Process, World
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor, Faults
 from skerry.agent.keepsakes import Keepsakes
-from skerry.directory.bootstrap import bootstrap
+from skerry.identity.bootstrap import bootstrap
 from skerry.lab.geography import round_trip_ms
 from skerry.mapper import Homes
 from skerry.net.rpc import Rpc

@@ -10,7 +10,7 @@ from simulation.world.network import certified_key
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres, site_position
 from skerry.net.topology import INDEX_PARTS, Group, Member
-from skerry.node.install.index_places import choose_index_regions, with_parts
+from skerry.operator.install.index_places import choose_index_regions, with_parts
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,7 @@ from simulation.world import World
 SAMPLES = 8
 LEAST_GROWTH_BYTES = 20_000
 # At their shipped sizes these take days to fill, and hide whatever else grows beside them.
-SMALL_CACHES = {"directory.tokens.MAX_CACHED_TOKENS": 32, "listing.deletions.MAX_KEPT": 100}
+SMALL_CACHES = {"identity.tokens.MAX_CACHED_TOKENS": 32, "listing.deletions.MAX_KEPT": 100}
 
 
 def main() -> None:

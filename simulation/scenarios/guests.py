@@ -25,7 +25,7 @@ from skerry.mapper import replace
 from skerry.models.hosts import Host, Hypervisor
 from skerry.models.servers import Server
 from skerry.models.size import Size
-from skerry.node.repair import backups
+from skerry.operator.repair import backups
 from skerry.runtime.errors import NotFound, SkerryError
 from skerry.store.operations import download_backup
 

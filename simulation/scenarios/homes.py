@@ -31,7 +31,7 @@ from skerry.models.directory import KeyPair, Project
 from skerry.models.moves import Handover
 from skerry.models.servers import Server
 from skerry.net.topology import Group
-from skerry.node.repair import homes
+from skerry.operator.repair import homes
 from skerry.runtime.errors import SkerryError
 
 log = logging.getLogger(__name__)

@@ -30,7 +30,7 @@ from skerry.directory.taking_back import Word
 from skerry.lab.chaos.network_tenant import ANSWERS, LIMITS, NETWORK, Call, NetworkTenant, Wrong
 from skerry.mapper import replace
 from skerry.networks.ids import site_network_id
-from skerry.node.repair.replicas import vouch
+from skerry.operator.repair.replicas import vouch
 
 CALM_S, STORM_S = 6.0, 30.0
 MEAN_FAULT_GAP_S = 2.5

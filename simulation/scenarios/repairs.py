@@ -22,9 +22,9 @@ from skerry.directory import claims
 from skerry.directory.log import is_restoring
 from skerry.directory.taking_back import Word, search_of
 from skerry.net.topology import group_of
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import backups, removal, replicas
-from skerry.node.repair.crew import Crew
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import backups, removal, replicas
+from skerry.operator.repair.crew import Crew
 from skerry.runtime.errors import Conflict, SkerryError
 from skerry.store.operations import download_backup
 

@@ -27,7 +27,7 @@ from skerry.compute.orders import HostChange
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.mapper import replace
 from skerry.models.servers import Server
-from skerry.node.repair import backups
+from skerry.operator.repair import backups
 from skerry.runtime.errors import Conflict
 from skerry.store.operations import download_backup
 

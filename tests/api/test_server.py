@@ -19,7 +19,7 @@ from hypothesis import strategies as st
 from skerry.api import server
 from skerry.api.messages import MAX_BODY_BYTES, Response
 from skerry.api.request_reader import RequestReader
-from skerry.node.install.web_certificates import WebAuthority, new_web_key
+from skerry.node.care.web_certificates import WebAuthority, new_web_key
 
 GET = b"GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\n"
 CHUNKED = b"PUT /c HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"

@@ -16,7 +16,7 @@ from skerry.net import tls
 from skerry.net.certificates import Authority, key_to_pem
 from skerry.net.listener import Lobby
 from skerry.net.topology import Identity
-from skerry.node.install.web_certificates import WebAuthority, new_web_key
+from skerry.node.care.web_certificates import WebAuthority, new_web_key
 from tests.api.test_server import GET, echo
 
 ROOM, CROWD = 16, 40

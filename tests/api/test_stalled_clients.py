@@ -12,7 +12,7 @@ import uvloop
 
 from skerry.api import holdings, server
 from skerry.api.messages import MAX_BODY_BYTES, Response
-from skerry.node.install.web_certificates import WebAuthority, new_web_key
+from skerry.node.care.web_certificates import WebAuthority, new_web_key
 
 PAGE = bytes(range(256)) * (4 << 10)
 

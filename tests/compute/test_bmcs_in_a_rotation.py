@@ -9,10 +9,10 @@ from simulation.fleet.fleet import Fleet
 from simulation.fleet.layout import signing_key
 from simulation.fleet.racks import add_rack, modelled_bmcs
 from skerry.compute.fencing import bmcs
-from skerry.directory import sealing
+from skerry.identity import sealing
 from skerry.models.fencing import Bmc
 from skerry.node.care.orders import Inspect, MakeTokenKey, UseTokenKey
-from skerry.node.repair import token_keys
+from skerry.operator.repair import token_keys
 from tests.compute.test_guest_setup import replace_token_keys
 
 SITE = "site-002"

@@ -8,7 +8,7 @@ from skerry.agent.driver import GuestFailure
 from skerry.mapper import Transaction
 from skerry.models.group_moves import GroupMove
 from skerry.models.servers import Server
-from skerry.node.repair import emptying
+from skerry.operator.repair import emptying
 from skerry.runtime import batches
 from skerry.runtime.errors import Conflict
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, HOST_4, Site, new_flavor

@@ -4,7 +4,7 @@ import pytest
 
 from skerry.compute.agents.sessions import speaks_for
 from skerry.net.topology import Identity
-from skerry.node.install.spreadsheet import read_inventory
+from skerry.operator.install.spreadsheet import read_inventory
 from skerry.runtime.errors import Invalid
 
 

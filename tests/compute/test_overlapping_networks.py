@@ -15,8 +15,8 @@ from skerry.compute.orders import SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.compute.site.settings import settings_of
 from skerry.mapper import replace
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
 from tests.node.test_old_register import EXAMPLE
 from tests.quota.test_restored_projects import by_restore

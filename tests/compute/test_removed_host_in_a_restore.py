@@ -11,8 +11,8 @@ from skerry.listing import deletions
 from skerry.mapper import replace
 from skerry.models.deletions import Survivors
 from skerry.models.hosts import Host
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import backups
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import backups
 from skerry.runtime.errors import Unavailable
 from tests.compute.sites import HOST_1, Site
 from tests.compute.test_recalled_deletes import delete

@@ -8,7 +8,7 @@ from skerry.directory.cascades import Cascades
 from skerry.directory.moves.heir import INHERIT, Order
 from skerry.directory.placement import hex_id_in, home_of
 from skerry.models.directory import ApplicationCredential, DueCascade, Grant, Project
-from skerry.node.repair import homes
+from skerry.operator.repair import homes
 from skerry.store import transactions
 from tests.api.identity import test_trusts as trusts
 from tests.api.identity.test_keystone import make_credential, use_credential

@@ -7,9 +7,9 @@ import pytest
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory import log
-from skerry.directory.bootstrap import bootstrap
 from skerry.directory.placement import home_of
-from skerry.directory.tokens import NotYetCopied
+from skerry.identity.bootstrap import bootstrap
+from skerry.identity.tokens import NotYetCopied
 from skerry.models.directory import Grant, KeyPair, Project, Revocation, User
 
 V3 = "/identity/v3"

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from simulation.scenarios.homes import KEY_PAIRS, PUBLIC_KEY, GrownLayout
 from skerry.models.recovery import Trustees
-from skerry.node.repair import homes
+from skerry.operator.repair import homes
 from tests.directory.test_moves import THREE, run
 from tests.directory.test_moves import make_fleet as make_fleet
 from tests.quota.test_restored_projects import tenant_homed_in

@@ -5,10 +5,11 @@ import hashlib
 import pytest
 
 from simulation.fleet import COMPUTE, PASSWORD
-from skerry.directory import log, sign_in, ticks, upgrade
+from skerry.directory import log, ticks, upgrade
 from skerry.directory.editor import Editor
 from skerry.directory.feed import FeedReader
 from skerry.directory.placement import home_of
+from skerry.identity import sign_in
 from skerry.mapper import replace
 from skerry.models.directory import ApplicationCredential, User
 from skerry.runtime.errors import Forbidden, Unauthenticated

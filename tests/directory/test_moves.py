@@ -22,7 +22,7 @@ from skerry.models.moves import Closure
 from skerry.models.quota import Ledger, Rights
 from skerry.models.size import Size
 from skerry.monitoring.doctor import diagnose
-from skerry.node.repair import homes, removal
+from skerry.operator.repair import homes, removal
 from skerry.quota import usage
 from skerry.quota.region import SET_RESERVE, ReserveChange
 from skerry.runtime.errors import Conflict, OutcomeUnknown

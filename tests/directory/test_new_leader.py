@@ -2,8 +2,8 @@ from simulation.fleet import COMPUTE
 from simulation.fleet.desk import Desk
 from simulation.fleet.fleet import Fleet
 from simulation.fleet.layout import Layout, member
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import replicas
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import replicas
 
 REGION, ADDED = "region-01", "region-01/node-4"
 

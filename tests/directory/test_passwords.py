@@ -1,6 +1,6 @@
 import asyncio
 
-from skerry.directory.passwords import MAX_WAITING, MAX_WAITING_PER_ACCOUNT, Passwords
+from skerry.identity.passwords import MAX_WAITING, MAX_WAITING_PER_ACCOUNT, Passwords
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Overloaded
 

@@ -6,8 +6,9 @@ from contextlib import suppress
 import pytest
 
 from simulation.fleet import PASSWORD
-from skerry.directory import passwords, revocations, rules
+from skerry.directory import revocations, rules
 from skerry.directory.placement import home_of
+from skerry.identity import passwords
 from skerry.models.directory import Revocation
 from skerry.runtime.errors import Overloaded, Unauthenticated
 from skerry.store import transactions
@@ -101,7 +102,7 @@ def test_a_user_who_keeps_changing_the_password_is_still_shut_out(wide, method):
     path, home = f"{V3}/users/{tenant.user_id}", home_of(topology, tenant.user_id)
     far = topology.nearest(home.name, topology.sites())[-1].name
     node = wide.leader(home.name)
-    sign_in = node.program.directory.sign_in
+    sign_in = node.program.identity.sign_in
 
     async def keep_changing():
         for _ in range(10_000):

@@ -5,7 +5,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from simulation.fleet import PASSWORD
 from skerry.directory import claims as token_format
-from skerry.directory import proofs
+from skerry.identity import proofs
 from skerry.mapper import Procedure, replace
 from skerry.models.directory import User
 from skerry.models.quota import Rights

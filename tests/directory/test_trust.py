@@ -8,10 +8,10 @@ from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from simulation.fleet.layout import member
 from skerry.directory import claims as token_format
-from skerry.directory import sign_in
 from skerry.directory.editor import Editor
 from skerry.directory.membership import Memberships
 from skerry.directory.placement import home_of
+from skerry.identity import sign_in
 from skerry.mapper import replace
 from skerry.models.directory import ApplicationCredential, Project, User
 from skerry.net.topology import Group
@@ -130,7 +130,7 @@ def test_a_sites_key_and_copy_lead_to_no_admin_rights_elsewhere(wide):
     exchange(as_member, "admin").expect(401)
 
     editor = Editor(homes)
-    own_hash = rogue.run(rogue.program.directory.passwords.hash("mine"))
+    own_hash = rogue.run(rogue.program.identity.passwords.hash("mine"))
     for token in (None, as_member.token):
         with pytest.raises(Forbidden):
             rogue.run(editor.create(token, Project(id="x", name="x")))
@@ -148,7 +148,7 @@ def test_a_sites_key_and_copy_lead_to_no_admin_rights_elsewhere(wide):
         )
     with pytest.raises(Forbidden):
         caller = rogue.program.tokens.check(as_member.token)
-        rogue.run(rogue.program.directory.credentials.create(caller, name="x", role="admin"))
+        rogue.run(rogue.program.identity.credentials.create(caller, name="x", role="admin"))
 
     stored = homes.local.get(User, admin.user_id).password
     for secret in (stored.digest.hex(), stored.digest.decode("latin-1"), ""):

@@ -10,7 +10,7 @@ from simulation.fleet.client import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory import claims as token_format
 from skerry.directory.membership import Memberships
-from skerry.directory.tokens import ASK_EVERY_S, MAX_DOUBTED_TOKENS
+from skerry.identity.tokens import ASK_EVERY_S, MAX_DOUBTED_TOKENS
 from skerry.mapper import replace
 from skerry.runtime.errors import Unauthenticated
 

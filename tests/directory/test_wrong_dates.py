@@ -4,8 +4,9 @@ import pytest
 
 from simulation.fleet import COMPUTE, PASSWORD
 from skerry.api.identity.views import timestamp
-from skerry.directory import sign_in, ticks
-from skerry.directory.sign_in import ELEVATED_TOKEN_LIFE_S, TOKEN_LIFE_S
+from skerry.directory import ticks
+from skerry.identity import sign_in
+from skerry.identity.sign_in import ELEVATED_TOKEN_LIFE_S, TOKEN_LIFE_S
 from skerry.models.directory import Revocation
 from tests.directory.test_stolen_keys import credential_login
 from tests.directory.test_trust import exchange

@@ -8,7 +8,7 @@ from skerry.api.streams import Inflow
 from skerry.directory.editor import Editor
 from skerry.mapper import replace
 from skerry.models.directory import Membership
-from skerry.node.install.token_keys import only_signing_with
+from skerry.operator.install.token_keys import only_signing_with
 from skerry.runtime.errors import Forbidden, Unavailable
 from tests.images.owner import MB, new_image, show, uploaded
 

@@ -4,7 +4,7 @@ from functools import partial
 from typing import Any
 
 from skerry.directory.claims import parse
-from skerry.directory.tokens import BEFORE_THE_UPGRADE
+from skerry.identity.tokens import BEFORE_THE_UPGRADE
 from skerry.lab.catalog import IMAGES
 from skerry.lab.client import SERVERS, Client, Reply
 from skerry.lab.control import Lab

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from skerry.lab import absence, launch
-from skerry.node.install.register import Register
+from skerry.operator.install.register import Register
 
 PARTS = 24
 

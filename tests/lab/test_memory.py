@@ -2,7 +2,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 
-from skerry.directory.passwords import MAX_WAITING_PER_ACCOUNT
+from skerry.identity.passwords import MAX_WAITING_PER_ACCOUNT
 
 ONE_HASH_BYTES = 16 << 20
 

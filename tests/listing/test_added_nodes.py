@@ -5,8 +5,8 @@ import pytest
 from simulation.fleet.desk import Desk
 from simulation.fleet.fleet import Fleet
 from simulation.fleet.layout import Layout, member
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import replicas
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import replicas
 from tests.listing.test_changes import Poller, come_and_go
 
 SITE, ADDED = "site-004", ["region-01/node-4", "region-01/node-5"]

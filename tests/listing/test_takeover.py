@@ -13,7 +13,7 @@ from skerry.listing.protocol import PUSH
 from skerry.listing.rounds import ROUND_S
 from skerry.listing.routes import index_line
 from skerry.listing.streams import feed
-from skerry.node.install import index_places
+from skerry.operator.install import index_places
 
 SITE = "site-003"
 

@@ -13,7 +13,7 @@ import uvloop
 from skerry.lab.reservations import held_port
 from skerry.net.addresses import connect
 from skerry.net.listener import Listener
-from skerry.node.install.machine import listen_address
+from skerry.operator.install.machine import listen_address
 
 NAME, V4, V6 = "both.test", "127.0.0.1", "::1"
 

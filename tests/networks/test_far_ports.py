@@ -9,7 +9,7 @@ from skerry.models.far_ports import FarPage, FarSite
 from skerry.models.filters import FarNic
 from skerry.models.plans import PlanCopy
 from skerry.models.servers import Server
-from skerry.node.install.token_keys import only_signing_with
+from skerry.operator.install.token_keys import only_signing_with
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
 from tests.compute.test_filters import told

@@ -8,13 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.net.topology import Topology
-from skerry.node.install.enrolment import issue_secret, redeem
-from skerry.node.install.machine import MachineKeys
-from skerry.node.install.old_register import OldRegister, refuse_old_register
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
-from skerry.node.repair import removal, replicas
-from skerry.node.repair.crew import Crew
+from skerry.operator.install.enrolment import issue_secret, redeem
+from skerry.operator.install.machine import MachineKeys
+from skerry.operator.install.old_register import OldRegister, refuse_old_register
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
+from skerry.operator.repair import removal, replicas
+from skerry.operator.repair.crew import Crew
 from tests.node.test_enrolment import EXAMPLE
 
 FIRST = ["oslo/node-1", "oslo/node-2", "oslo/node-3"]

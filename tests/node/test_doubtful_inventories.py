@@ -2,8 +2,8 @@
 
 import pytest
 
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
 from skerry.runtime.errors import Conflict, Invalid
 from tests.node.test_inventory import EXAMPLE
 

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.net.topology import Member, Topology
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
 from tests.node.test_old_register import EXAMPLE
 
 

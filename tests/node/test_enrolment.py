@@ -17,12 +17,17 @@ from skerry.lab.reservations import AddressBlock
 from skerry.net.certificates import identity_in, key_to_pem
 from skerry.net.topology import Identity
 from skerry.node.config import NodeConfig, load_config
-from skerry.node.install.enrolment import issue_secret, redeem
-from skerry.node.install.enrolment_service import apply, enrolment_service, parse_token, token_text
-from skerry.node.install.machine import CONFIG_FILE, MachineKeys, install
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
 from skerry.node.process import boot_memory_path
+from skerry.operator.install.enrolment import issue_secret, redeem
+from skerry.operator.install.enrolment_service import (
+    apply,
+    enrolment_service,
+    parse_token,
+    token_text,
+)
+from skerry.operator.install.machine import CONFIG_FILE, MachineKeys, install
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, Unauthenticated, Unavailable
 from tests.lab.waiting import eventually
 from tests.operations.desk import free_address

@@ -8,9 +8,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.node.care import keyring
 from skerry.node.care.orders import Trust, UseCertificates
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
-from skerry.node.repair.certificates import rotate_authority
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
+from skerry.operator.repair.certificates import rotate_authority
 from skerry.runtime.errors import Unavailable
 from tests.node.test_building_a_site import UnbuiltFleet, enrol
 from tests.node.test_enrolment import EXAMPLE

@@ -18,9 +18,9 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 from skerry.lab.status import workers_of
 from skerry.net.certificates import key_to_pem
 from skerry.node.config import parse_address
-from skerry.node.install.register import Register
 from skerry.node.private_files import write_private
-from skerry.node.repair.backup_files import decrypt, encrypt
+from skerry.operator.install.register import Register
+from skerry.operator.repair.backup_files import decrypt, encrypt
 from skerry.runtime.errors import Unavailable
 from tests.lab.crowding import needs_two_cores, start_workers
 from tests.lab.waiting import eventually

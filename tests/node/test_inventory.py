@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from skerry.compute.orders import HostSpec
 from skerry.lab.geography import region_centres
 from skerry.net.topology import Topology
-from skerry.node.install.index_places import choose_index_regions
-from skerry.node.install.inventory import Inventory, Machine, Site
-from skerry.node.install.new_groups import plan_additions
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
+from skerry.operator.install.index_places import choose_index_regions
+from skerry.operator.install.inventory import Inventory, Machine, Site
+from skerry.operator.install.new_groups import plan_additions
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
 from skerry.quota.atlas import Atlas
 from skerry.runtime.errors import Conflict, Invalid
 
@@ -213,7 +213,7 @@ def test_a_large_fleet_gets_more_index_regions_so_that_no_link_is_overfilled():
 
 
 def test_a_growing_fleet_splits_its_index_once_and_keeps_each_part_near(monkeypatch):
-    monkeypatch.setattr("skerry.node.install.index_places.MOST_SITES_UNSPLIT", 25)
+    monkeypatch.setattr("skerry.operator.install.index_places.MOST_SITES_UNSPLIT", 25)
     centres, groups, machines, history = region_centres(1, 50), [], [], []
     for first, last in ((0, 25), (25, 30), (30, 36), (36, 50)):
         added, more = plan_additions(groups, machines, regions_at(centres[first:last], first))

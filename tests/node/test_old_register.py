@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.net.topology import Group
-from skerry.node.install.old_register import OldRegister, refuse_old_register
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
-from skerry.node.operator import HAS_RUN, operate
+from skerry.operator.connection import HAS_RUN, operate
+from skerry.operator.install.old_register import OldRegister, refuse_old_register
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "inventory.csv"
 

@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from skerry.node.install.systemd import write_unit
+from skerry.operator.install.systemd import write_unit
 
 
 def test_a_unit_escapes_what_systemd_would_expand_in_a_path(tmp_path):

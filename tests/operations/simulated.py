@@ -6,7 +6,7 @@ import pytest
 
 from simulation.fleet import Fleet
 from simulation.fleet.desk import Desk
-from skerry.node.repair import backups, replicas
+from skerry.operator.repair import backups, replicas
 from skerry.store.operations import download_backup
 
 PATIENCE_S = 25.0

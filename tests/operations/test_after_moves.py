@@ -10,7 +10,7 @@ from skerry.directory.moves import giving
 from skerry.directory.taking_back import Word
 from skerry.mapper import replace
 from skerry.monitoring.homes import home_troubles
-from skerry.node.repair import homes
+from skerry.operator.repair import homes
 from skerry.runtime.errors import SkerryError
 from tests.directory.test_login_keys import (
     as_the_last_release_stored,

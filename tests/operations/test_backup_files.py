@@ -4,9 +4,9 @@ from pathlib import Path
 import pytest
 
 from skerry.net.certificates import Authority
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
-from skerry.node.repair.backup_files import (
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
+from skerry.operator.repair.backup_files import (
     HEADER,
     decrypt,
     encrypt,

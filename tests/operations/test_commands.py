@@ -16,9 +16,9 @@ from skerry.net import tls
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Topology
 from skerry.node.config import Tls, parse_address
-from skerry.node.install.register import Register
-from skerry.node.operator import operate
 from skerry.node.process import open_network
+from skerry.operator.connection import operate
+from skerry.operator.install.register import Register
 from skerry.runtime import real_runtime
 from skerry.runtime.errors import OutcomeUnknown, Refused, Unavailable
 from skerry.store.operations import STATUS

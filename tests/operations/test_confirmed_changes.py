@@ -12,7 +12,7 @@ from skerry.directory import migration, ticks
 from skerry.directory.copied import could_hide_a_change
 from skerry.directory.taking_back import Word
 from skerry.mapper import replace
-from skerry.node.repair import removal
+from skerry.operator.repair import removal
 from skerry.recovery import awaited
 from skerry.runtime.errors import OutcomeUnknown
 from tests.api.identity.test_keystone import make_credential, use_credential

@@ -5,8 +5,8 @@ import pytest
 from simulation.fleet import COMPUTE, Fleet, Layout
 from simulation.fleet.desk import Desk
 from simulation.fleet.fleet import PASSWORD
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import removal, replicas
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import removal, replicas
 from tests.operations.simulated import Office
 
 SITE = "site-002"

@@ -9,7 +9,7 @@ from skerry.agent.fake import SNAPSHOT_S
 from skerry.compute.orders import SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.directory.taking_back import Word
-from skerry.node.repair import removal, replicas
+from skerry.operator.repair import removal, replicas
 from skerry.runtime.errors import Conflict, OutcomeUnknown
 from tests.images.owner import download, holders, holding_sites, uploaded, wait_for_status
 from tests.images.test_second_site import give_room

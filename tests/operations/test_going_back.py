@@ -18,8 +18,8 @@ from skerry.models.directory import Project
 from skerry.monitoring.doctor import diagnose
 from skerry.net.topology import Topology
 from skerry.node.care.orders import CheckUpload, Hold, Upload
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import backups, going_back, removal
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import backups, going_back, removal
 from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown
 from skerry.store.interface import Status
 from tests.compute.sites import Site

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from skerry.node.repair import removal, replicas
+from skerry.operator.repair import removal, replicas
 from skerry.runtime.errors import Conflict, SkerryError
 
 REGION, SITE = "region-01", "site-002"

@@ -20,9 +20,9 @@ import pytest
 from skerry.cli import main
 from skerry.lab.client import SERVERS
 from skerry.net.rpc import Rpc
-from skerry.node.install.register import Register
-from skerry.node.repair.backup_files import decrypt
-from skerry.node.repair.crew import ORDER_TIMEOUT_S
+from skerry.operator.install.register import Register
+from skerry.operator.repair.backup_files import decrypt
+from skerry.operator.repair.crew import ORDER_TIMEOUT_S
 from tests.lab.waiting import eventually
 from tests.operations.desk import free_address
 

@@ -9,7 +9,7 @@ from skerry.directory.taking_back import search_of
 from skerry.images.protocol import Range
 from skerry.mapper import replace
 from skerry.net.rpc import Method
-from skerry.node.repair import removal, replicas, site_copies
+from skerry.operator.repair import removal, replicas, site_copies
 from skerry.runtime.errors import Conflict, OutcomeUnknown
 from tests.images.owner import DATA, download, files_on, holders, holding_sites, uploaded
 from tests.images.test_second_site import give_room

@@ -6,7 +6,7 @@ from simulation.fleet import COMPUTE, PASSWORD
 from skerry.directory.moves.heir import INHERIT, Order
 from skerry.models.endings import Ending
 from skerry.models.moves import Closure, Inheritance
-from skerry.node.repair import homes
+from skerry.operator.repair import homes
 from tests.api.identity.test_trusts import TOKENS
 from tests.directory.test_late_changes import V3, tenants_of
 from tests.directory.test_moves import ONE, TWO

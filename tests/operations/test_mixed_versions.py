@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from simulation.fleet.desk import Desk
 from skerry.directory.taking_back import Word
 from skerry.net.topology import Group
-from skerry.node.repair import backups, versions
-from skerry.node.repair.restarts import RollingRestart
 from skerry.node.version import OLDEST_BESIDE, is_older
+from skerry.operator.repair import backups, versions
+from skerry.operator.repair.restarts import RollingRestart
 from skerry.runtime.errors import Conflict, Unavailable
 from tests.lab.waiting import eventually
 from tests.operations import last_release

@@ -10,9 +10,9 @@ from skerry.agent.fake import Faults
 from skerry.agent.record import read_events
 from skerry.lab.client import SERVERS
 from skerry.node.config import AgentConfig, load_config, save_config
-from skerry.node.operator import operate
-from skerry.node.repair.crew import Crew
-from skerry.node.repair.restarts import RollingRestart
+from skerry.operator.connection import operate
+from skerry.operator.repair.crew import Crew
+from skerry.operator.repair.restarts import RollingRestart
 from tests.lab.waiting import eventually
 from tests.operations import last_release
 

@@ -6,8 +6,8 @@ from skerry.cli.quota import project_id_of
 from skerry.compute.orders import HostSpec
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.directory.placement import home_of
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import removal
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import removal
 from skerry.runtime.errors import Conflict, NotFound
 
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from skerry.node.install.register import Register
+from skerry.operator.install.register import Register
 from tests.lab.waiting import PATIENCE_S, eventually
 from tests.operations.desk import free_address
 

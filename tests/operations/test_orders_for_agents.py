@@ -7,7 +7,7 @@ import pytest
 from simulation.fleet import Fleet, Layout
 from skerry.node.care.agents import FOR_AGENT, AgentMailbox, take_orders
 from skerry.node.care.orders import Inspect, Report
-from skerry.node.repair.crew import ORDER_TIMEOUT_S
+from skerry.operator.repair.crew import ORDER_TIMEOUT_S
 
 SITE = "site-001"
 REPORT = Report(version="", life=7, generation=0, expires_at=0, issuer="", trusts=[], map_version=0)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.node.repair import homes
+from skerry.operator.repair import homes
 from skerry.runtime.errors import Conflict
 
 SITE = "site-001"

@@ -5,7 +5,7 @@ from contextlib import suppress
 from simulation.fleet import COMPUTE
 from simulation.fleet.fleet import PASSWORD
 from skerry.directory.placement import home_of
-from skerry.node.repair import removal, replicas
+from skerry.operator.repair import removal, replicas
 from skerry.runtime.errors import OutcomeUnknown
 from tests.lab.waiting import eventually
 from tests.operations.desk import free_address

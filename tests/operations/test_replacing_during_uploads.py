@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.node.repair.site_copies import files_lacked
+from skerry.operator.repair.site_copies import files_lacked
 from skerry.runtime.errors import Conflict
 from tests.images.owner import DATA, download, holders, new_image, upload, wait_for_status
 from tests.images.test_second_site import give_room

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.node.repair.restarts import RollingRestart
+from skerry.operator.repair.restarts import RollingRestart
 
 REGION = "region-01"
 

@@ -11,7 +11,7 @@ from simulation.scenarios.homes import GrownLayout
 from simulation.world import World
 from skerry.directory.placement import home_of
 from skerry.directory.taking_back import Word
-from skerry.node.repair import backups, homes
+from skerry.operator.repair import backups, homes
 from skerry.runtime.errors import Conflict
 from tests.directory.test_moves import ONE, TWO, troubles
 from tests.networks.neutron import Neutron

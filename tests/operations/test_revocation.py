@@ -11,22 +11,22 @@ from simulation.fleet.layout import signing_key
 from skerry.compute.orders import HostSpec
 from skerry.directory import claims
 from skerry.directory.membership import Memberships
-from skerry.directory.sign_in import TOKEN_LIFE_S
+from skerry.identity.sign_in import TOKEN_LIFE_S
 from skerry.net.certificates import Authority, identity_in, key_to_pem
 from skerry.net.tls import TlsNetwork
 from skerry.net.topology import Identity, Topology
 from skerry.node.care import keyring
 from skerry.node.config import Tls
-from skerry.node.install.enrolment import issue_secret, redeem
-from skerry.node.install.inventory import Inventory, Machine, Site
-from skerry.node.install.machine import MachineKeys
-from skerry.node.install.register import Register
-from skerry.node.install.token_keys import CLOCK_MARGIN_S, signing_with
 from skerry.node.private_files import write_private
 from skerry.node.process import open_network
-from skerry.node.repair import removal
-from skerry.node.repair.certificates import renew_operator
-from skerry.node.repair.token_keys import MAX_LAPSING_KEYS, without_room
+from skerry.operator.install.enrolment import issue_secret, redeem
+from skerry.operator.install.inventory import Inventory, Machine, Site
+from skerry.operator.install.machine import MachineKeys
+from skerry.operator.install.register import Register
+from skerry.operator.install.token_keys import CLOCK_MARGIN_S, signing_with
+from skerry.operator.repair import removal
+from skerry.operator.repair.certificates import renew_operator
+from skerry.operator.repair.token_keys import MAX_LAPSING_KEYS, without_room
 from skerry.runtime.errors import Conflict
 
 NODE = Identity("site", "oslo", "oslo/n1")

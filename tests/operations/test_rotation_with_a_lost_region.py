@@ -4,7 +4,7 @@ import pytest
 
 from skerry.directory.placement import home_of
 from skerry.net.topology import Topology
-from skerry.node.install.register import Register
+from skerry.operator.install.register import Register
 from tests.lab.waiting import eventually
 
 pytestmark = pytest.mark.slow

@@ -3,8 +3,8 @@
 import pytest
 
 from simulation.fleet.layout import member
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import replicas
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import replicas
 from skerry.runtime.errors import Conflict, Invalid
 from tests.monitoring.test_doctor import troubles
 from tests.store.test_spares import ENOUGH_S

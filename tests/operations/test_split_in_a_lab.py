@@ -7,8 +7,8 @@ import pytest
 from skerry.lab import launch
 from skerry.listing.parts import part_of
 from skerry.net.topology import INDEX_PARTS, Topology
-from skerry.node.install import index_places
-from skerry.node.install.register import Register
+from skerry.operator.install import index_places
+from skerry.operator.install.register import Register
 from tests.lab.waiting import eventually
 
 pytestmark = pytest.mark.slow

@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 
 from skerry.node.care.orders import Restore
-from skerry.node.operator import operate
-from skerry.node.repair.backups import restore
-from skerry.node.repair.crew import Crew
+from skerry.operator.connection import operate
+from skerry.operator.repair.backups import restore
+from skerry.operator.repair.crew import Crew
 from skerry.runtime.errors import OutcomeUnknown
 from tests.lab.waiting import eventually
 

@@ -2,8 +2,8 @@ import shutil
 
 import pytest
 
-from skerry.node.install.register import Register
-from skerry.node.repair.backup_files import decrypt
+from skerry.operator.install.register import Register
+from skerry.operator.repair.backup_files import decrypt
 from skerry.store.frames import Damaged
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.node.repair.token_keys import MAX_LAPSING_KEYS
+from skerry.operator.repair.token_keys import MAX_LAPSING_KEYS
 from tests.lab.waiting import eventually
 
 pytestmark = pytest.mark.slow

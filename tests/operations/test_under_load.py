@@ -8,8 +8,8 @@ import pytest
 
 import skerry
 from skerry.lab.client import SERVERS
-from skerry.node.install.register import Register
-from skerry.node.repair.backup_files import decrypt
+from skerry.operator.install.register import Register
+from skerry.operator.repair.backup_files import decrypt
 from skerry.store.snapshot import read_snapshot
 from tests.lab.waiting import eventually
 from tests.operations.datagrams import every_site_takes_datagrams

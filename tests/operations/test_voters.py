@@ -12,9 +12,9 @@ from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from skerry.node.care import caretaker
 from skerry.node.care.agents import take_orders
-from skerry.node.install.inventory import Machine
-from skerry.node.repair import backups, replicas
-from skerry.node.repair.restarts import RollingRestart
+from skerry.operator.install.inventory import Machine
+from skerry.operator.repair import backups, replicas
+from skerry.operator.repair.restarts import RollingRestart
 from skerry.runtime.errors import Conflict, Unavailable
 from tests.operations.simulated import by_restore
 from tests.store.test_spares import ENOUGH_S

@@ -4,7 +4,7 @@ from itertools import permutations
 
 import pytest
 
-from skerry.node.repair import backups, replicas
+from skerry.operator.repair import backups, replicas
 from skerry.runtime.errors import OutcomeUnknown, Unavailable
 from tests.operations.simulated import PATIENCE_S, by_restore
 from tests.quota.probes import fill

@@ -11,9 +11,9 @@ from simulation.fleet.layout import signing_key
 from skerry.directory.claims import parse
 from skerry.net.topology import group_of
 from skerry.node.care.orders import MakeTokenKey
-from skerry.node.install.register import Register
-from skerry.node.install.token_keys import withdrawing
-from skerry.node.repair import removal, token_keys
+from skerry.operator.install.register import Register
+from skerry.operator.install.token_keys import withdrawing
+from skerry.operator.repair import removal, token_keys
 from tests.lab.waiting import eventually
 
 SITE, LOST, FLAVORS = "site-002", "site-002/node-1", "/compute/v2.1/flavors"

@@ -7,7 +7,7 @@ from skerry.models.moves import Closure, Handover
 from skerry.models.recovery import Deposit, Trustees
 from skerry.networks import recovery
 from skerry.networks.home import DIGESTS_KEPT
-from skerry.node.repair import homes, replicas
+from skerry.operator.repair import homes, replicas
 from skerry.recovery import DEPOSITS
 from skerry.recovery.deposits import service
 from skerry.recovery.deposits.estate import Estate

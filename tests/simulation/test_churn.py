@@ -9,7 +9,7 @@ SMALL_LIMITS = {
     "agent.deletes.MAX_UNSAVED": 4,
     "compute.idempotency.key_life.KEY_LIFE_S": 1.0,
     "compute.upkeep.ROUND_S": 1.0,
-    "directory.tokens.MAX_CACHED_TOKENS": 8,
+    "identity.tokens.MAX_CACHED_TOKENS": 8,
     "listing.polling.arrivals.MAX_MARKS": 8,
     "listing.deletions.MAX_KEPT": 4,
     "listing.copies.index.KEEP_GRAVES_S": 1.0,
@@ -29,7 +29,7 @@ LEAK_BYTES_A_LAUNCH = 60
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("lifted", "expected"),
-    [(None, set()), ("directory.tokens.MAX_CACHED_TOKENS", {"Tokens._verified"})],
+    [(None, set()), ("identity.tokens.MAX_CACHED_TOKENS", {"Tokens._verified"})],
 )
 def test_under_churn_only_what_has_no_limit_grows(make_fleet, monkeypatch, lifted, expected):
     for path, value in SMALL_LIMITS.items():

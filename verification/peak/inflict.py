@@ -13,7 +13,7 @@ from skerry.lab.chaos.history import Episode, Outage
 from skerry.lab.chaos.levers import Levers
 from skerry.lab.control import Lab
 from skerry.monitoring.health import health_of
-from skerry.node.operator import Operator, operate
+from skerry.operator.connection import Operator, operate
 from skerry.runtime.errors import SkerryError
 from verification.peak.schedule import OLD_DISK_AGE_S, Fault, plan_faults
 

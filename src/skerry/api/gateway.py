@@ -16,8 +16,8 @@ from skerry.api.recorder import Recorder, asker_of
 from skerry.api.routing import Access, Route, Routes
 from skerry.api.streams import Unhurried
 from skerry.api.unread_refusals import made_plain
-from skerry.directory import Tokens
-from skerry.directory.tokens import InDoubt
+from skerry.identity import Tokens
+from skerry.identity.tokens import InDoubt
 from skerry.mapper import Homes
 from skerry.mapper.ages import PastBound
 from skerry.monitoring.service import Monitoring

@@ -5,7 +5,7 @@ import logging
 
 from skerry.api.messages import Request, Response
 from skerry.api.routing import Access, Route
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.monitoring.audit.entries import ApiChange
 from skerry.monitoring.audit.shelves import Series
 from skerry.monitoring.metrics import MAX_UNCOUNTED

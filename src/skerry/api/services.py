@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 
 from skerry.compute.service import Compute
-from skerry.directory import Directory, Tokens
+from skerry.directory import Directory
+from skerry.identity import Identities, Tokens
 from skerry.images.service import ImageData
 from skerry.listing import SiteListing
 from skerry.mapper import Homes
@@ -17,6 +18,7 @@ class Services:
     homes: Homes
     tokens: Tokens
     directory: Directory
+    identity: Identities
     quota: SiteQuota
     listing: SiteListing
     compute: Compute

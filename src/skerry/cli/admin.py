@@ -8,11 +8,11 @@ import click
 from skerry.cli.fleet import fleet_option
 from skerry.cli.output import json_option
 from skerry.cli.repairs import confirm, finish, with_crew, yes_option
-from skerry.directory.bootstrap import ADMIN, bootstrap
 from skerry.directory.copied import await_copy, tell_home
 from skerry.directory.placement import home_of
+from skerry.identity.bootstrap import ADMIN, bootstrap
 from skerry.node.private_files import write_private
-from skerry.node.repair.crew import Crew
+from skerry.operator.repair.crew import Crew
 from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
 
 

@@ -12,7 +12,7 @@ from skerry.cli.fleet import fleet_option
 from skerry.cli.output import echo_json, echo_table, json_option
 from skerry.monitoring.audit.entries import MAX_TEXT, Entry, timestamp
 from skerry.monitoring.audit.search import MAX_ENTRIES, Found, Search, search_groups
-from skerry.node.operator import operate
+from skerry.operator.connection import operate
 
 EXIT_IF_INCOMPLETE = 3
 MAX_DETAIL_SHOWN = 100

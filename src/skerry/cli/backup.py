@@ -22,8 +22,8 @@ from skerry.cli.repairs import (
     yes_option,
 )
 from skerry.node.private_files import make_private_directory
-from skerry.node.repair import backup_files, backups, replicas, versions
-from skerry.node.repair.crew import Crew, Failures
+from skerry.operator.repair import backup_files, backups, replicas, versions
+from skerry.operator.repair.crew import Crew, Failures
 from skerry.runtime.errors import SkerryError
 from skerry.store.operations import download_backup, salvage_backup
 

@@ -11,7 +11,7 @@ from skerry.cli.output import echo_json, echo_table, json_option, progress
 from skerry.monitoring.doctor import Diagnosis, diagnose
 from skerry.monitoring.troubles import ADVICE, BROKEN_BOOKS
 from skerry.net.topology import Group, Topology
-from skerry.node.operator import operate
+from skerry.operator.connection import operate
 from skerry.runtime.errors import NotFound
 
 # Click exits with 1 when the command itself fails, and with 2 for a mistake in its arguments.

@@ -9,10 +9,10 @@ from pathlib import Path
 import click
 
 from skerry.node.config import AgentConfig, save_fleet_map
-from skerry.node.install.enrolment_service import Token, apply, parse_token
-from skerry.node.install.machine import CONFIG_FILE, MachineKeys, install
-from skerry.node.install.systemd import write_unit
 from skerry.node.private_files import make_private_directory
+from skerry.operator.install.enrolment_service import Token, apply, parse_token
+from skerry.operator.install.machine import CONFIG_FILE, MachineKeys, install
+from skerry.operator.install.systemd import write_unit
 from skerry.runtime.errors import Conflict, Forbidden
 
 MAX_TOKEN_CHARACTERS = 4096

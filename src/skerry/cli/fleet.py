@@ -15,16 +15,16 @@ from skerry.cli.table import CommandTable
 from skerry.monitoring.health import health_of
 from skerry.node.care.orders import Learn
 from skerry.node.config import parse_address
-from skerry.node.install import enrolment
-from skerry.node.install.inventory import Machine
-from skerry.node.install.machine import listen_address
-from skerry.node.install.new_groups import plan_additions, resized_hosts
-from skerry.node.install.old_register import OldRegister
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import read_inventory
-from skerry.node.operator import operate
-from skerry.node.repair import going_back, versions
-from skerry.node.repair.crew import Crew
+from skerry.operator.connection import operate
+from skerry.operator.install import enrolment
+from skerry.operator.install.inventory import Machine
+from skerry.operator.install.machine import listen_address
+from skerry.operator.install.new_groups import plan_additions, resized_hosts
+from skerry.operator.install.old_register import OldRegister
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import read_inventory
+from skerry.operator.repair import going_back, versions
+from skerry.operator.repair.crew import Crew
 from skerry.runtime.errors import SkerryError
 
 MORE_COMMANDS: dict[str, tuple[str, str]] = {
@@ -157,7 +157,7 @@ def token(
     minutes: int,
 ) -> None:
     """Print each machine's name and a single-use token for `skerry enrol`."""
-    from skerry.node.install.enrolment_service import token_text
+    from skerry.operator.install.enrolment_service import token_text
 
     if not (names or site or everyone):
         raise click.UsageError("Name the machines, or give --site or --all.")
@@ -240,7 +240,7 @@ def status(fleet_dir: Path, as_json: bool) -> None:
 
 
 async def _serve(crew: Crew, address: str) -> None:
-    from skerry.node.install.enrolment_service import enrolment_service
+    from skerry.operator.install.enrolment_service import enrolment_service
 
     tell, said = crew.tell, ""
     stopping = asyncio.Event()

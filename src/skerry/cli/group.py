@@ -31,12 +31,12 @@ from skerry.cli.repairs import (
 from skerry.monitoring.health import health_of
 from skerry.monitoring.reports import Ask, ask_group
 from skerry.net.topology import group_of
-from skerry.node.install.inventory import Machine, endpoint
-from skerry.node.install.register import Register
-from skerry.node.install.spreadsheet import default_api
-from skerry.node.repair import replicas
-from skerry.node.repair.crew import Crew
-from skerry.node.repair.site_copies import files_lacked
+from skerry.operator.install.inventory import Machine, endpoint
+from skerry.operator.install.register import Register
+from skerry.operator.install.spreadsheet import default_api
+from skerry.operator.repair import replicas
+from skerry.operator.repair.crew import Crew
+from skerry.operator.repair.site_copies import files_lacked
 from skerry.recovery import Wait
 from skerry.runtime.errors import Invalid, SkerryError
 from skerry.store.interface import Status

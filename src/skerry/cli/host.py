@@ -14,8 +14,8 @@ from skerry.compute.orders import Emptied, HostChange
 from skerry.compute.site.host_admin import HostAdmin
 from skerry.models.hosts import Host
 from skerry.node.config import parse_address
-from skerry.node.repair import emptying, removal, versions
-from skerry.node.repair.crew import Crew
+from skerry.operator.repair import emptying, removal, versions
+from skerry.operator.repair.crew import Crew
 from skerry.runtime.errors import Invalid
 
 T = TypeVar("T")

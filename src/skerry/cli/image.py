@@ -14,7 +14,7 @@ from skerry.cli.repairs import finish, wait_option_of, with_crew
 from skerry.compute.agents.images import AT_SITE, STAGE, UNSTAGE, SiteImage
 from skerry.compute.site.admin_calls import MAX_SITES_AT_ONCE, AdminCalls
 from skerry.images.readers import Admission, admit
-from skerry.node.repair.crew import PATIENCE_S, Crew
+from skerry.operator.repair.crew import PATIENCE_S, Crew
 from skerry.runtime.errors import Conflict, NotFound, SkerryError
 
 # A new image takes this long to reach every site.

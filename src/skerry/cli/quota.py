@@ -15,7 +15,7 @@ from skerry.models.directory import Project
 from skerry.models.size import Size, spelt_out
 from skerry.monitoring.headroom import Forecast, Headroom, headroom_at
 from skerry.monitoring.reserves import Reserves, atlas_of
-from skerry.node.repair.crew import Crew
+from skerry.operator.repair.crew import Crew
 from skerry.quota.region import MAX_LIMIT
 
 T = TypeVar("T")

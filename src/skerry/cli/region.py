@@ -15,8 +15,8 @@ from skerry.cli.repairs import (
     with_crew,
     yes_option,
 )
-from skerry.node.repair import homes
-from skerry.node.repair.crew import Crew, listed
+from skerry.operator.repair import homes
+from skerry.operator.repair.crew import Crew, listed
 
 
 @click.group()

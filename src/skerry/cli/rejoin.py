@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from skerry.cli.enrol import read_token
-from skerry.node.care.rejoining import rejoin as rejoin_machine
+from skerry.operator.install.rejoining import rejoin as rejoin_machine
 
 
 @click.command()

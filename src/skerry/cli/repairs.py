@@ -13,10 +13,10 @@ import click
 
 from skerry.cli.output import echo_json, echo_table, progress
 from skerry.directory.taking_back import Word
-from skerry.node.install.register import Register
-from skerry.node.operator import operate
 from skerry.node.private_files import lock_directory
-from skerry.node.repair.crew import PATIENCE_S, Crew, listed
+from skerry.operator.connection import operate
+from skerry.operator.install.register import Register
+from skerry.operator.repair.crew import PATIENCE_S, Crew, listed
 from skerry.runtime.disk import private_opener
 
 T = TypeVar("T")

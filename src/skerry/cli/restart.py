@@ -15,9 +15,9 @@ from skerry.cli.repairs import (
     wait_option,
     with_crew,
 )
-from skerry.node.repair.certificates import renew
-from skerry.node.repair.crew import Crew
-from skerry.node.repair.restarts import RollingRestart
+from skerry.operator.repair.certificates import renew
+from skerry.operator.repair.crew import Crew
+from skerry.operator.repair.restarts import RollingRestart
 
 
 @click.command()

@@ -20,9 +20,9 @@ from skerry.cli.repairs import (
 from skerry.monitoring.troubles import DAY_S, RENEW_WITHIN_S
 from skerry.net.certificates import NO_END
 from skerry.node.care.orders import Inspect, Report
-from skerry.node.install.register import Register
-from skerry.node.repair import api_authority, certificates, removal, token_keys
-from skerry.node.repair.crew import Crew, Failures, listed
+from skerry.operator.install.register import Register
+from skerry.operator.repair import api_authority, certificates, removal, token_keys
+from skerry.operator.repair.crew import Crew, Failures, listed
 
 # These commands ask nothing, but operators' timers may pass it.
 unneeded_yes = click.option("--yes", is_flag=True, hidden=True, expose_value=False)

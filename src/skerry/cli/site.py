@@ -11,8 +11,8 @@ from skerry.cli.repairs import confirm, finish, publishes_map, wait_option, with
 from skerry.compute.attachments.addresses.network import usable
 from skerry.compute.orders import SettingsChange
 from skerry.compute.site.host_admin import HostAdmin
-from skerry.node.repair import removal
-from skerry.node.repair.crew import Crew
+from skerry.operator.repair import removal
+from skerry.operator.repair.crew import Crew
 
 site_argument = click.argument("name", metavar="SITE")
 

@@ -23,8 +23,8 @@ from skerry.compute.site import silence
 from skerry.compute.site.settings import reconciled_settings
 from skerry.compute.steps.boot import CREATING
 from skerry.compute.steps.stage import guest_of, hold_for
-from skerry.directory import Tokens
-from skerry.directory.sealing import Sealed
+from skerry.identity import Tokens
+from skerry.identity.sealing import Sealed
 from skerry.images import vouchers
 from skerry.mapper import Homes, Procedure, Transaction
 from skerry.mapper.schema import encode_record

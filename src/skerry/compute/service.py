@@ -49,8 +49,9 @@ from skerry.compute.steps.books import Books
 from skerry.compute.upkeep import Upkeep
 from skerry.compute.usage.at_site import serve_usage
 from skerry.compute.usage.upkeep import UsageUpkeep
-from skerry.directory import Caller, Directory, Tokens, ticks
+from skerry.directory import Caller, Directory, ticks
 from skerry.directory.placement import home_of
+from skerry.identity import Tokens
 from skerry.images.service import current_image
 from skerry.listing import SiteListing
 from skerry.mapper import Homes, replace

@@ -6,9 +6,13 @@ owner's home, which either upholds it or moves the owner past that version for g
 that dies half-way blocks nothing, and a late one cannot take a name that was given away.
 """
 
+from collections.abc import Callable
+
 import msgspec
 
 from skerry.directory import endings, log, pacing, rules, sweeping
+from skerry.directory.caller import Caller
+from skerry.directory.copy import Copy
 from skerry.directory.dating import Dates
 from skerry.directory.editor import name_taken
 from skerry.directory.lease import Lease
@@ -31,7 +35,6 @@ from skerry.directory.procedures import (
 from skerry.directory.right_of_way import RightOfWay
 from skerry.directory.signed_batches import signed_for
 from skerry.directory.taking_back import unheard_name_holders
-from skerry.directory.tokens import Tokens
 from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_record, encode_record
 from skerry.models.directory import DirectoryRecord, Membership, NameClaim
 from skerry.models.endings import Ending
@@ -42,8 +45,11 @@ from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavai
 
 
 class DirectoryHome:
-    def __init__(self, homes: Homes, tokens: Tokens, lease: Lease) -> None:
-        self._homes, self._topology, self._tokens = homes, homes.topology, tokens
+    def __init__(
+        self, homes: Homes, copy: Copy, check: Callable[[str], Caller], lease: Lease
+    ) -> None:
+        self._homes, self._topology, self._copy = homes, homes.topology, copy
+        self._check_token = check
         self._origin, self._lease = homes.topology.group(homes.group).number, lease
         self._right_of_way = RightOfWay(homes.runtime.clock.monotonic)
         homes.serve_read(FETCH, self._fetch, may_read)
@@ -109,7 +115,7 @@ class DirectoryHome:
         key = log.key_of(after) if after else key  # A revocation may have joined a share.
         body = log.append(tx, self._origin, kind, key, after)
         pacing.charge_at_home(self._homes, context.caller, kind, body)
-        cascades = self._tokens.copy.cascades
+        cascades = self._copy.cascades
         for record in rules.casualties(context, before, after)[: rules.MAX_CASUALTIES]:
             cascades.erase(tx, record)
         cascades.note(tx, kind, key, before, after, context.sequence)
@@ -145,7 +151,7 @@ class DirectoryHome:
         require_restored(tx)
         if token is None and tx.peer.role not in ("operator", "region"):
             raise Forbidden("A site may change the directory only with a user's token.")
-        caller = None if token is None else self._tokens.check(token)
+        caller = None if token is None else self._check_token(token)
         sequence = log.next_sequence(tx, self._origin)
         return rules.Context(tx, self._topology, caller, sequence)
 

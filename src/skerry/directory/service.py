@@ -1,10 +1,13 @@
 """The directory as one node holds it."""
 
-from skerry.directory.accounts import Accounts
-from skerry.directory.belongings import Credentials, KeyPairs, ServerGroups
+from collections.abc import Callable
+
+from skerry.directory.belongings import KeyPairs, ServerGroups
+from skerry.directory.caller import Caller
 from skerry.directory.catalog import Flavors, Images
 from skerry.directory.confirming import Confirmer
 from skerry.directory.copied import confirm_own_log
+from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
 from skerry.directory.ending_editor import EndingEditor, carry_out_endings
 from skerry.directory.feed import FeedReader, FeedSource
@@ -17,30 +20,22 @@ from skerry.directory.moves.fencing import serve_fences
 from skerry.directory.moves.heir import serve_standing
 from skerry.directory.new_kinds import serve_new_kinds
 from skerry.directory.opening import Opener, serve_openings
-from skerry.directory.passwords import DEFAULT_COST, Passwords
 from skerry.directory.rereading import reread_when_elected
 from skerry.directory.restore import Restorer
 from skerry.directory.restored_site import RestoredSite
-from skerry.directory.sign_in import SignIn
 from skerry.directory.spreading import Spreader
 from skerry.directory.ticks import Ticker
-from skerry.directory.tokens import Tokens
 from skerry.directory.trimming import Trimmer
-from skerry.directory.trusts import Trusts
 from skerry.directory.upgrade import answer_about_upgrade
 from skerry.mapper import Homes
 
 
 class Directory:
-    def __init__(self, homes: Homes, tokens: Tokens, password_cost: int = DEFAULT_COST) -> None:
-        copy = tokens.copy
+    def __init__(self, homes: Homes, copy: Copy, check: Callable[[str], Caller]) -> None:
+        """`check` says whose token it is given, or refuses it."""
         # A region edits only for a site, which confirms the change itself.
         editor = EndingEditor(homes, copy) if homes.rpc.identity.role == "site" else Editor(homes)
-        self.passwords = Passwords(homes.runtime, password_cost)
-        self.sign_in = SignIn(homes, tokens, editor, self.passwords)
-        self.accounts = Accounts(homes, copy, editor)
-        self.credentials = Credentials(homes, copy, editor, self.passwords)
-        self.trusts = Trusts(homes, copy, editor)
+        self.editor = editor
         self.flavors = Flavors(homes, copy, editor)
         self.images = Images(homes, copy, editor)
         self.key_pairs = KeyPairs(homes, copy, editor)
@@ -58,7 +53,7 @@ class Directory:
         tidy_copy(homes)
         if homes.rpc.identity.role == "region":
             lease = Lease(homes)
-            DirectoryHome(homes, tokens, lease)
+            DirectoryHome(homes, copy, check, lease)
             FeedSource(homes, lease)
             Spreader(homes)
             confirm_own_log(homes)

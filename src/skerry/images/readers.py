@@ -11,11 +11,12 @@ from functools import partial
 
 import msgspec
 
-from skerry.directory import Tokens, log
+from skerry.directory import log
 from skerry.directory.catalog import is_shared
 from skerry.directory.home import require_restored
 from skerry.directory.placement import home_of
-from skerry.directory.tokens import InDoubt
+from skerry.identity import Tokens
+from skerry.identity.tokens import InDoubt
 from skerry.images.protocol import CALL_TIMEOUT_S, IS_SPARE
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Image

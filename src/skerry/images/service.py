@@ -8,11 +8,12 @@ from contextlib import contextmanager, suppress
 
 import msgspec
 
-from skerry.directory import Caller, Directory, Tokens, image_rules
+from skerry.directory import Caller, Directory, image_rules
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
 from skerry.directory.placement import home_of
 from skerry.directory.unconfirmed import showing
+from skerry.identity import Tokens
 from skerry.images import formats, repeats, transfer
 from skerry.images.intake import Intake
 from skerry.images.keeper import Keeper

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory import Tokens
 from skerry.directory.editor import not_found
 from skerry.directory.nearby import NEXT_AFTER_S, first_answer
+from skerry.identity import Tokens
 from skerry.images.protocol import (
     CALL_TIMEOUT_S,
     HAS_BLOCK,

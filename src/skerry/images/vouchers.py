@@ -8,7 +8,7 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.images.protocol import CALL_TIMEOUT_S
 from skerry.images.readers import Admission, admit, is_admitted
 from skerry.mapper import Homes, Transaction

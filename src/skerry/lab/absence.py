@@ -17,7 +17,7 @@ import psutil
 from skerry.lab.control import Lab
 from skerry.lab.plan import Plan
 from skerry.lab.settings import MAX_SITES
-from skerry.node.operator import operate
+from skerry.operator.connection import operate
 from skerry.runtime.errors import Conflict, Invalid
 
 UNBUILT = "site-unbuilt"

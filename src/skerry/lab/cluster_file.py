@@ -10,8 +10,8 @@ import msgspec
 from skerry.lab.folder import Folder
 from skerry.lab.orders import Process
 from skerry.lab.plan import Plan
-from skerry.node.install.register import Register
 from skerry.node.private_files import write_private
+from skerry.operator.install.register import Register
 
 
 def write_cluster_file(

@@ -16,12 +16,12 @@ from skerry.lab.plan import Plan, extend, region_sizes
 from skerry.lab.reservations import AddressBlock
 from skerry.lab.settings import Settings
 from skerry.node.config import NodeConfig, save_fleet_map
-from skerry.node.install.enrolment import FAKE_LAB_MARK, issue_secret, redeem
-from skerry.node.install.inventory import Machine
-from skerry.node.install.machine import MachineKeys, install
-from skerry.node.install.register import Register
 from skerry.node.private_files import make_private_directory, write_private
 from skerry.node.process import boot_memory_path
+from skerry.operator.install.enrolment import FAKE_LAB_MARK, issue_secret, redeem
+from skerry.operator.install.inventory import Machine
+from skerry.operator.install.machine import MachineKeys, install
+from skerry.operator.install.register import Register
 from skerry.runtime.errors import Conflict
 
 Progress = Callable[[str], None]

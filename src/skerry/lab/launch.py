@@ -22,10 +22,10 @@ from skerry.lab.reservations import AddressBlock
 from skerry.lab.settings import CHANGEABLE, MAX_SITES, Settings
 from skerry.lab.wan.control import change_wan, save_wan
 from skerry.node.config import AgentConfig, Api, NodeConfig, load_config, parse_address, save_config
-from skerry.node.install.inventory import Inventory
-from skerry.node.install.register import Register
 from skerry.node.private_files import make_private_directory
 from skerry.node.process import boot_memory_path
+from skerry.operator.install.inventory import Inventory
+from skerry.operator.install.register import Register
 from skerry.runtime.errors import Conflict, Invalid, Unavailable
 
 # Small enough that the first of a batch are not yet giving up on the last.

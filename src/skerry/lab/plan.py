@@ -16,8 +16,8 @@ from skerry.lab.settings import MAX_RELAYS, SITES_A_REGION, Settings
 from skerry.lab.wan.routes import Place, Route, Wan
 from skerry.net.mesh import MAX_PEERS
 from skerry.node.config import parse_address
-from skerry.node.install.inventory import Inventory, Machine, Site
 from skerry.node.private_files import write_private
+from skerry.operator.install.inventory import Inventory, Machine, Site
 from skerry.runtime.errors import Invalid
 
 SMALLEST_FIVE_NODE_REGION = 7

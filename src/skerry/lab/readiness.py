@@ -20,7 +20,7 @@ from skerry.lab.plan import Plan
 from skerry.lab.real_guests import image_source
 from skerry.monitoring.doctor import diagnose
 from skerry.monitoring.health import health_of
-from skerry.node.operator import operate
+from skerry.operator.connection import operate
 from skerry.runtime.errors import Refused, SkerryError, Unavailable
 
 T = TypeVar("T")

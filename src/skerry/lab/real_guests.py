@@ -25,8 +25,8 @@ from skerry.lab.reservations import AddressBlock
 from skerry.lab.wan.control import load_wan
 from skerry.node import process as node
 from skerry.node.config import AgentConfig, load_config
-from skerry.node.install.inventory import Machine
 from skerry.node.private_files import make_private_directory
+from skerry.operator.install.inventory import Machine
 from skerry.runtime.errors import Conflict, Invalid
 
 IMAGE_SERVER = "images"

@@ -13,7 +13,7 @@ from skerry.lab.orders import Process
 from skerry.lab.wan.control import relay_report
 from skerry.lab.wan.routes import percentile_ms
 from skerry.monitoring.health import Health, health_of
-from skerry.node.operator import operate
+from skerry.operator.connection import operate
 from skerry.runtime.errors import SkerryError, Unavailable
 from skerry.store.interface import Status
 

@@ -1,6 +1,7 @@
 """Who may look at a node. The node that is asked decides, whoever passed the question on."""
 
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller
+from skerry.identity import Tokens
 from skerry.mapper import Homes
 from skerry.models.directory import Project
 from skerry.net.rpc import operators

@@ -16,7 +16,7 @@ from skerry.compute.launching.demands import image_fits, minimum_of, promised
 from skerry.compute.launching.drivers import RunsOn, can_run, for_real_guest
 from skerry.compute.launching.placement import room_for
 from skerry.compute.site.settings import settings_of, unheard_host
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, replace
 from skerry.mapper.large_tables import LocalIndex
 from skerry.mapper.long_reads import serve_long_read

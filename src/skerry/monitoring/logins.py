@@ -9,7 +9,7 @@ from contextlib import suppress
 from msgspec import Struct
 
 from skerry.directory import Caller
-from skerry.directory.tokens import REGIONS_TO_TRY
+from skerry.identity.tokens import REGIONS_TO_TRY
 from skerry.mapper import Homes
 from skerry.monitoring.polls import Polls
 from skerry.monitoring.reports import GROUP_REPORT, Ask

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes
 from skerry.monitoring.access import Onlookers
 from skerry.monitoring.audit.receipts import Receipts

@@ -11,7 +11,8 @@ from functools import partial
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
-from skerry.directory import Tokens, project_region
+from skerry.directory import project_region
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.mapper.ages import some_of
 from skerry.mapper.large_tables import resumable

@@ -8,8 +8,9 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory import Tokens, log, project_region, ticks
+from skerry.directory import log, project_region, ticks
 from skerry.directory.home import require_restored
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project, Role

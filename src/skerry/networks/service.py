@@ -8,10 +8,11 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.directory import Caller, Tokens, basis
+from skerry.directory import Caller, basis
 from skerry.directory.editor import Editor
 from skerry.directory.isolation import Isolation
 from skerry.directory.placement import UUID_ID, home_of
+from skerry.identity import Tokens
 from skerry.mapper import Homes, replace
 from skerry.mapper.ages import some_of
 from skerry.models.formats import V0_8, fleet_uses

@@ -8,7 +8,8 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.api import compute as compute_api
-from skerry.api import console, fleet, identity, image
+from skerry.api import console, fleet, image
+from skerry.api import identity as identity_api
 from skerry.api import network as network_api
 from skerry.api.compute.server_rows import INDEX_STYLES
 from skerry.api.dated_reads import DatedReads
@@ -25,10 +26,11 @@ from skerry.compute.service import Compute
 from skerry.compute.site.outlines import serve_outlines
 from skerry.compute.site.settings import SERVERS, awaited_host, holder_of_later_record, unheard_host
 from skerry.compute.usage.users import serve_site_users
-from skerry.directory import Directory, Tokens, ticks
+from skerry.directory import Directory, ticks
 from skerry.directory.moves.heir import serve_moves
 from skerry.directory.taking_back import serve_taking_back
 from skerry.directory.upgrade import keep_format
+from skerry.identity import Identities, Tokens
 from skerry.images.readers import serve_admissions
 from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
@@ -61,6 +63,7 @@ class Node:
     homes: Homes
     tokens: Tokens
     directory: Directory
+    identity: Identities
     monitoring: Monitoring
 
 
@@ -115,11 +118,12 @@ async def start_node(
         homes.before_leading(partial(before_leading, homes))
     keep_format(homes)
     tokens = Tokens(homes, signing_key)
-    directory = Directory(homes, tokens, password_cost=password_cost)
+    directory = Directory(homes, tokens.copy, tokens.check)
+    identity = Identities(homes, tokens, directory.editor, password_cost)
     serve_taking_back(homes)
     serve_catalog(homes)
     monitoring = Monitoring(homes, tokens, audit_directory)
-    shared = (store, homes, tokens, directory, monitoring)
+    shared = (store, homes, tokens, directory, identity, monitoring)
     node: SiteNode | RegionNode
     if network.identity.role == "region":
         index = RegionListing(homes, tokens, disk, INDEX_STYLES) if member.keeps_index else None
@@ -143,7 +147,7 @@ async def start_node(
     else:
         serve_as_trustee(homes)
         shelf = shelf or Shelf(disk)
-        site = _site_services(homes, tokens, directory, monitoring, disk, shelf)
+        site = _site_services(homes, tokens, directory, identity, monitoring, disk, shelf)
         api, breaks = _gateway(site), Breaks(homes)
         node = SiteNode(*shared, site.quota, site.listing, site.compute, api, shelf, breaks)
     await rpc.listen(listen or member.lan)
@@ -153,7 +157,9 @@ async def start_node(
 def start_worker_services(homes: Homes) -> tuple[Services, Gateway]:
     """A site node's services once more, in one of its API workers."""
     tokens = Tokens(homes, None)
-    services = _site_services(homes, tokens, Directory(homes, tokens), Monitoring(homes, tokens))
+    directory = Directory(homes, tokens.copy, tokens.check)
+    identity = Identities(homes, tokens, directory.editor)
+    services = _site_services(homes, tokens, directory, identity, Monitoring(homes, tokens))
     return services, _gateway(services)
 
 
@@ -161,6 +167,7 @@ def _site_services(
     homes: Homes,
     tokens: Tokens,
     directory: Directory,
+    identity: Identities,
     monitoring: Monitoring,
     disk: Disk | None = None,
     shelf: Shelf | None = None,
@@ -173,18 +180,27 @@ def _site_services(
     )
     any_unheard = partial(holder_of_later_record, server=None)
     listing = SiteListing(homes, tokens, disk, SERVERS.is_pending, any_unheard)
-    directory.sign_in.earliest_now = listing.fleet_time.earliest
+    identity.sign_in.earliest_now = listing.fleet_time.earliest
     compute = Compute(homes, tokens, directory, quota, listing)
     image_data = ImageData(homes, tokens, directory, shelf)
     serve_ports(homes, tokens)
     networks = Networks(homes, tokens)
     return Services(
-        homes, tokens, directory, quota, listing, compute, monitoring, image_data, networks
+        homes,
+        tokens,
+        directory,
+        identity,
+        quota,
+        listing,
+        compute,
+        monitoring,
+        image_data,
+        networks,
     )
 
 
 def _gateway(services: Services) -> Gateway:
     routes = Routes(DatedReads(services))
-    for package in (identity, image, compute_api, network_api, fleet, console):
+    for package in (identity_api, image, compute_api, network_api, fleet, console):
         package.add_routes(routes, services)
     return Gateway(services.homes, services.tokens, routes, services.monitoring)

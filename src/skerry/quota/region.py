@@ -9,9 +9,10 @@ from itertools import chain
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory import Tokens, log, project_region
+from skerry.directory import log, project_region
 from skerry.directory.home import require_restored
 from skerry.directory.quota_class import logged_limit
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, RecordChange, Transaction, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project

@@ -7,10 +7,11 @@ from functools import partial
 
 from msgspec.structs import asdict
 
-from skerry.directory import Caller, Tokens, project_region
+from skerry.directory import Caller, project_region
 from skerry.directory.nearby import abandon
 from skerry.directory.opening import is_open
 from skerry.directory.quota_class import copied_limit
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Parked, Reader, Transaction
 from skerry.models.directory import Project
 from skerry.models.quota import DEFAULT_LIMIT, Keeps, ReserveHolder, Rights

@@ -8,10 +8,10 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import astuple
 
-from skerry.directory import Tokens
 from skerry.directory.copied import await_copy, tell_home, tell_keepers
 from skerry.directory.nearby import abandon
 from skerry.directory.unconfirmed import is_showing
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import Role
 from skerry.models.quota import NOTHING, UNLIMITED, Account, Ledger, Pair

@@ -5,7 +5,7 @@ import pytest
 from simulation.fleet import Fleet
 from simulation.fleet.desk import Desk
 from skerry.directory.taking_back import Word
-from skerry.node.repair import backups
+from skerry.operator.repair import backups
 from skerry.store.operations import download_backup
 from tests.compute.sets.owner import FIRST, OwnedSet
 from tests.compute.sites import Site

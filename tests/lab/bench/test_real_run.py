@@ -7,7 +7,7 @@ from skerry.lab.absence import UNBUILT
 from skerry.lab.bench import calls
 from skerry.lab.bench.run import Plan, run_bench
 from skerry.lab.bench.tools import DEPLOYMENT
-from skerry.node.install.register import Register
+from skerry.operator.install.register import Register
 
 
 @pytest.mark.slow

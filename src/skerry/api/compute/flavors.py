@@ -270,7 +270,7 @@ async def _change(call: Call, change: Callable[[Flavor], Flavor]) -> Flavor:
 
 async def _check_project(call: Call, project_id: str) -> None:
     try:
-        await call.services.directory.accounts.get(Project, project_id)
+        await call.services.identity.accounts.get(Project, project_id)
     except NotFound as error:
         raise Invalid(error.message) from None
 

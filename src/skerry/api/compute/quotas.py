@@ -72,7 +72,7 @@ async def show(call: Call) -> Response:
 
 
 async def show_defaults(call: Call) -> Response:
-    copied = call.services.directory.accounts.default_limit.copied
+    copied = call.services.identity.accounts.default_limit.copied
     limit = DEFAULT_LIMIT if copied is None else copied
     quota_set = _quota_set(call, shown(limit)) | {"id": call.request.params["project"]}
     return json_response({"quota_set": quota_set})
@@ -168,7 +168,7 @@ _USE_LABELS = {
 def _default_class(call: Call) -> DefaultLimit:
     if call.request.params["name"] != NAME:
         raise unsupported(f"quota classes other than {NAME!r}")
-    return call.services.directory.accounts.default_limit
+    return call.services.identity.accounts.default_limit
 
 
 def _changes(sent: dict[str, Numeral | bool], fixed: dict[str, int]) -> dict[str, int]:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
-from skerry.directory.tokens import InDoubt
+from skerry.identity.tokens import InDoubt
 from skerry.monitoring.access import SCRAPE_PROJECT
 from skerry.monitoring.metrics import METRICS, Family
 from skerry.runtime.errors import NotFound, OutcomeUnknown, Unauthenticated, Unavailable
@@ -82,7 +82,7 @@ class MetricsRoutes:
         if key in self._logins:
             with suppress(Unauthenticated, InDoubt):
                 return (await self._services.tokens.confirm(self._logins[key])).token
-        sign_in = self._services.directory.sign_in
+        sign_in = self._services.identity.sign_in
         caller = await sign_in.with_password(name, password, SCRAPE_PROJECT)
         if len(self._logins) >= MAX_REMEMBERED_LOGINS:
             self._logins.clear()

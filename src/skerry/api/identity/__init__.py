@@ -13,7 +13,7 @@ from skerry.api.services import Services
 def add_routes(routes: Routes, services: Services) -> None:
     add_fixed_routes(routes)
     AuthRoutes(services).add_to(routes)
-    AccountRoutes(services.directory, services.homes.runtime).add_to(routes)
-    GrantRoutes(services.directory.accounts, services.homes.runtime).add_to(routes)
+    AccountRoutes(services.identity, services.homes.runtime).add_to(routes)
+    GrantRoutes(services.identity.accounts, services.homes.runtime).add_to(routes)
     CredentialRoutes(services).add_to(routes)
     TrustRoutes(services).add_to(routes)

@@ -13,8 +13,8 @@ from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import DOMAIN, V3, Json
 from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
-from skerry.directory import Directory
-from skerry.directory.accounts import Account
+from skerry.identity import Identities
+from skerry.identity.accounts import Account
 from skerry.mapper import replace
 from skerry.models.directory import LongText, Name, Project, Tags, Text, User
 from skerry.runtime import Runtime
@@ -80,8 +80,8 @@ class _PasswordBody(msgspec.Struct):
 
 
 class AccountRoutes:
-    def __init__(self, directory: Directory, runtime: Runtime) -> None:
-        self._directory, self._accounts, self._runtime = directory, directory.accounts, runtime
+    def __init__(self, identity: Identities, runtime: Runtime) -> None:
+        self._identity, self._accounts, self._runtime = identity, identity.accounts, runtime
 
     def add_to(self, routes: Routes) -> None:
         for method, path, handler, access in (
@@ -214,7 +214,7 @@ class AccountRoutes:
     async def _change_password(self, request: Request) -> Response:
         change = request.json(_PasswordBody).user
         token = request.headers.get("x-auth-token", "")
-        sign_in, user_id = self._directory.sign_in, request.params["id"]
+        sign_in, user_id = self._identity.sign_in, request.params["id"]
         await sign_in.change_password(user_id, change.original_password, change.password, token)
         request.proven = Asker("", user_id, is_admin=sign_in.has_admin_role(user_id))
         return Response(204)
@@ -251,7 +251,7 @@ class AccountRoutes:
             fields.setdefault("default_project_id", user.project_id)
         if fields.get("password") is not None:
             resetter = request.caller.user_id if request.method == "PATCH" else None
-            passwords = self._directory.passwords
+            passwords = self._identity.passwords
             fields["password"] = await passwords.hash(fields["password"], urgent_for=resetter)
         return fields
 

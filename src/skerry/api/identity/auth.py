@@ -12,9 +12,9 @@ from skerry.api.messages import Request, Response, json_response
 from skerry.api.routing import Access, Routes
 from skerry.api.services import Services
 from skerry.directory import Caller
-from skerry.directory.accounts import Account
-from skerry.directory.passwords import MAX_PASSWORD_CHARS
-from skerry.directory.sign_in import Login, no_role, wrong_credentials
+from skerry.identity.accounts import Account
+from skerry.identity.passwords import MAX_PASSWORD_CHARS
+from skerry.identity.sign_in import Login, no_role, wrong_credentials
 from skerry.models.directory import Name, Project, User
 from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Invalid, NotFound, Unauthenticated
@@ -83,8 +83,8 @@ class _Body(msgspec.Struct):
 class AuthRoutes:
     def __init__(self, services: Services) -> None:
         self._runtime = services.homes.runtime
-        self._tokens, self._directory = services.tokens, services.directory
-        self._accounts, self._lookout = services.directory.accounts, services.quota.lookout
+        self._tokens, self._identity = services.tokens, services.identity
+        self._accounts, self._lookout = services.identity.accounts, services.quota.lookout
         # The users of the logins that lately succeeded, by a digest of the request's body.
         self._known: dict[bytes, str] = {}
         self._digest_key = self._runtime.secret_bytes(32)
@@ -98,7 +98,7 @@ class AuthRoutes:
         routes.add("GET", f"{V3}/auth/domains", self._domains, Access.TOKEN)
 
     async def _issue(self, request: Request) -> Response:
-        caller = await self._directory.sign_in.issue(await self._login(request.json(_Body).auth))
+        caller = await self._identity.sign_in.issue(await self._login(request.json(_Body).auth))
         self._lookout.warn(caller, Sign.LOGIN)
         if digest := self._digest(request):
             self._known.pop(digest, None)
@@ -120,7 +120,7 @@ class AuthRoutes:
         return await self._token_response(request, await self._subject(request), 200)
 
     async def _revoke(self, request: Request) -> Response:
-        await self._directory.sign_in.revoke(request.caller, await self._subject(request))
+        await self._identity.sign_in.revoke(request.caller, await self._subject(request))
         return Response(204)
 
     async def _catalog(self, request: Request) -> Response:
@@ -187,7 +187,7 @@ class AuthRoutes:
         found = None
         if user is not None:
             await self._tokens.copy.standing.confirm()
-            found = await self._directory.credentials.id_of(user.id, credential.name)
+            found = await self._identity.credentials.id_of(user.id, credential.name)
         if found is None:
             raise wrong_credentials()
         return found
@@ -211,7 +211,7 @@ class AuthRoutes:
             raise Invalid("This request needs a token in the X-Subject-Token header.")
         try:
             if request.method == "DELETE":
-                subject = await self._directory.sign_in.to_revoke(token)
+                subject = await self._identity.sign_in.to_revoke(token)
             else:
                 subject = await self._tokens.authenticate(token)
         except Unauthenticated as error:
@@ -236,10 +236,10 @@ class AuthRoutes:
             if "nocatalog" not in request.args:
                 token["catalog"] = views.catalog(request)
         if claims.trustee and claims.credential_id:
-            trust = await self._directory.trusts.get(caller, claims.credential_id)
+            trust = await self._identity.trusts.get(caller, claims.credential_id)
             token["OS-TRUST:trust"] = trusts.mention(trust)
         elif claims.credential_id is not None:
-            used = await self._directory.credentials.get(caller, user.id, claims.credential_id)
+            used = await self._identity.credentials.get(caller, user.id, claims.credential_id)
             token["application_credential"] = {
                 "id": used.id,
                 "name": used.name,

@@ -40,7 +40,7 @@ class _Body(msgspec.Struct):
 
 class CredentialRoutes:
     def __init__(self, services: Services) -> None:
-        self._credentials = services.directory.credentials
+        self._credentials = services.identity.credentials
         self._clock = services.homes.runtime.clock
 
     def add_to(self, routes: Routes) -> None:

@@ -6,8 +6,8 @@ from skerry.api.identity.long_lists import Row
 from skerry.api.identity.views import V3
 from skerry.api.messages import Request, Response
 from skerry.api.routing import Access, Routes
-from skerry.directory.accounts import Accounts
 from skerry.directory.caller import implied_roles, strongest
+from skerry.identity.accounts import Accounts
 from skerry.models.directory import ROLES, Project, Role, User
 from skerry.runtime import Runtime
 from skerry.runtime.errors import Invalid, NotFound

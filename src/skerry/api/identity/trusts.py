@@ -34,7 +34,7 @@ class _Body(msgspec.Struct):
 
 class TrustRoutes:
     def __init__(self, services: Services) -> None:
-        self._trusts, self._accounts = services.directory.trusts, services.directory.accounts
+        self._trusts, self._accounts = services.identity.trusts, services.identity.accounts
         self._runtime = services.homes.runtime
 
     def add_to(self, routes: Routes) -> None:

@@ -40,7 +40,7 @@ class DataRoutes:
     def __init__(self, services: Services) -> None:
         self._homes, self._data = services.homes, services.image_data
         self._tokens, self._copy = services.tokens, services.tokens.copy
-        self._images, self._accounts = services.directory.images, services.directory.accounts
+        self._images, self._accounts = services.directory.images, services.identity.accounts
 
     def add_to(self, routes: Routes) -> None:
         file, sites = "/image/v2/images/{id}/file", f"{ROOT}/images/{{id}}/sites"

@@ -117,7 +117,7 @@ async def _renew_default(services: Services, request: Request, project_id: str) 
 
     if DEFAULT_GROUP in (await services.networks.latest_names(project_id)).groups:
         await change(services, request, project_id, remove=(DEFAULT_GROUP,))
-    stored = await services.directory.accounts.update(request.caller, Project, project_id, renew)
+    stored = await services.identity.accounts.update(request.caller, Project, project_id, renew)
     if groups.numbered_id(stored.id, stored.security_group_serial) == wanted:
         raise Unavailable("The project's region is not upgraded yet, and left the group as it was.")
 
@@ -241,7 +241,7 @@ async def _owners(services: Services, request: Request, wanted: str | None) -> l
     given = {wanted or "", *(each for name in filters for each in values_of(request, name))}
     if computed := {each for each in given if each[14:15] == "5"} - ids_of(owners[0]):
         # Such an id is a hash of its project's, so only a scan leads back.
-        every = services.directory.accounts.all(Project, "")
+        every = services.identity.accounts.all(Project, "")
         steps = (project.id if computed & ids_of(project.id) else None for project in every)
         owners += await services.homes.runtime.long_work.collect(owners[0], steps)
     return list(dict.fromkeys(owners))

@@ -8,8 +8,8 @@ from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.claims import host_named
 from skerry.compute.site.settings import settings_of
 from skerry.compute.steps.move import ARRIVING
-from skerry.directory import Tokens
 from skerry.directory.placement import home_of
+from skerry.identity import Tokens
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
 from skerry.models.hosts import Claim

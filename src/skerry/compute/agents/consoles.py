@@ -11,7 +11,7 @@ from skerry.compute.agents.protocol import CONSOLE_POLL, HOLD_S, ConsoleAsk, Con
 from skerry.compute.agents.sessions import is_agent_of, require_hosts, require_leader
 from skerry.compute.claims import host_named
 from skerry.compute.servers.actions import About, visible_server
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity

@@ -43,7 +43,7 @@ from skerry.compute.site.settings import has_forgotten, note_no_loss, settings_o
 from skerry.compute.site.standing import ASKS_AGAIN_S, RETURNS_S
 from skerry.compute.steps.books import Books
 from skerry.compute.usage import lapses
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Parked, Postponed, Transaction, replace
 from skerry.models.formats import V0_8
 from skerry.models.hosts import REFUSALS, Claim, Guest, Host, Ratios, Refusal

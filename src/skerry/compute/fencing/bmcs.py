@@ -13,7 +13,7 @@ from skerry.compute.fencing import neighbours, outside
 from skerry.compute.restores import admin_changes
 from skerry.compute.site import hosts
 from skerry.compute.site.settings import holder_of_later_record
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.fencing import Bmc
 from skerry.models.hosts import Host

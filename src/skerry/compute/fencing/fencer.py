@@ -18,7 +18,7 @@ from skerry.compute.orders import HostChange
 from skerry.compute.site import hosts
 from skerry.compute.site.settings import doubted_hosts, unheard_hosts
 from skerry.compute.steps.books import Books
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.models.fencing import ARMED, Bmc, BmcState
 from skerry.models.hosts import Host

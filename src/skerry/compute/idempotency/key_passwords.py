@@ -8,7 +8,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.compute.idempotency.key_life import REST_S, ROWS_A_STEP
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Transaction
 from skerry.models.servers import LaunchKey
 from skerry.runtime.errors import SkerryError

@@ -14,7 +14,8 @@ from msgspec import Struct
 from skerry.compute.kept_room import counting, places
 from skerry.compute.kept_room.counting import ROWS_A_TRANSACTION
 from skerry.compute.site.settings import reconciled_settings, require_all_known
-from skerry.directory import Tokens, ticks
+from skerry.directory import ticks
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.mapper.large_tables import resumable
 from skerry.mapper.long_reads import serve_long_read

@@ -4,7 +4,7 @@ import msgspec
 
 from skerry.compute.prepared.stand_ins import Rest
 from skerry.compute.steps.books import Books
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Transaction
 from skerry.mapper.rehearsing import replay
 

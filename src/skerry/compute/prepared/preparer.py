@@ -15,7 +15,7 @@ from skerry.compute.steps import engine
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.boot import CREATING
 from skerry.compute.steps.delete import REMOVING
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Transaction, replace
 from skerry.mapper.rehearsing import ANY_NUMBER, Counters, NeedsLeader, Rehearser
 from skerry.models.hosts import Host

@@ -10,7 +10,8 @@ import msgspec
 
 from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.site.standing import Handicap
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, Transaction
 from skerry.mapper.rehearsing import NeedsLeader
 from skerry.models.deletions import Deletion

@@ -11,7 +11,7 @@ from skerry.compute.serial.end import STALL_S
 from skerry.compute.serial.line import Line, Party
 from skerry.compute.serial.protocol import ANSWER, HANG_UP, ISSUE, OPEN, RECEIVE, SEND, Opened
 from skerry.compute.servers.actions import About, visible_server
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes
 from skerry.models.operations import REMOVE
 from skerry.models.servers import Server

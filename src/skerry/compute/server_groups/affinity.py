@@ -22,8 +22,8 @@ from skerry.compute.server_groups.pin_sweeping import sweep_pins
 from skerry.compute.server_groups.restored_members import MEMBERS, RestoredMembers
 from skerry.compute.site.host_admin import SETTINGS
 from skerry.compute.site.settings import require_all_known
-from skerry.directory import Tokens
 from skerry.directory.home import require_restored
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import ServerGroup
 from skerry.models.hosts import Claim

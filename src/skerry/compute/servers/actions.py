@@ -42,7 +42,8 @@ from skerry.compute.steps import (
     snapshot,
 )
 from skerry.compute.steps.books import Books
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller
+from skerry.identity import Tokens
 from skerry.images import vouchers
 from skerry.mapper import Homes, Lagging, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Image

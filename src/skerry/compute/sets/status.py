@@ -16,7 +16,7 @@ from skerry.compute.sets.members import up_to_date_with
 from skerry.compute.sets.planning import SetAtSite, is_active
 from skerry.compute.sets.templates import as_reason
 from skerry.compute.site.settings import require_all_known
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, replace
 from skerry.mapper.ages import BOUND_MS, Freshness, at_most_ms
 from skerry.mapper.fleet import FleetReader

@@ -7,8 +7,9 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller
 from skerry.directory.copy import Copy
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.net.rpc import nodes_and_operators, operators
 from skerry.runtime.errands import deadline_within

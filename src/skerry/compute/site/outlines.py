@@ -18,7 +18,7 @@ from skerry.compute.restores.region_witness import serve_site_revisions
 from skerry.compute.site.admin_calls import AdminGate, Signed, admin_procedure
 from skerry.compute.site.rosters import keep_roster_told, on_new_region, serve_rosters
 from skerry.compute.site.settings import settings_of
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, encode_record, replace
 from skerry.models.hosts import Aggregate, KnownAggregate, KnownNetwork, SiteSettings
 from skerry.models.networks import WantedNetwork

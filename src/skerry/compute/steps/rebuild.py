@@ -14,7 +14,7 @@ from skerry.compute.servers import edits, image_properties
 from skerry.compute.sets import members
 from skerry.compute.steps import power
 from skerry.compute.steps.stage import Table, instructed, only_stage, starting
-from skerry.directory.sealing import Sealed
+from skerry.identity.sealing import Sealed
 from skerry.mapper import Transaction, replace
 from skerry.models import operations
 from skerry.models.hosts import Guest

@@ -11,7 +11,7 @@ from skerry.compute.site.settings import require_all_known
 from skerry.compute.usage import lapses
 from skerry.compute.usage.meter import span_of
 from skerry.compute.usage.sums import HOUR_MS, NOTHING, Amounts, Tally, plus, size_of, times
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.formats import V0_8, group_uses

@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from skerry.directory.claims import parse
-from skerry.directory.tokens import BEFORE_THE_UPGRADE
+from skerry.identity.tokens import BEFORE_THE_UPGRADE
 
 LogIn = Callable[[str, str], Awaitable[str]]
 """Takes the ids of a user and a project."""

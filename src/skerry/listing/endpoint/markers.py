@@ -15,7 +15,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller
+from skerry.identity import Tokens
 from skerry.listing import rows
 from skerry.listing.endpoint.merge import MixedPage
 from skerry.listing.endpoint.mirror import Mirror

@@ -9,8 +9,9 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller
 from skerry.directory.placement import home_of
+from skerry.identity import Tokens
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.copies import use
 from skerry.listing.copies.filters import Filters

@@ -6,7 +6,8 @@ from functools import partial
 from hashlib import blake2b
 from typing import NamedTuple
 
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller
+from skerry.identity import Tokens
 from skerry.listing import rows
 from skerry.listing.access import check_query, require_reader
 from skerry.listing.copies import use

@@ -22,8 +22,8 @@ from skerry.node.care.briefing import Briefings
 from skerry.node.care.https import HttpsKeys
 from skerry.node.care.keyring import next_to
 from skerry.node.care.orders import CARE, Order, Report
+from skerry.node.care.web_certificates import new_web_key
 from skerry.node.config import NodeConfig, ProcessConfig, load_config
-from skerry.node.install.web_certificates import new_web_key
 from skerry.node.private_files import rename_durably, write_private
 from skerry.node.version import VERSION
 from skerry.node.wiring import Node

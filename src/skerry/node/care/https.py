@@ -8,8 +8,8 @@ from pathlib import Path
 from msgspec import msgpack
 
 from skerry.node.care import keyring
+from skerry.node.care.web_certificates import is_from_a_fleet
 from skerry.node.config import Api
-from skerry.node.install.web_certificates import is_from_a_fleet
 from skerry.node.private_files import require_private
 from skerry.runtime.errors import Invalid
 

@@ -23,7 +23,8 @@ from skerry.compute.limits import MAX_NICS
 from skerry.compute.servers.actions import visible_server
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.site.settings import reconciled_settings, settings_of
-from skerry.directory import Caller, Tokens
+from skerry.directory import Caller
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Transaction, replace
 from skerry.models.filters import DEFAULT_GROUP
 from skerry.models.hosts import Host

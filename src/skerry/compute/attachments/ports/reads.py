@@ -9,7 +9,7 @@ from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.guards import project_seen_by
 from skerry.compute.attachments.ports.orders import Bound, Found, PortDetails, Scan
 from skerry.compute.site.settings import require_all_known
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Lagging, Reader, encode_record, replace
 from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import Counts, PlanCopy

@@ -9,7 +9,7 @@ from skerry.compute.attachments.ports.relabelling import relabel
 from skerry.compute.far_ports import serve_far_ports
 from skerry.compute.restores.unheard_notes import require_notes_heard
 from skerry.compute.site.settings import require_all_known
-from skerry.directory import Tokens
+from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader
 from skerry.networks.copier import Copier, Holders
 from skerry.networks.doubts import await_moved_ports

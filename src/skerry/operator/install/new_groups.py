@@ -1,0 +1,193 @@
+"""The sites and regions that an inventory adds to a fleet, once it is found to be sound."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from ipaddress import IPv4Network
+from itertools import count
+from statistics import fmean
+from urllib.parse import urlsplit
+
+from msgspec.structs import replace
+
+from skerry.compute.attachments.addresses.network import default_network
+from skerry.net.topology import Group, Member
+from skerry.operator.install.index_places import choose_index_regions, with_parts
+from skerry.operator.install.inventory import (
+    GROUP_SIZES,
+    Inventory,
+    Machine,
+    Site,
+    check_hosts,
+    endpoint,
+)
+from skerry.runtime.errors import Conflict, Invalid
+
+INDEX_NODES = 2
+_KINDS = ("site", "region")
+
+
+def plan_additions(
+    groups: list[Group], machines: list[Machine], inventory: Inventory, networks: Iterable[str] = ()
+) -> tuple[list[Group], list[Machine]]:
+    """A longer inventory can be imported whole. Of its old rows, only hosts' sizes may differ."""
+    known = {group.name: group for group in groups}
+    new_machines = _new_machines(machines, inventory)
+    new_sites = [site for site in inventory.sites if site.name not in known]
+    for site in inventory.sites:
+        if (old := known.get(site.name)) and (old.kind, old.region) != ("site", site.region):
+            raise Conflict(f"{site.name} is already a {old.kind} in {old.region}.")
+        if old and site.position not in ((), old.position):
+            raise Conflict(
+                f"The fleet already has {site.name}, with another position. Nothing was imported. "
+                "A position cannot be changed, so leave its `x_ms` and `y_ms` empty."
+            )
+    live_sites = {g.name for g in groups if g.kind == "site" and not g.retired}
+    site_names = live_sites | {site.name for site in new_sites}
+    nodes: defaultdict[str, list[Machine]] = defaultdict(list)
+    for machine in new_machines:
+        if machine.site not in site_names:
+            raise Invalid(f"{machine.name} is at {machine.site}, which is not a site of the fleet.")
+        if machine.group in known:
+            raise Conflict(
+                f"{machine.name} would join {machine.group}, which exists. An import does not "
+                "change a group's replicas: see the repair commands."
+            )
+        nodes[machine.group].append(machine)
+    check_addresses(machines, new_machines)
+
+    added: list[Group] = []
+    numbers = {
+        kind: max((g.number for g in groups if g.kind == kind), default=0) for kind in _KINDS
+    }
+    for region in dict.fromkeys(site.region for site in new_sites):
+        if region in site_names or (region in known and known[region].kind != "region"):
+            raise Invalid(f"{region} is the name of both a site and a region.")
+        if region in known and known[region].retired:
+            raise Conflict(
+                f"{region} is retired, so no site can join it. Nothing was imported. "
+                "Name a region from `skerry region list`."
+            )
+        if region not in known:
+            numbers["region"] += 1
+            members = _members(region, nodes[region], is_region=True)
+            sites = [site for site in new_sites if site.region == region]
+            _check_spread(region, members, len(sites))
+            # A region's first site keeps its pool of quota rights, which the others wait for.
+            hub, centre = most_central(sites), _centre(sites)
+            first, central = new_sites.index(sites[0]), new_sites.index(hub)
+            new_sites[first], new_sites[central] = hub, sites[0]
+            added.append(
+                Group(region, "region", numbers["region"], region, members, not groups, centre)
+            )
+    added = _with_indexes(groups, added, len(site_names))
+    for number, site in zip(_site_numbers(numbers["site"], networks), new_sites, strict=False):
+        members = _members(site.name, nodes[site.name], is_region=False)
+        added.append(Group(site.name, "site", number, site.region, members, False, site.position))
+    if not groups and not added:
+        raise Invalid("A fleet needs at least one site.")
+    return added, new_machines
+
+
+def _site_numbers(last: int, networks: Iterable[str]) -> Iterator[int]:
+    """It passes over those whose default networks overlap these."""
+    taken = list(map(IPv4Network, networks))
+    for number in count(last + 1):
+        default = IPv4Network(default_network(number))
+        if not any(map(default.overlaps, taken)):
+            yield number
+
+
+def resized_hosts(machines: list[Machine], inventory: Inventory) -> list[Machine]:
+    """Those of the inventory that differ from the fleet's only in size."""
+
+    def unsized(machine: Machine) -> tuple[Machine, tuple[str, ...]]:
+        return replace(machine, hosts=()), tuple(host.name for host in machine.hosts)
+
+    known = {unsized(machine): machine for machine in machines}
+    return [each for each in inventory.machines if known.get(unsized(each), each) != each]
+
+
+def _new_machines(machines: list[Machine], inventory: Inventory) -> list[Machine]:
+    known = {machine.name: machine for machine in machines + resized_hosts(machines, inventory)}
+    for machine in inventory.machines:
+        if known.get(machine.name, machine) != machine:
+            raise Conflict(
+                f"The fleet already has {machine.name}, with other details. Nothing was imported."
+            )
+    return [machine for machine in inventory.machines if machine.name not in known]
+
+
+def check_addresses(machines: list[Machine], new_machines: list[Machine]) -> None:
+    """Two sites may use the same private addresses, but not the same ones on the WAN."""
+    users = {use: machine.name for machine in machines for use in _uses(machine)}
+    for machine in new_machines:
+        try:
+            check_hosts(machine)
+        except ValueError as fault:
+            raise Invalid(f"{machine.name}: {fault}.") from None
+        for use in _uses(machine):
+            if use in users:
+                network, host, port = use
+                raise Invalid(
+                    f"2 nodes have the address {host}:{port} on {network}: {users[use]} and "
+                    f"{machine.name}."
+                )
+            users[use] = machine.name
+
+
+def _uses(node: Machine) -> list[tuple[str, str, int]]:
+    if node.role == "agent":
+        return []
+    uses = [("the WAN", node.wan_address or node.address), (node.site, node.address)]
+    uses += [(node.site, urlsplit(node.api).netloc)] if node.api else []
+    return [(network, *endpoint(address)) for network, address in uses]
+
+
+def _check_spread(region: str, members: tuple[Member, ...], sites: int) -> None:
+    """Losing a site must leave a majority, where the region has enough sites for that."""
+    most = max(len(members) // 2, math.ceil(len(members) / sites))
+    ((site, count),) = Counter(member.site for member in members).most_common(1)
+    if count > most:
+        raise Invalid(
+            f"{count} of the {len(members)} nodes of {region} are at {site}, so the region would "
+            f"stop with that site. Put at most {most} at each of its {sites} sites."
+        )
+
+
+def _members(group: str, nodes: list[Machine], *, is_region: bool) -> tuple[Member, ...]:
+    if len(nodes) not in GROUP_SIZES:
+        kind = "region nodes" if is_region else "nodes"
+        raise Invalid(f"{group} has {len(nodes)} {kind}, and needs 3 or 5.")
+    return tuple(
+        Member(n.name, n.site, n.address, n.wan_address or n.address, is_region and n.keeps_index)
+        for n in nodes
+    )
+
+
+def _with_indexes(groups: list[Group], regions: list[Group], sites: int) -> list[Group]:
+    """A new region that names no index node may be chosen to keep the index on its last nodes."""
+    keepers = [
+        g for g in groups + regions if not g.retired and any(m.keeps_index for m in g.members)
+    ]
+    others = {region.name: region.position for region in regions if region not in keepers}
+    chosen = choose_index_regions([keeper.position for keeper in keepers], others, sites)
+
+    def with_index(region: Group) -> Group:
+        last = (replace(member, keeps_index=True) for member in region.members[-INDEX_NODES:])
+        return replace(region, members=(*region.members[:-INDEX_NODES], *last))
+
+    regions = [with_index(region) if region.name in chosen else region for region in regions]
+    return with_parts([group for group in groups if group.kind == "region"], regions, sites)
+
+
+def most_central(sites: list[Site]) -> Site:
+    """The one whose farthest neighbour is nearest; the first, unless all have a position."""
+    if len({len(site.position) for site in sites}) > 1:
+        return sites[0]
+    return min(sites, key=lambda one: max(math.dist(one.position, s.position) for s in sites))
+
+
+def _centre(sites: list[Site]) -> tuple[float, ...]:
+    positions = [site.position for site in sites if site.position]
+    return tuple(round(fmean(axis), 2) for axis in zip(*positions, strict=True))
