@@ -1,6 +1,6 @@
 # A cut site awaits a dead host after a power cut
 
-**Found by** a model, reading the limits of 0.7.0, and then on real processes. **It is fixed for a host that was down before, while another host kept its power.** The rest is open. Three wider fixes each gave wrong answers, and were undone.
+**Found by** a model, reading the limits of 0.7.0, and then on real processes. **It is open.** Four fixes each gave wrong answers, and were undone. The last was released in 0.8.0.
 
 **How it shows.** A host dies, the site is cut off, and its nodes lose power. Launches within a reserve then get 503 until the heal, or until that host is fenced.
 
@@ -26,7 +26,7 @@ Both times an ACTIVE server got 404, and its key made a second server, which was
 For longest, we did without a host that was down before the power cut, and widened an exception in the guarantees to allow for it. The table's second row defeats that too, and the site then
 answered without acknowledged writes where 0.7.0 refused.
 
-## The fix
+## The fourth try, in 0.8.0
 
 Hosts that were off know nothing of that time, but an agent that runs is told of each write within 2 s. So the site does without a host that was down before, once every host that was up has been heard, and one of their agents
 has run since before the site's first unsettled blackout. Its greeting already said when it first attached. A first draft compared that with the latest blackout, so a second power cut let a host speak for the first.
@@ -44,6 +44,10 @@ We first wrote that a running agent misses it only if it is parted from every no
 
 The last is no wider than at a connected site, whose region is also up to 2 s behind. Telling every agent at once of each host's return would narrow it. That was not built, as it does not close it, and thousands of hosts may return together.
 
+0.9.0 takes that exception out, and refuses as 0.7.0 did. A refusal ends with one fence, and a wrong 404 or a twin cannot be taken back.
+**What that costs:** a cut site whose nodes all lose power launches nothing while any host is dead and unfenced, even one that died long before. Reads of known servers, stops and deletes go on.
+Look at this again once a guest's entry is on two hosts before it boots, which is the first option below.
+
 ## What would tell the histories apart
 
 **A second reader's verdict: it holds,** as long as a site must boot guests on the only host that it can reach. These options give that up, and neither was built.
@@ -55,6 +59,6 @@ The last is no wider than at a connected site, whose region is also up to 2 s be
 
 **Tests**, in `tests/compute/test_awaited_hosts.py`.
 
-- `test_a_cut_site_with_a_dead_host_launches_after_a_power_cut` shows the fix. Its case of a host that dies in the power cut is expected to fail.
-- `test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one` fails with each of the three tries. Its two cases of a newly parted agent and a host that was down are expected to fail.
-- `test_a_running_agent_shows_the_loss_of_a_down_hosts_return` is expected to fail for the last 2 s.
+- `test_a_cut_site_with_a_dead_host_launches_after_a_power_cut_once_that_is_fenced` shows the refusal, and its end.
+- `test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one` fails with each of the four tries.
+- `test_a_running_agent_shows_the_loss_of_a_down_hosts_return` fails with the fourth, for the last 2 s.

@@ -9,20 +9,6 @@ from tests.compute.sites import HOST_2
 from tests.compute.test_restored_guests import as_if_cut, do, power_cycle
 
 site, server_id = test_restored_guests.site, test_restored_guests.server_id
-AWAITED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/cut-site-awaited-a-dead-host.md"
-)
-
-
-@pytest.mark.parametrize("dead_for_s", [30, pytest.param(0, marks=AWAITED)])
-def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatch, dead_for_s):
-    monkeypatch.setattr(region_witness, "_ask", as_if_cut)
-    site.switch_off(HOST_2)
-    site.world.run_for(dead_for_s)
-    power_cycle(site, lambda _: None)
-    site.world.run_for(45 - dead_for_s)
-    site.admin.boot()
-    assert not site.store.restored_at
 
 
 @pytest.mark.parametrize(
@@ -34,8 +20,8 @@ def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut(site, monkeypatc
         (True, "off after a harmless power cut", 1),
         (False, "parted", 1),
         (True, "long parted", 1),
-        pytest.param(True, "parted", 1, marks=AWAITED),
-        pytest.param(True, "parted from the leader", 1, marks=AWAITED),
+        (True, "parted", 1),
+        (True, "parted from the leader", 1),
     ],
 )
 def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
@@ -85,7 +71,7 @@ def test_hosts_that_missed_the_lost_writes_do_not_speak_for_a_silent_one(
     assert answers == (503, 503)
 
 
-@pytest.mark.parametrize("then_s", [3, pytest.param(0, marks=AWAITED)])
+@pytest.mark.parametrize("then_s", [3, 0])
 def test_a_running_agent_shows_the_loss_of_a_down_hosts_return(make_site, monkeypatch, then_s):
     site = make_site(hosts=4)
     monkeypatch.setattr(region_witness, "_ask", as_if_cut)
@@ -104,7 +90,8 @@ def test_a_running_agent_shows_the_loss_of_a_down_hosts_return(make_site, monkey
     assert site.admin.show(server_id).status == 503
 
 
-@pytest.mark.parametrize(("dead_for_s", "all_go_off"), [(30, True), (0, True), (0, False)])
+@pytest.mark.parametrize("dead_for_s", [30, 0])
+@pytest.mark.parametrize("all_go_off", [True, False])
 def test_a_cut_site_with_a_dead_host_launches_after_a_power_cut_once_that_is_fenced(
     site, server_id, monkeypatch, dead_for_s, all_go_off
 ):

@@ -39,7 +39,7 @@ from skerry.compute.prepared.reports import Rehearsers
 from skerry.compute.restores import keepsakes, kept_outlets, recalled_deletes
 from skerry.compute.restores.reconcile import Pair, Reconciler, put_off, to_compare
 from skerry.compute.site import hosts, silence
-from skerry.compute.site.settings import has_forgotten, note_no_loss, settings_of
+from skerry.compute.site.settings import has_forgotten, settings_of
 from skerry.compute.site.standing import ASKS_AGAIN_S, RETURNS_S
 from skerry.compute.steps.books import Books
 from skerry.compute.usage import lapses
@@ -302,7 +302,6 @@ class Sessions:
         def reconcile(tx: Transaction) -> tuple[list[Guest], list[Pair]]:
             self._session(peer, session.number)
             record = hosts.existing(tx, host)
-            note_no_loss(tx, record, session.since)
             if record.accepted_at or not inventory.has_told_all:
                 lapses.note_short(tx, record)
             # Before the host counts as heard, and the site gives addresses out again.

@@ -49,29 +49,18 @@ def doubted_hosts(reader: Reader, site: str) -> list[str]:
     """After a blackout: those that may yet show that the site's disks have gone back.
 
     A silent host is done without once the site's region has said that it has seen no more. That it
-    is stored as down is not enough, as its return may be among the writes that were lost. But every
-    agent that runs is told of each write within 2 s, so the word of one that never stopped will do.
+    is stored as down is not enough, as its return may be among the writes that were lost. No other
+    host can speak for it, as an agent that kept running may have missed those very writes.
     """
-    if not (settings := settings_of(reader, site)).awaits_hosts_since_ms:
+    if not settings_of(reader, site).awaits_hosts_since_ms:
         return []
     is_alone = bool(region_doubt(reader, site))
-
-    def may_know_more(host: Host) -> bool:
-        is_spoken_for = settings.has_steady_host and not host.is_awaited
-        return is_alone and _is_doubted(reader, host) and not is_spoken_for
-
     return [
         host.name
         for host in reader.query(Host)
-        if not host.fenced and ((host.is_awaited and host.up) or may_know_more(host))
+        if not host.fenced
+        and ((host.is_awaited and host.up) or (is_alone and _is_doubted(reader, host)))
     ]
-
-
-def note_no_loss(tx: Transaction, host: Host, running_since: int) -> None:
-    """That host has shown none. Its agent's process first attached at that revision, which must
-    be from before the first blackout that the region has yet to hear of."""
-    if host.is_awaited and running_since < region_doubt(tx, host.site):
-        tx.put(settings_of(tx, host.site), has_steady_host=True)
 
 
 def require_all_known(reader: Reader, site: str) -> None:
@@ -197,7 +186,7 @@ def await_hosts(tx: Transaction, site: str, last_written: int) -> None:
     if unmarked or not region_doubt(tx, site):
         settings = replace(settings_of(tx, site), awaits_hosts_since_ms=tx.now_ms)
         doubted_at = region_doubt(tx, site) or last_written + 1
-        tx.put(settings, doubted_at=doubted_at, has_steady_host=False)
+        tx.put(settings, doubted_at=doubted_at)
 
 
 def has_forgotten(reader: Reader, host_name: str, seen: int) -> bool:
