@@ -42,6 +42,13 @@ cut_option = click.option(
     default=[STATED],
     help="Which load. Repeat it to run kinds of the family side by side.",
 )
+@click.option("--at-peak", is_flag=True, help="Give those kinds enough tenants to send the peak.")
+@click.option(
+    "--giant",
+    type=Between(0, 50),
+    metavar="PERCENT",
+    help="Add a giant tenant with so much of its quota to spare. With 0 it is at its limit.",
+)
 @click.option("--tools", is_flag=True, help="Add real tools' look-ups, groups, networks and ports.")
 @click.option("--seconds", type=Between(1, 86400), default=60, help="Length of the timing.")
 @click.option("--warmup", "warmup_s", type=Between(0, 3600), default=20, help="Untimed, first.")
@@ -55,6 +62,7 @@ cut_option = click.option(
     default=0,
     help="Spread the making of tenants over this long, and then that of their VMs.",
 )
+@click.option("--projects-per-s", type=Between(1, 1e6), default=1e6, help="Paces their making.")
 @click.option("--seed", type=int, help="Repeats a workload. The default is a new one.")
 @click.option("--reads/--no-reads", default=True, help="Send status calls, listings and resizes.")
 @keys_option
@@ -70,12 +78,19 @@ cut_option = click.option(
 @click.option(
     "--start-at", type=Between(0), help="The Unix time at which all parts begin the load."
 )
+@click.option(
+    "--start-when-told",
+    is_flag=True,
+    help="Once filled, print `filled`, and read that Unix time from standard input.",
+)
 @click.option("--combine", is_flag=True, help="Run nothing; add up the parts' JSON files.")
 @click.argument("files", type=click.File("rb"), nargs=-1)
 def bench(
     directory: Path,
     seed: int | None,
+    giant: float | None,
     json_file: TextIO | None,
+    start_when_told: bool,
     combine: bool,
     files: tuple[BinaryIO, ...],
     **options: Any,
@@ -89,11 +104,13 @@ def bench(
     Examples:
       skerry bench
       skerry bench --seconds 600 --json result.json
-      skerry bench --kind tight --kind bursty --seed 201
+      skerry bench --giant 9
+      skerry bench --kind tight --kind bursty --at-peak --giant 9 --seed 201
       skerry bench --load 300 --no-reads --follow 0.05   # 2,000 launches/s at each site
       skerry bench --seed 7 --parts 24 --part 0 --start-at 1800000000 --json part-0.json
       skerry bench --combine part-*.json
     """
+    options["giant"] = None if giant is None else giant / 100
     plan = Plan(random.randrange(1_000_000) if seed is None else seed, **options)
     if len(set(plan.kinds)) < len(plan.kinds) or (STATED in plan.kinds and len(plan.kinds) > 1):
         raise click.UsageError("Give each --kind once. The stated load runs alone.")
@@ -101,9 +118,14 @@ def bench(
         raise click.UsageError("--tools goes only with the stated load.")
     if plan.tenants and STATED not in plan.kinds:
         raise click.UsageError("--tenants goes only with the stated load.")
+    if plan.at_peak and STATED in plan.kinds:
+        raise click.UsageError(
+            "--at-peak goes with --kind. The stated load is at the peak already."
+        )
     if combine != bool(files):
         raise click.UsageError("--combine and files go together.")
-    if plan.part >= plan.parts or (plan.parts > 1 and None in (seed, plan.start_at)):
+    has_start = start_when_told or plan.start_at is not None
+    if plan.part >= plan.parts or (plan.parts > 1 and (seed is None or not has_start)):
         raise click.UsageError("Each --part is below --parts, with the same --seed and --start-at.")
     if json_file:
         json_file.flush()  # Opens it, so that a bad path fails before the run and not after.
@@ -111,8 +133,14 @@ def bench(
         result = Result.combined([file.read() for file in files])
     else:
         allow_many_files()
-        result = run_bench(directory, plan, lambda text: click.echo(text, err=True))
+        when_filled = _ask_when_to_start if start_when_told else None
+        result = run_bench(directory, plan, lambda text: click.echo(text, err=True), when_filled)
     if json_file:
         json.dump(result.as_json(), json_file)
     click.echo("\n".join(result.lines()))
     sys.exit(1 if result.wrong else 0)
+
+
+def _ask_when_to_start() -> float:
+    click.echo("filled")
+    return float(Between(0).convert(sys.stdin.readline().strip(), None, None))

@@ -1,13 +1,15 @@
 from collections import Counter
+from operator import truediv
 
 import pytest
 
 from skerry.lab.bench.calls import OWN_SITE_LAUNCH
 from skerry.lab.bench.family import FULL, KINDS, SECONDS, FamilyLoad, StatedLoad, draw_geography
 from skerry.lab.bench.figures import Figures
+from skerry.lab.bench.giants import giant_for
 from skerry.lab.bench.headlines import headlines, keep_apart
-from skerry.lab.bench.traced import check_room, trace_workload
-from skerry.lab.bench.traces import peak
+from skerry.lab.bench.traced import GIANTS_PART, check_room, giant_workload, trace_workload
+from skerry.lab.bench.traces import changes, peak
 from skerry.runtime.errors import Invalid
 
 POSITIONS = draw_geography(20, 1).positions
@@ -85,3 +87,18 @@ def test_kinds_side_by_side_keep_their_own_figures():
     assert (rows["roomy"]["launches"], rows["tight"]["launches"]) == (1, 2)
     assert (rows["roomy"]["p99"], rows["tight"]["p99"]) == pytest.approx((2, 300), rel=0.02)
     assert rows["tight"]["403 p99"] is None
+
+
+def test_a_giant_keeps_to_its_part_of_each_site_and_its_slices_send_all_of_it():
+    workload = giant_workload(giant_for(40, 4000, 0.09), 1, [5760] * 20, 60)
+    (giant,) = workload.tenants
+    for site in range(20):
+        prefill = [vm for vm in giant.trace.prefill if vm.site == site]
+        launches = [vm for vm in giant.trace.launches if vm.site == site]
+        assert 0 < peak(prefill, changes(prefill, launches, 60)).cores <= GIANTS_PART * 5760
+    assert (
+        1 <= min(map(truediv, giant.limits, peak(giant.prefill(), giant.trace.changes(60)))) < 1.1
+    )
+    assert list(workload.launches(giant.sliced(3), None)) == sorted(
+        workload.launches([giant], None)
+    )

@@ -42,3 +42,13 @@ def test_a_set_up_of_more_tenants_takes_the_time_that_it_is_given(make_real_flee
     result = run_bench(make_real_fleet().lab.folder.path, plan, said.append)
     assert "Creating tenants (60)" in said and not result.wrong
     assert min(result.step_seconds["create_tenants"], result.step_seconds["fill"]) > 3.9
+
+
+@pytest.mark.slow
+def test_a_giant_runs_beside_the_stated_load_and_each_role_is_measured(make_real_fleet):
+    plan = Plan(seed=1, seconds=5, warmup_s=0, load=3, fullness=0.2, giant=0.09, whole=True)
+    result = run_bench(make_real_fleet().lab.folder.path, plan, lambda _: None)
+    assert not result.wrong and result.as_json()["kinds"]["giant"]["launches"]
+    (machine,) = result.machines
+    busy = {process.role for process in machine.processes if process.on_core_s}
+    assert busy >= {"site nodes", "index nodes", "agents", "load"}

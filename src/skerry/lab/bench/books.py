@@ -13,6 +13,7 @@ from itertools import takewhile
 
 import msgspec
 
+from skerry.lab.bench.totals import ASKED, CHARGED, FREED, RELEASED, Totals
 from skerry.lab.bench.traces import Amount
 from skerry.lab.bench.workload import RAM_MB_PER_CORE, Tenant
 
@@ -74,28 +75,29 @@ class Books:
         self.listed: set[str] = set()
         self._gone: dict[str, Vm] = {}
         self._gone_order: deque[Vm] = deque()
-        # What is certainly charged; and running totals of what may have been, and was freed.
-        self._certain = [0, 0, 0]
-        self._asked = [0, 0, 0]
-        self._freed = [0, 0, 0]
+        self._totals = tenant.totals or Totals()
 
     def ask(self, amount: Amount) -> list[int]:
         """Note a request for quota. The result is for `had_room`."""
-        _add(self._asked, amount)
-        return self._freed.copy()
+        self._totals.add(ASKED, amount)
+        return self._totals.read(FREED)
 
     def free(self, amount: Amount) -> None:
-        _add(self._freed, amount)
+        self._totals.add(FREED, amount)
 
     def had_room(self, freed_before: list[int]) -> bool:
         """Whether the quota had room for a request all through its wait."""
-        return self._fits(map(operator.sub, self._asked, freed_before))
+        return self._fits(map(operator.sub, self._totals.read(ASKED), freed_before))
 
     def charge(self, amount: Amount) -> str | None:
-        _add(self._certain, amount)
-        if not self._fits(self._certain):
-            return f"{self.project_id} holds {Amount(*self._certain)}, past its quota"
-        return None
+        """Note what is certainly charged, or if it is negative, what may no longer be."""
+        if min(amount) < 0:
+            self._totals.add(RELEASED, Amount(*map(operator.neg, amount)))
+            return None
+        self._totals.add(CHARGED, amount)
+        # In this order, what other processes add meanwhile can only lower the result.
+        held = Amount(*map(operator.sub, self._totals.read(CHARGED), self._totals.read(RELEASED)))
+        return None if self._fits(held) else f"{self.project_id} holds {held}, past its quota"
 
     def note_gone(self, vm: Vm, now: float) -> None:
         vm.gone_at = now
@@ -188,7 +190,3 @@ class Books:
 
     def _fits(self, used: Iterable[int]) -> bool:
         return all(map(operator.le, used, self._limits))
-
-
-def _add(totals: list[int], amount: Amount) -> None:
-    totals[:] = map(operator.add, totals, amount)

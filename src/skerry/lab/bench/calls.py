@@ -6,6 +6,7 @@ from random import Random
 
 import msgspec
 
+from skerry.lab.bench import breakdown
 from skerry.lab.bench.accounts import IMAGE_ID, flavor_id
 from skerry.lab.bench.books import NEVER, Books, Shown, Vm
 from skerry.lab.bench.client import BROKEN, NOT_SENT, Answer
@@ -17,6 +18,7 @@ from skerry.lab.bench.workload import BURST_SIZE, Workload, draw_cores
 OWN_SITE_LAUNCH = "launch at its own site"
 WAITED_FOR_RIGHTS = "  after a wait for rights"
 RIGHTS_IN_HAND = "  with rights in hand"
+RIGHTS_WAIT = "  its wait for rights alone"
 # Every earlier launch of the tenant was at the same site.
 ONE_SITE = "  of a tenant with one site"
 ONE_SITE_WAITED = "  of a tenant with one site, after a wait"
@@ -42,6 +44,8 @@ TIMEOUT_MS = 10_000.0
 RETRY_AFTER_S = 0.1
 # Each site's launches are also timed apart, in periods this long.
 PERIOD_S = 30
+# A tenant that sends this share of its load is named among those with the slowest launches.
+NAMED_SHARE = 0.005
 FIRST_POLL_S = 0.025
 FOLLOW_FOR_S = 30.0
 _NOTHING_DONE = (NOT_SENT, 429, 503)
@@ -109,13 +113,14 @@ class Calls:
         request = "POST", SERVERS, books.token, {"server": server}, key
         worth_repeating, may_be_done = _NOTHING_DONE + (_UNKNOWN if key else ()), False
         while True:
+            tried_at = now()
             answer = await self._fleet.call(entry, *request)
             may_be_done |= answer.status in _UNKNOWN
             if answer.status not in worth_repeating or now() > due + TIMEOUT_MS / 1000:
                 break
             self._failed("launch attempt", answer, due)
             await asyncio.sleep(float(answer.headers.get(b"retry-after", RETRY_AFTER_S)))
-        took_ms = (now() - due) * 1000
+        took_ms = ((ended_at := now()) - due) * 1000
         if answer.status == 202:
             vm = Vm(answer.json()["server"]["id"], site, size.cores, sent_at, now())
             vm.ram_mb_a_core = size.ram_mb // size.cores
@@ -139,6 +144,9 @@ class Calls:
         if entry == site:
             self._time_launch(books, site, due, took_ms, outcome, is_only_site)
             self._time_by_company(burst, due, took_ms, outcome)
+            if self.timed_from <= due < self.timed_until:
+                parts = breakdown.Parts.of(answer, due, sent_at, tried_at, ended_at)
+                self._time_parts(books, site, took_ms, parts)
         elif outcome != OVER_QUOTA:
             beyond_ms = took_ms - self._fleet.round_trip_ms(entry, site)
             self._time(FAR_LAUNCH, due, beyond_ms)
@@ -341,6 +349,14 @@ class Calls:
             self._count(f"second {self._second(due)}: {PARTIAL}", due)
         return age_ms / 1000, is_whole
 
+    def _time_parts(self, books: Books, site: int, took_ms: float, parts: breakdown.Parts) -> None:
+        tenant, kind = books.tenant, self._workload.kind
+        is_named = tenant.share >= NAMED_SHARE or tenant.is_slice
+        who = f"tenant {tenant.number}" if is_named else "small tenants"
+        self.figures.add(RIGHTS_WAIT, parts.rights)
+        where = self._fleet.sites[site]["name"]
+        breakdown.note(self.figures, took_ms, parts, f"{who} of {kind}", where)
+
     def _time_by_company(self, burst: Burst, due: float, took_ms: float, outcome: str) -> None:
         self._time(ALONE if burst == LONE else IN_BURST, due, took_ms)
         if outcome == RIGHTS_IN_HAND and burst == LONE:
@@ -390,5 +406,4 @@ class Calls:
 
 
 def wait_for_rights_ms(launched: Answer) -> float:
-    timing = launched.headers.get(b"server-timing", b"")
-    return float(timing.partition(b"rights;dur=")[2].partition(b",")[0] or 0)
+    return breakdown.server_timing(launched).get(b"rights", 0.0)

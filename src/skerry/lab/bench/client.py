@@ -30,6 +30,8 @@ class Answer(NamedTuple):
     status: int
     headers: dict[bytes, bytes]
     body: bytes
+    # When the request left, by `time.monotonic()`, if it was answered.
+    sent_at: float = 0.0
 
     def json(self) -> Any:
         return msgspec.json.decode(self.body)
@@ -148,7 +150,8 @@ class _Connection(asyncio.Protocol):
         self._body.append(chunk)
 
     def on_message_complete(self) -> None:
-        self._finish(Answer(self._parser.get_status_code(), self._headers, b"".join(self._body)))
+        status, body = self._parser.get_status_code(), b"".join(self._body)
+        self._finish(Answer(status, self._headers, body, self.sent_at))
         self._headers, self._body = {}, []
         if self._parser.should_keep_alive():
             self._idle.append(self)

@@ -79,6 +79,11 @@ class FamilyLoad:
         self._heat = [random.lognormvariate(0, 0.7) for _ in positions]
         self._shares = zipf(self.tenant_count, self.mix.zipf)
 
+    @property
+    def mean_rate(self) -> float:
+        """Launches a second. One draw of the largest tenants can be a tenth off it."""
+        return self.mix.launches_per_s * self.tenant_count
+
     def tenant(self, number: int) -> Trace:
         random = Random(f"{self._name} tenant {number}")
         weight = self._shares[number] * self.tenant_count

@@ -3,7 +3,9 @@
 import math
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import zip_longest
 from typing import Any
 
 # Durations are kept in buckets 1% wide and reported by the upper edge.
@@ -18,17 +20,27 @@ class Figures:
     counts: Counter[str] = field(default_factory=Counter)
     wrong_examples: list[str] = field(default_factory=list)
     error_examples: dict[str, str] = field(default_factory=dict)
+    # For the launches in each bucket, the sum of each part of their time.
+    parts: dict[int, list[float]] = field(default_factory=dict)
 
     @classmethod
     def from_json(cls, stored: dict[str, Any]) -> "Figures":
         figures = cls(defaultdict(Counter), Counter(stored["counts"]), stored["wrong_examples"])
         figures.error_examples = stored["error_examples"]
+        figures.parts = {int(bucket): sums for bucket, sums in stored.get("parts", {}).items()}
         for series, buckets in stored["durations"].items():
             figures.durations[series].update({int(bucket): n for bucket, n in buckets.items()})
         return figures
 
     def add(self, series: str, duration_ms: float, count: int = 1) -> None:
-        self.durations[series][_bucket_of(duration_ms)] += count
+        self.durations[series][bucket_of(duration_ms)] += count
+
+    def add_parts(self, duration_ms: float, parts: Iterable[float]) -> None:
+        self._sum_parts(bucket_of(duration_ms), parts)
+
+    def _sum_parts(self, bucket: int, parts: Iterable[float]) -> None:
+        pairs = zip_longest(self.parts.get(bucket, ()), parts, fillvalue=0.0)
+        self.parts[bucket] = [a + b for a, b in pairs]
 
     def wrong(self, what: str) -> None:
         """An answer that breaks a promise. It is told at once, as the run may never report."""
@@ -46,6 +58,8 @@ class Figures:
     def merge(self, other: "Figures") -> None:
         for series, buckets in other.durations.items():
             self.durations[series].update(buckets)
+        for bucket, sums in other.parts.items():
+            self._sum_parts(bucket, sums)
         self.counts.update(other.counts)
         self.wrong_examples = (self.wrong_examples + other.wrong_examples)[:MAX_EXAMPLES]
         self.error_examples |= other.error_examples
@@ -55,7 +69,7 @@ class Figures:
 
     def size_over(self, series: str, duration_ms: float) -> int:
         """Includes the bucket that holds that duration."""
-        least = _bucket_of(duration_ms)
+        least = bucket_of(duration_ms)
         return sum(count for bucket, count in self.durations[series].items() if bucket >= least)
 
     def percentile_ms(self, series: str, percent: float) -> float:
@@ -71,5 +85,5 @@ class Figures:
         return round(self.percentile_ms(series, percent), 1) if self.size(series) else None
 
 
-def _bucket_of(duration_ms: float) -> int:
+def bucket_of(duration_ms: float) -> int:
     return math.ceil(math.log(max(duration_ms, _SMALLEST_MS)) * _BUCKETS_PER_E)

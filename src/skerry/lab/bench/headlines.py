@@ -27,8 +27,10 @@ def headlines(figures: Figures) -> dict[str, Headline]:
 def table(rows: dict[str, Headline]) -> list[str]:
     """Times are in milliseconds."""
     heads = list(next(iter(rows.values()), ()))
-    lines = [["kind", *heads]]
-    lines += [[kind, *map(shown, row.values())] for kind, row in rows.items()]
+    return columns([["kind", *heads], *([k, *map(shown, row.values())] for k, row in rows.items())])
+
+
+def columns(lines: list[list[str]]) -> list[str]:
     first, *widths = (max(map(len, column)) for column in zip(*lines, strict=True))
     return ["  ".join([kind.ljust(first), *map(str.rjust, rest, widths)]) for kind, *rest in lines]
 
@@ -46,6 +48,7 @@ def _headline(figures: Figures) -> Headline:
         "p99": ms(calls.OWN_SITE_LAUNCH, 99),
         "p99.9": ms(calls.OWN_SITE_LAUNCH, 99.9),
         "waited %": percent(calls.WAITED_FOR_RIGHTS, calls.OWN_SITE_LAUNCH),
+        "rights p99": ms(calls.RIGHTS_WAIT, 99),
         "in hand p99": ms(calls.RIGHTS_IN_HAND, 99),
         "one-site": figures.size(calls.ONE_SITE),
         "one-site waited %": percent(calls.ONE_SITE_WAITED, calls.ONE_SITE),

@@ -1,21 +1,23 @@
 """A run's result, for people and for scripts."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import fmean
 from typing import Any
 
 import msgspec
 
+from skerry.lab.bench import breakdown, machines
 from skerry.lab.bench.calls import OWN_SITE_LAUNCH, WAITED_FOR_RIGHTS
 from skerry.lab.bench.figures import Figures
-from skerry.lab.bench.headlines import KIND, headlines, table
+from skerry.lab.bench.headlines import KIND, columns, headlines, shown, table
+from skerry.lab.bench.machines import MachineUse
 from skerry.lab.bench.usage import FLEET_ROLES
 from skerry.runtime.errors import Invalid
 
 PERCENTS = (50, 95, 99, 99.9, 100)
 SLOW_LAUNCH_MS = 50
 # Own-site launches, split finely. Only the JSON form has them.
-_FINE = ("second ", "period ", KIND)
+_FINE = ("second ", "period ", KIND, breakdown.BY_TENANT, breakdown.BY_SITE)
 
 
 @dataclass(frozen=True)
@@ -27,6 +29,9 @@ class Result:
     cores: dict[str, float]
     memory_mb: dict[str, float]
     step_seconds: dict[str, float]
+    # The Unix time at which the timing began.
+    began_at: float = 0.0
+    machines: list[MachineUse] = field(default_factory=list)
 
     @property
     def wrong(self) -> int:
@@ -56,16 +61,15 @@ class Result:
             for part in stored:
                 figures.merge(Figures.from_json(part["figures"]))
             cores, memory_mb, steps = (
-                {
-                    name: how([p[field][name] for p in stored if name in p[field]])
-                    for name in first[field]
-                }
-                for field, how in (("cores", sum), ("memory_mb", fmean), ("step_seconds", max))
+                {name: how([p[key][name] for p in stored if name in p[key]]) for name in first[key]}
+                for key, how in (("cores", sum), ("memory_mb", fmean), ("step_seconds", max))
             )
             shape = first["seed"], first["seconds"], first["sites"]
+            used = [each for part in stored for each in part["machines"]]
+            more = first["began_at"], msgspec.convert(used, list[MachineUse])
         except (msgspec.DecodeError, LookupError, TypeError) as error:
             raise Invalid(f"A file is not from `skerry bench --json`: {error!r}") from None
-        return cls(*shape, figures, cores, memory_mb, steps)
+        return cls(*shape, figures, cores, memory_mb, steps, *more)
 
     def as_json(self) -> dict[str, Any]:
         figures = self.figures
@@ -79,7 +83,8 @@ class Result:
         }
         derived = {"series": series, "launch_percents": self.launch_percents}
         kinds = {"kinds": headlines(figures), "fleet_cores": self.fleet_cores}
-        return vars(self) | kinds | {"figures": vars(figures) | derived}
+        used = {"machines": msgspec.to_builtins(self.machines)}
+        return vars(self) | kinds | used | {"figures": vars(figures) | derived}
 
     def lines(self) -> list[str]:
         figures = self.figures
@@ -100,6 +105,7 @@ class Result:
         lines.append("seconds: " + _listed(self.step_seconds, ".0f"))
         lines.append("mean resident MB: " + _listed(self.memory_mb, ".0f"))
         lines.append("cores: " + _listed(self.cores, ".2f"))
+        lines += ["", *self._where_the_time_goes(), "", *machines.table(self.machines)]
         lines += ["", *table(headlines(figures)), ""]
         lines.append(
             f"{self.sites} sites, seed {self.seed}, {self.wrong} wrong answers, "
@@ -107,6 +113,19 @@ class Result:
             f"launch p99 {figures.percentile_ms(OWN_SITE_LAUNCH, 99):.1f} ms"
         )
         return lines
+
+    def _where_the_time_goes(self) -> list[str]:
+        figures = self.figures
+        if not figures.parts:
+            return []
+        in_turn = (shown(round(ms, 1)) for ms in breakdown.tails_in_turn(figures, self.seconds))
+        return [
+            *columns(breakdown.parts_table(figures, OWN_SITE_LAUNCH)),
+            "each site's own p99, at half of the sites / 90% / the last: "
+            + machines.spread(breakdown.tails_by_site(figures)),
+            f"the p99 as the run went on: {', '.join(in_turn)}",
+            *breakdown.slowest(figures, OWN_SITE_LAUNCH),
+        ]
 
 
 def _listed(values: dict[str, float], form: str) -> str:

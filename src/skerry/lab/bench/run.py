@@ -4,24 +4,28 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import uvloop
 
 from skerry.lab.absence import sites_missing
-from skerry.lab.bench import usage
+from skerry.lab.bench import machines, usage
 from skerry.lab.bench.accounts import Access, prepare
 from skerry.lab.bench.driver import Driver
+from skerry.lab.bench.family import FamilyLoad
 from skerry.lab.bench.figures import Figures
 from skerry.lab.bench.fleet import SERVERS, Fleet, for_each, leaders_of
 from skerry.lab.bench.full_hosts import choose_hosts, empty_hosts, fill_hosts
+from skerry.lab.bench.giants import GIANT, LAUNCHES_SHARE, SERVERS_SHARE, giant_for
 from skerry.lab.bench.report import Result
 from skerry.lab.bench.shares import Shares, divide, spread
 from skerry.lab.bench.tools import OWN_NETWORK, ToolsDriver
-from skerry.lab.bench.traced import check_room, trace_workload
+from skerry.lab.bench.traced import check_room, giant_workload, trace_workload
 from skerry.lab.bench.workload import (
     FULLNESS,
+    LAUNCHES_PER_SITE_S,
+    MEAN_CORES,
     STATED,
     Keys,
     Tenant,
@@ -34,6 +38,7 @@ from skerry.runtime.errors import Invalid
 
 LAUNCHES_PER_PROCESS_S = 200
 LAUNCHES_PER_TENANT_PROCESS_S = 90
+LAUNCHES_PER_GIANTS_PROCESS_S = 65
 PROGRESS_EVERY_S = 10.0
 # Past the 5 s in which a listing must catch up.
 SETTLE_S = 6.0
@@ -50,6 +55,8 @@ class Plan:
     tenants: int | None = None
     # Making the tenants takes at least this long, and so does the fill.
     set_up_s: float = 0.0
+    # The most projects that all the parts together make in a second.
+    projects_per_s: float = math.inf
     reads: bool = True
     # Of the short-lived VMs, those that are polled until ACTIVE and until they are gone.
     follow: float = 1.0
@@ -65,6 +72,10 @@ class Plan:
     start_at: float | None = None
     # The stated load alone, or kinds of the family side by side, each with tenants of its own.
     kinds: tuple[str, ...] = (STATED,)
+    # Gives those kinds as many tenants as it takes to send `load` times the peak between them.
+    at_peak: bool = False
+    # Adds a giant tenant, with this share of its quota to spare. With 0 it is at its limit.
+    giant: float | None = None
     # The stated load as real tools send it.
     tools: bool = False
     keys: Keys = "half"
@@ -74,13 +85,25 @@ class Plan:
     cut: str | None = None
 
 
-def run_bench(directory: Path, plan: Plan, say: Callable[[str], None]) -> Result:
+def run_bench(
+    directory: Path,
+    plan: Plan,
+    say: Callable[[str], None],
+    when_filled: Callable[[], float] | None = None,
+) -> Result:
+    """`when_filled` may wait for other parts. It returns the Unix time at which the load begins."""
     Fleet(directory).site_cores()  # A lab that cannot take the load is refused before it changes.
     with sites_missing(directory, plan.whole, plan.cut, say) as cut:
-        return _run(directory, plan, cut, say)
+        return _run(directory, plan, cut, say, when_filled)
 
 
-def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> Result:
+def _run(
+    directory: Path,
+    plan: Plan,
+    cut: str,
+    say: Callable[[str], None],
+    when_filled: Callable[[], float] | None,
+) -> Result:
     fleet = Fleet(directory)
     workloads = _workloads(fleet, plan)
     access = uvloop.run(prepare(fleet, [size for w in workloads for size in w.flavors()]))
@@ -91,13 +114,13 @@ def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> R
     spared = leaders_of(directory) if plan.spare_leaders else []
     shares = Shares(
         [
-            (ToolsDriver if plan.tools else Driver)(
+            (ToolsDriver if plan.tools and workload.kind != GIANT else Driver)(
                 Fleet(directory, spared),
                 workload,
                 own,
                 access,
                 f"{plan.seed} {own[0].number}{own[0].prefix}",
-                len(workloads),
+                len(plan.kinds),
                 lambda tenant: sends_keys(plan.keys, tenant, plan.seed),
                 missing,
             )
@@ -117,12 +140,15 @@ def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> R
         full = full[plan.part :: plan.parts]
         say(f"Filling a few hosts ({len(full):,})")
         ballast_token = uvloop.run(fill_hosts(directory, access, full))
-        step("create_tenants", "Creating tenants", len(tenants), plan.set_up_s)
+        paced_s = sum(len(workload.tenants) for workload in workloads) / plan.projects_per_s
+        step("create_tenants", "Creating tenants", len(tenants), max(plan.set_up_s, paced_s))
         step("fill", "Launching the long-lived VMs", base_vms, plan.set_up_s)
-        rate = sum(workload.launches_per_s for workload in workloads)
+        if when_filled:
+            plan = replace(plan, start_at=when_filled())
+        rate = sum(w.launches_per_s * tenant.share for w in workloads for tenant in w.tenants)
         say(f"Holding {rate:,.0f} launches/s, after {plan.warmup_s:g} s untimed")
         figures = Figures()
-        cores, memory_mb = _hold(shares, directory, plan, figures, say)
+        cores, memory_mb, (before, after) = _hold(shares, directory, plan, figures, say)
         time.sleep(SETTLE_S)
         step("audit", "Checking each tenant's VMs", len(tenants))
         for part in shares.do("figures", lambda _: None):
@@ -133,23 +159,48 @@ def _run(directory: Path, plan: Plan, cut: str, say: Callable[[str], None]) -> R
             uvloop.run(empty_hosts(directory, ballast_token))
     finally:
         shares.close()
-    sites = len(fleet.sites)
-    return Result(plan.seed, plan.seconds, sites, figures, cores, memory_mb, step_seconds)
+    shape, used = (plan.seed, plan.seconds, len(fleet.sites)), [machines.between(before, after)]
+    return Result(*shape, figures, cores, memory_mb, step_seconds, before.at, used)
 
 
 def _workloads(fleet: Fleet, plan: Plan) -> list[Workload]:
+    """A giant's launches and servers come out of the others', so that the totals stay."""
+    site_cores, seconds = fleet.site_cores(), plan.warmup_s + plan.seconds
+    rate, load, fullness = (
+        len(site_cores) * LAUNCHES_PER_SITE_S * plan.load,
+        plan.load,
+        plan.fullness,
+    )
+    others_rate = rate if plan.giant is None else rate * (1 - LAUNCHES_SHARE)
+    traced, stated = [], []
     if STATED in plan.kinds:
-        return [
-            plan_workload(fleet.site_cores(), plan.seed, plan.load, plan.fullness, plan.tenants)
-        ]
-    positions, seconds = [site["position"] for site in fleet.sites], plan.warmup_s + plan.seconds
-    traced = [trace_workload(kind, plan.seed, positions, seconds, plan.load) for kind in plan.kinds]
-    check_room(fleet.sites, traced, seconds)
-    return [*traced]
+        servers = sum(site_cores) * fullness / MEAN_CORES
+        fullness *= 1 if plan.giant is None else 1 - SERVERS_SHARE
+        load *= others_rate / rate
+        stated = [plan_workload(site_cores, plan.seed, load, fullness, plan.tenants)]
+    else:
+        positions = [site["position"] for site in fleet.sites]
+        if plan.at_peak:
+            load = others_rate / sum(
+                FamilyLoad(k, plan.seed, positions).mean_rate for k in plan.kinds
+            )
+        traced = [trace_workload(kind, plan.seed, positions, seconds, load) for kind in plan.kinds]
+        rate = sum(workload.launches_per_s for workload in traced) / (1 - LAUNCHES_SHARE)
+        servers = sum(len(t.base) for w in traced for t in w.tenants) / (1 - SERVERS_SHARE)
+    if plan.giant is not None:
+        giant = giant_for(LAUNCHES_SHARE * rate, math.ceil(SERVERS_SHARE * servers), plan.giant)
+        traced.append(giant_workload(giant, plan.seed, site_cores, seconds))
+    if not stated:
+        check_room(fleet.sites, traced, seconds)
+    return [*stated, *traced]
 
 
 def _our_shares(workload: Workload, plan: Plan) -> list[list[Tenant]]:
-    """The tenants of each process on this machine. Only the stated load's can be sliced."""
+    """The tenants of each process on this machine. The family's are not sliced."""
+    if workload.kind == GIANT:
+        # The first part has the largest of the other tenants.
+        whole = [workload.tenants] if plan.part == plan.parts - 1 else []
+        return spread(whole, LAUNCHES_PER_GIANTS_PROCESS_S / workload.launches_per_s)
     can_slice = workload.kind == STATED
     most = LAUNCHES_PER_PROCESS_S if can_slice else LAUNCHES_PER_TENANT_PROCESS_S
     count = plan.processes or math.ceil(workload.launches_per_s / plan.parts / most)
@@ -161,7 +212,7 @@ def _our_shares(workload: Workload, plan: Plan) -> list[list[Tenant]]:
 
 def _hold(
     shares: Shares, directory: Path, plan: Plan, figures: Figures, say: Callable[[str], None]
-) -> tuple[dict[str, float], dict[str, float]]:
+) -> tuple[dict[str, float], dict[str, float], list[machines.Reading]]:
     pids = usage.pids_by_role(Fleet(directory).cluster, shares.pids)
     wait_s = 0.5 if plan.start_at is None else plan.start_at - time.time()
     if wait_s < 0:
@@ -170,10 +221,12 @@ def _hold(
     marks = [start + plan.warmup_s, start + plan.warmup_s + plan.seconds]
     samples: list[tuple[float, dict[tuple[str, int], float]]] = []
     relayed: list[RelayReport] = []
+    readings: list[machines.Reading] = []
     tell = _now_and_then(say)
 
     def sample_if_due() -> None:
         if len(samples) < len(marks) and time.monotonic() >= marks[len(samples)]:
+            readings.append(machines.read(directory, shares.pids))
             samples.append((time.monotonic(), usage.cpu_seconds(pids)))
             relayed.append(usage.relayed_here(directory))
             say("Timing starts" if len(samples) == 1 else "Timing ends")
@@ -189,7 +242,7 @@ def _hold(
         sample_if_due()
     (began, before), (ended, after) = samples
     usage.note_wan(figures, combine(relayed[1:], since=relayed[0]))
-    return usage.cores_between(before, after, ended - began), usage.mean_memory_mb(pids)
+    return usage.cores_between(before, after, ended - began), usage.mean_memory_mb(pids), readings
 
 
 def _now_and_then(say: Callable[[str], None]) -> Callable[[str], None]:

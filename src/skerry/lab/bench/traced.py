@@ -4,19 +4,22 @@ import heapq
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import accumulate
 from random import Random
-from typing import Any
+from typing import Any, cast
 
 from skerry.lab.bench.accounts import DISK_GB_PER_CORE
 from skerry.lab.bench.family import SECONDS, FamilyLoad
+from skerry.lab.bench.giants import GIANT, LAUNCHES_SHARE, Giant, draw_giant, spilled
 from skerry.lab.bench.traces import Amount, Life, Trace, changes, peak
 from skerry.lab.bench.workload import Launch, Tenant, Workload
 from skerry.runtime.errors import Invalid
 
 # A quota with less headroom than this over the tenant's peak is timed as a tight one.
 TIGHT_HEADROOM = 1.3
+# The most of a site that a giant takes.
+GIANTS_PART = 0.25
 
 
 @dataclass
@@ -30,13 +33,22 @@ class TracedTenant(Tenant):
     def prefill(self) -> list[Life]:
         return self.trace.prefill
 
+    def sliced(self, count: int) -> list[Tenant]:
+        """The slices share each burst, so that no one process has to send it all."""
+        whole, slices = self.trace, super().sliced(count)
+        for n, part in enumerate(slices):
+            assert isinstance(part, TracedTenant)
+            prefill, launches = whole.prefill[n::count], whole.launches[n::count]
+            part.trace = replace(whole, prefill=prefill, launches=launches)
+        return slices
+
 
 @dataclass
 class TracedWorkload(Workload):
     traces: list[Trace] = field(kw_only=True)
 
     def launches(self, tenants: Sequence[Tenant], random: Random) -> Iterator[Launch]:
-        return heapq.merge(*(_launches(self.traces[tenant.number]) for tenant in tenants))
+        return heapq.merge(*(_launches(cast(TracedTenant, each).trace) for each in tenants))
 
     def flavors(self) -> set[tuple[int, int]]:
         return {(vm.cores, vm.ram_mb) for t in self.traces for vm in t.prefill + t.launches}
@@ -54,6 +66,17 @@ def trace_workload(
     traces = [tenant.trace for tenant in tenants]
     rate = total / whole_s
     return TracedWorkload(len(positions), rate, math.nan, [*tenants], kind, 0.0, traces=traces)
+
+
+def giant_workload(
+    giant: Giant, seed: int, site_cores: Sequence[int], seconds: float
+) -> TracedWorkload:
+    """Its one tenant has its share of the launches of the whole fleet."""
+    whole = draw_giant(giant, len(site_cores), seed, seconds)
+    whole = spilled(replace(whole, number=1), [GIANTS_PART * cores for cores in site_cores])
+    tenant, rate = _tenant(whole, LAUNCHES_SHARE, seconds, seconds), giant.rate / LAUNCHES_SHARE
+    traces = [tenant.trace]
+    return TracedWorkload(len(site_cores), rate, math.nan, [tenant], GIANT, 0.0, traces=traces)
 
 
 def check_room(

@@ -8,11 +8,12 @@ site equally.
 import math
 from bisect import bisect
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import accumulate
 from random import Random
 from typing import Literal, NamedTuple, TypeVar
 
+from skerry.lab.bench.totals import Totals
 from skerry.lab.bench.traces import LONE, Amount, Burst, Life
 
 T = TypeVar("T")
@@ -64,6 +65,8 @@ class Tenant:
     cores_limit: int
     # Starts the names of its VMs. Each slice of a tenant has its own.
     prefix: str = "vm-"
+    # The slices of a tenant share them.
+    totals: Totals | None = field(default=None, compare=False)
 
     @property
     def limits(self) -> Amount:
@@ -77,9 +80,10 @@ class Tenant:
 
     def sliced(self, count: int) -> list["Tenant"]:
         """The same project as several senders, each with a part of its rate and of its VMs."""
+        share = self.share / count
         return [
-            replace(self, share=self.share / count, base=self.base[n::count], prefix=f"vm{n}-")
-            for n in range(count)
+            replace(self, share=share, base=self.base[n::count], prefix=f"vm{n}-", totals=totals)
+            for n, totals in enumerate(Totals.shared(count))
         ]
 
     @property
