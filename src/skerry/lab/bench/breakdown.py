@@ -30,7 +30,7 @@ class Parts(NamedTuple):
         handler = [timing.get(name, 0.0) for name in (b"forward", b"commit", b"rights")]
         before = first_at - due, last_at - first_at, sent_at - last_at
         outside = (now - sent_at) * 1000 - sum(handler)
-        return cls(*(1000 * seconds for seconds in before), outside, *handler)
+        return cls._make((*(1000 * seconds for seconds in before), outside, *handler))
 
 
 _NAMES = [name.replace("_", " ") for name in Parts._fields]
