@@ -78,11 +78,6 @@ cut_option = click.option(
 @click.option(
     "--start-at", type=Between(0), help="The Unix time at which all parts begin the load."
 )
-@click.option(
-    "--start-when-told",
-    is_flag=True,
-    help="Once filled, print `filled`, and read that Unix time from standard input.",
-)
 @click.option("--combine", is_flag=True, help="Run nothing; add up the parts' JSON files.")
 @click.argument("files", type=click.File("rb"), nargs=-1)
 def bench(
@@ -90,7 +85,6 @@ def bench(
     seed: int | None,
     giant: float | None,
     json_file: TextIO | None,
-    start_when_told: bool,
     combine: bool,
     files: tuple[BinaryIO, ...],
     **options: Any,
@@ -124,8 +118,7 @@ def bench(
         )
     if combine != bool(files):
         raise click.UsageError("--combine and files go together.")
-    has_start = start_when_told or plan.start_at is not None
-    if plan.part >= plan.parts or (plan.parts > 1 and (seed is None or not has_start)):
+    if plan.part >= plan.parts or (plan.parts > 1 and None in (seed, plan.start_at)):
         raise click.UsageError("Each --part is below --parts, with the same --seed and --start-at.")
     if json_file:
         json_file.flush()  # Opens it, so that a bad path fails before the run and not after.
@@ -133,14 +126,10 @@ def bench(
         result = Result.combined([file.read() for file in files])
     else:
         allow_many_files()
-        when_filled = _ask_when_to_start if start_when_told else None
+        # A script that calls this command may choose the start, once every part is filled.
+        when_filled = click.get_current_context().obj
         result = run_bench(directory, plan, lambda text: click.echo(text, err=True), when_filled)
     if json_file:
         json.dump(result.as_json(), json_file)
     click.echo("\n".join(result.lines()))
     sys.exit(1 if result.wrong else 0)
-
-
-def _ask_when_to_start() -> float:
-    click.echo("filled")
-    return float(Between(0).convert(sys.stdin.readline().strip(), None, None))
