@@ -5,14 +5,13 @@ from click.testing import CliRunner
 
 from simulation.fleet.racks import add_rack, modelled_bmcs
 from skerry.cli import host as commands
-from skerry.compute.fencing import bmcs, calm
+from skerry.compute.fencing import bmcs
 from skerry.compute.fencing.fencer import AGAIN_S, CALM_S
 from skerry.models.fencing import Bmc
 from skerry.runtime.errors import Conflict, Invalid
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_placement import begin_member, new_group
 from tests.compute.test_restore import back_up, restore
-from tests.store.releases import Releases
 
 HA = {"HA_Enabled": "True"}
 
@@ -149,30 +148,6 @@ def test_the_slowest_host_to_boot_is_spared_by_every_leader(site, rack, nodes):
     rack[1].set_cut(True)
     site.world.run_for(100)
     assert not rack[1].is_on
-
-
-@pytest.fixture
-def releases(monkeypatch):
-    monkeypatch.setattr("skerry.directory.ticks.is_new_fleet", lambda _: False)
-    return Releases(monkeypatch)
-
-
-def test_an_upgrade_cuts_short_no_wait_before_a_fence(releases, site, rack, monkeypatch):
-    with monkeypatch.context() as as_before:
-        as_before.setattr(calm, "set_awaited", lambda *_: None)
-        for host in rack:
-            host.set_cut(True)
-        site.world.run_for(19)
-        for host in rack[1:]:
-            host.set_cut(False)
-        site.world.run_for(30)
-        leader = site.fleet.leader(site.name)
-        releases.upgrade(site.world, *(n for n in site.fleet.nodes(site.name) if n is not leader))
-    releases.upgrade(site.world, leader)
-    site.world.run_for(CALM_S - 60)
-    assert rack[0].is_on
-    site.world.run_for(150)
-    assert not rack[0].is_on
 
 
 def test_the_hours_two_fences_are_remembered_by_a_new_leader(site, rack, monkeypatch):

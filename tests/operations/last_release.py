@@ -15,7 +15,7 @@ from skerry.lab.control import Lab
 from tests.lab.real_fleet import RealFleet
 from tests.operations.desk import SKERRY, Desk
 
-COMMITS = {"0.6.0": "d69bfba", "0.7.0": "8608fc88"}
+COMMITS = {"0.8.0": "723977d7"}
 # The oldest that may run beside this one.
 VERSION, COMMIT = min(COMMITS.items())
 PRESENT = Path(skerry.__file__).parents[1]

@@ -32,15 +32,15 @@ def runs(monkeypatch):
 
 def test_the_oldest_release_that_may_run_beside_this_one_is_the_one_that_is_tested():
     assert OLDEST_BESIDE == last_release.VERSION
-    assert is_older("0.9.0", "0.10.0") and not is_older("0.6.0.dev1", "0.6.0")
+    assert is_older("0.9.0", "0.10.0") and not is_older("0.8.0.dev1", "0.8.0")
 
 
 @either_way
 def test_a_region_goes_back_only_once_every_node_is_upgraded(runs, make_office, prepare):
     office = make_office()
     repair = prepare(office, REGION)()
-    runs["site-002/node-2"] = "0.6.0"
-    with pytest.raises(Conflict, match=r"0\.6\.0 at site-002/node-2\. Nothing was changed"):
+    runs["site-002/node-2"] = "0.8.0"
+    with pytest.raises(Conflict, match=r"0\.8\.0 at site-002/node-2\. Nothing was changed"):
         office.run(repair)
     assert office.fleet.current_leader(REGION) is None
     office.run(repair, word=Word(given_up=("site-002",)))
@@ -49,21 +49,21 @@ def test_a_region_goes_back_only_once_every_node_is_upgraded(runs, make_office, 
 def test_a_site_goes_back_beside_the_last_release_but_not_on_it(runs, make_office):
     office = make_office()
     file = office.back_up(SITE)
-    for node, version in ((f"{SITE}/node-1", "0.6.0"), (f"{REGION}/node-1", "0.5.0")):
+    for node, version in ((f"{SITE}/node-1", "0.8.0"), (f"{REGION}/node-1", "0.7.0")):
         runs.clear()
         runs[node] = version
         with pytest.raises(Conflict, match=f"{version} at {node}"):
             office.run(backups.restore, SITE, file, even_if_serving=True)
-    runs[f"{REGION}/node-1"] = "0.6.0"
+    runs[f"{REGION}/node-1"] = "0.8.0"
     office.run(backups.restore, SITE, file, even_if_serving=True)
 
 
 def test_an_import_splits_the_index_only_once_every_node_is_upgraded(runs, make_office):
     office, plain = make_office(), Group("new", "region", 9, "new", ())
     splitting = [replace(plain, index_parts=((REGION, 0),))]
-    runs["site-002/node-2"] = "0.6.0"
+    runs["site-002/node-2"] = "0.8.0"
     office.run(versions.require_ready_for_split, [plain])
-    with pytest.raises(Conflict, match=r"0\.6\.0 at site-002/node-2"):
+    with pytest.raises(Conflict, match=r"0\.8\.0 at site-002/node-2"):
         office.run(versions.require_ready_for_split, splitting)
     office.stop("site-002")
     office.run(versions.require_ready_for_split, splitting)
@@ -74,8 +74,8 @@ def test_an_import_splits_the_index_only_once_every_node_is_upgraded(runs, make_
 
 def test_no_group_is_restarted_while_another_is_two_releases_behind(runs, make_office):
     office = make_office()
-    runs[f"{REGION}/node-3"] = "0.5.0"
-    with pytest.raises(Conflict, match=r"upgrade the whole fleet to 0\.6\.0"):
+    runs[f"{REGION}/node-3"] = "0.7.0"
+    with pytest.raises(Conflict, match=r"upgrade the whole fleet to 0\.8\.0"):
         office.run(lambda crew: RollingRestart(crew).run(crew.groups([SITE]), 1))
 
 

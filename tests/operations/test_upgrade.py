@@ -47,8 +47,8 @@ def launches_by_status(desk):
 
 @pytest.mark.parametrize(
     ("version", "first_steps"),
-    [("0.6.0", ()), ("0.6.0", SOME_FIRST), ("0.7.0", SOME_FIRST)],
-    ids=["0.6.0 in one go", "0.6.0 in steps", "0.7.0 in steps"],
+    [(last_release.VERSION, ()), (last_release.VERSION, SOME_FIRST)],
+    ids=["in one go", "in steps"],
 )
 def test_the_last_release_is_upgraded_under_load_with_no_wrong_answer(desk, version, first_steps):
     tenants = {site: desk.fleet.new_tenant(f"at-{site}", cores=CORES) for site in SITES}

@@ -1,15 +1,12 @@
 """A site with a dead replica resumes by itself if it can prove that nothing is missing."""
 
 import pytest
-from msgspec.structs import replace
 
 from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
 from skerry.store.messages import BLACKOUTS, VoteRequest
 from skerry.store.operations import VOUCH, Vouch
-from skerry.store.replica import Replica
 from skerry.store.timing import SITE
 from skerry.store.witnesses.polls import WitnessPolls
-from tests.store.releases import Releases
 from tests.store.test_operations import back_up, restore
 from tests.store.witnessed import WitnessedSite
 
@@ -437,58 +434,6 @@ def test_a_mark_that_two_witnesses_saw_withdrawn_is_spent_though_one_forgets(sit
     assert site.add_within(5) == 3
 
 
-def test_witnesses_count_by_majority_until_older_replicas_are_shut_out(world, monkeypatch):
-    releases = Releases(monkeypatch)
-    site = WitnessedSite(world, hosts=6)
-
-    def quorums():
-        witnessing = site.replica(site.leader()).raft.witnessing
-        return witnessing.must_store, witnessing.must_show
-
-    releases.upgrade(world, *site.nodes[:2])
-    assert quorums() == (4, 4)
-    releases.upgrade(world, site.nodes[2])
-    assert quorums() == (2, 6)
-
-
-def speak_as_the_last_release(old, monkeypatch):
-    send = Replica._send
-
-    def send_as_before(replica, member, message, now):
-        if replica.raft.name == old.name and hasattr(message, "heeds_witnesses"):
-            message = replace(message, heeds_witnesses=False)
-        send(replica, member, message, now)
-
-    monkeypatch.setattr(Replica, "_send", send_as_before)
-
-
-def start_behind_an_old_replica(site, monkeypatch, *also_dead):
-    leader, behind, old = site.roles()
-    old.kill()
-    site.world.run_for(3)
-    speak_as_the_last_release(old, monkeypatch)
-    behind.kill()
-    old.start()
-    assert site.add_within(10) == 2
-    for machine in (leader, *also_dead):
-        machine.kill()
-    behind.start()
-    site.world.run_for(5)
-    return behind
-
-
-def test_a_replica_behind_one_of_the_last_release_makes_a_majority(site, monkeypatch):
-    start_behind_an_old_replica(site, monkeypatch)
-    assert site.add_within(10) == 3
-
-
-def test_with_its_witnesses_gone_too_it_asks_for_a_vouch(site, monkeypatch):
-    behind = start_behind_an_old_replica(site, monkeypatch, *site.hosts[:3])
-    assert "0.6.0" in site.status(behind).held_up
-    site.ask(VOUCH, Vouch(without_witnesses=True), behind)
-    assert site.add_within(10) == 3
-
-
 def ask_for_a_vote_as_the_last_release(site, voter, rival):
     raft = site.replica(voter).raft
     request = VoteRequest(raft.state.term, raft.state.incarnations, (raft.state.term, 2**60), True)
@@ -515,20 +460,6 @@ def test_witnesses_that_gave_way_to_the_last_release_are_no_evidence(site):
     site.world.run_for(5)
     site.lose_power(site.leader())
     assert site.add_within(5) == 3
-
-
-def test_a_replica_of_the_last_release_is_no_evidence_and_ends_the_witnessing(site, monkeypatch):
-    leader, _, old = site.roles()
-    speak_as_the_last_release(old, monkeypatch)
-    site.lose_power(leader)
-    site.world.run_for(10)
-    new = next(node for node in site.awake() if node is not old)
-    assert site.status(new).recovering
-    leader.start()
-    assert site.add_within(10) == 2
-    site.world.run_for(2)
-    assert site.leader() is not old
-    assert site.account().witnesses == ()
 
 
 def test_every_awaited_replica_is_asked_at_once_and_not_after_the_hedge(site):

@@ -8,6 +8,7 @@ from skerry.mapper import Reader, Record, model
 from skerry.models.directory import Tick
 from skerry.runtime.release import V0_7 as V0_7
 from skerry.runtime.release import V0_8 as V0_8
+from skerry.runtime.release import V0_9 as V0_9
 
 
 @model("group_format", home="any", key=("number",))

@@ -42,7 +42,7 @@ from skerry.runtime.errors import (
     SkerryError,
     Unavailable,
 )
-from skerry.runtime.release import FORMAT
+from skerry.runtime.release import FORMAT, V0_8
 from skerry.runtime.workers import Workers
 
 Request = TypeVar("Request")
@@ -250,8 +250,12 @@ class Server:
         frame = answer_frame(envelope.call_id, ERROR, PackedError.of(error))
         self._twins.answer(channel, envelope, frame)
 
+    def _is_shut_out(self, peer: Identity, its_format: int) -> bool:
+        is_too_old = its_format < V0_8 and peer.role in ("site", "region")
+        return is_too_old or any(rule(peer) for rule in self.shuts_out)
+
     def _admit(self, channel: Channel, envelope: Envelope, deadline: float) -> None:
-        if envelope.format < FORMAT and any(rule(channel.peer) for rule in self.shuts_out):
+        if envelope.format < FORMAT and self._is_shut_out(channel.peer, envelope.format):
             raise Unavailable(
                 f"{channel.peer.name} runs an older release than {self.group}, and serves nobody"
                 " until it is upgraded. Nothing was done. Use another node."

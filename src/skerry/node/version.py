@@ -5,7 +5,7 @@ import re
 from skerry.runtime.release import VERSION as VERSION
 
 # Links carry no version, so the operator's commands keep anything older out of the fleet.
-OLDEST_BESIDE = "0.6.0"
+OLDEST_BESIDE = "0.8.0"
 
 
 def is_older(version: str, than: str) -> bool:

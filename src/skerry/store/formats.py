@@ -10,14 +10,16 @@ committed, every majority has a replica that ignores an older candidate.
 """
 
 from skerry.net.rpc import Method
-from skerry.runtime.release import FORMAT
+from skerry.runtime.release import FORMAT, V0_8
 from skerry.store.leadership import Leadership
 from skerry.store.messages import FORMAT_IN_USE, HardState, Message
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 
 RAFT: Method[Message, None] = Method(f"raft.{FORMAT}", Message, None, may_detour=True)
-OLDER_RAFT: Method[Message, None] = Method("raft", Message, None, may_detour=True)
+OLDER_RAFT: Method[Message, None] = Method(f"raft.{V0_8}", Message, None, may_detour=True)
+# From a replica of 0.8.0 that has yet to learn its group's format, or from any older one.
+UNNUMBERED_RAFT: Method[Message, None] = Method("raft", Message, None, may_detour=True)
 # An older replica that only stalls, or loses a link for a moment, keeps its vote.
 LEFT_BEHIND_AFTER_S = 10.0
 

@@ -40,8 +40,6 @@ class Follower:
     echoed: int = 0
     is_voter: bool = False
     is_awaited: bool = False
-    # It runs 0.6.0. None until it has answered.
-    is_old: bool | None = None
     format: int = 0
     silent_beats: int = 0
     is_eager: bool = True
@@ -204,7 +202,7 @@ class Leadership:
     def hear_ack(self, follower: Follower, ack: Ack, now: float, is_carried: bool) -> None:
         """A leader must hear its quorum directly, or some voters would be two detours away."""
         follower.is_healthy = not (ack.recovering or ack.disk_trouble)
-        follower.is_old, follower.format = not ack.heeds_witnesses, ack.format
+        follower.format = ack.format
         if ack.disk_trouble:
             follower.troubled_at = now
         if ack.is_late:

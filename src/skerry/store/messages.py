@@ -161,7 +161,7 @@ class Ack(_Message, frozen=True, tag=2):
     round: Count = 0
     # Its process has been short of CPU lately, so it would lead no better than a slow leader.
     is_late: bool = False
-    # False from 0.6.0, here and in the messages below.
+    # Only 0.8.0 reads it, here and in a reply to a survey.
     heeds_witnesses: bool = False
     # The latest that its release knows.
     format: Count = 0

@@ -252,9 +252,7 @@ class Recovery:
         if self._panel.latest_since > witnessing.since:
             return None  # A vouch dismissed these witnesses, and no survivor remembers it.
         survivors = {
-            name: Survivor(reply.recovering, reply.damaged)
-            for name, reply in self._replies.items()
-            if reply.heeds_witnesses
+            name: Survivor(reply.recovering, reply.damaged) for name, reply in self._replies.items()
         }
         survivors[stable.name] = Survivor(True, stable.state.damaged)
         # Its withdrawal may be known only to other members, or other witnesses.

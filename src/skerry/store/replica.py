@@ -22,7 +22,7 @@ from skerry.runtime.release import FORMAT
 from skerry.store.compaction import Compaction
 from skerry.store.feeds import Notify
 from skerry.store.files import Loaded, ReplicaFiles
-from skerry.store.formats import OLDER_RAFT, RAFT, format_in
+from skerry.store.formats import OLDER_RAFT, RAFT, UNNUMBERED_RAFT, format_in
 from skerry.store.founding import leap
 from skerry.store.interface import AppliedView, Change, Status, Writes
 from skerry.store.leadership import Leadership
@@ -114,6 +114,7 @@ class Replica:
         self._witness_polls = WitnessPolls(rpc, self.raft, self._hear_witness)
         rpc.receive(RAFT, self._receive, rpc.own_group)
         rpc.receive(OLDER_RAFT, self._receive_older, rpc.own_group)
+        rpc.receive(UNNUMBERED_RAFT, self._tell_format, rpc.own_group)
         rpc.carrier_for = lambda member: self.raft.detours.carrier_for(member, self._now())
         rpc.on_disconnect(self._lose_connection)
         runtime.outlives_jobs = True
@@ -421,6 +422,9 @@ class Replica:
     def _receive_older(self, peer: Identity, message: Message) -> None:
         if self.format < FORMAT:
             return self._receive(peer, message)
+        self._tell_format(peer, message)
+
+    def _tell_format(self, peer: Identity, _: Message) -> None:
         self.raft.tell_format(peer.name)
         self.wake()
 

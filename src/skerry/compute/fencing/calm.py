@@ -9,7 +9,6 @@ import math
 
 from skerry.mapper import Homes, Transaction
 from skerry.models.fencing import Bmc
-from skerry.models.formats import V0_8, group_uses
 
 LOOK_EVERY_S = 5.0
 # No host restarts in less, and an election takes far less.
@@ -48,6 +47,5 @@ class Breaks:
         self._worked_at = self._now()
 
     def _store(self, tx: Transaction) -> None:
-        # A leader of 0.7.0 kept its wait only in memory.
-        if self.was_blind or self._is_long() or not group_uses(self._homes.local, V0_8):
+        if self.was_blind or self._is_long():
             set_awaited(True, tx)

@@ -13,7 +13,6 @@ import re
 
 from msgspec.structs import replace
 
-from skerry.store.formats import format_in
 from skerry.store.leadership import MAX_LAZY_ENTRIES, Leadership
 from skerry.store.messages import EVERYBODY, Stage, Statement, Witnessing
 from skerry.store.stable import Stable
@@ -128,8 +127,7 @@ class Steward:
     def _after(self, witnessing: Witnessing, now: float) -> Witnessing:
         panel, seats = self._panel, self._choose_seats(witnessing, now)
         is_outdated = seats != witnessing.seats or lacks_a_key(witnessing)
-        # A replica of 0.7.0 would resume on the word of a majority, so it must be shut out first.
-        stored_by = STORED_BY if seats and format_in(self._stable.state) else 0
+        stored_by = STORED_BY if seats else 0
         is_outdated |= EVERYBODY in self._void or stored_by != witnessing.stored_by
         if witnessing.stage is Stage.ACTIVE:
             if is_outdated:
@@ -162,12 +160,7 @@ class Steward:
         return False
 
     def _choose_seats(self, witnessing: Witnessing, now: float) -> tuple[str, ...]:
-        # A replica of 0.6.0 would lead without them. If one is away now, it is given no vote.
-        followers, is_shut_out = self._leadership.followers.values(), format_in(self._stable.state)
-        has_old_replica = any(f.is_old and (f.is_heard or not is_shut_out) for f in followers)
-        if len(self._log.config.voters) < MIN_VOTERS or has_old_replica:
-            return ()
-        if not witnessing.seats and any(f.is_old is None and f.is_heard for f in followers):
+        if len(self._log.config.voters) < MIN_VOTERS:
             return ()
         present, seats = self._panel.present(now), witnessing.seats
         if present != self._present:
