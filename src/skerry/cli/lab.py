@@ -60,6 +60,12 @@ def shape_options(command: F) -> F:
                 help="Hosts at each site.  [default: 40]",
             ),
             click.option(
+                "--large-sites",
+                type=click.IntRange(0, MAX_SITES),
+                metavar="N",
+                help="Give only so many sites their --hosts, and the others one to six.",
+            ),
+            click.option(
                 "--host-size",
                 callback=_host_size,
                 metavar="VCPUS,RAM_MB,DISK_GB",

@@ -16,7 +16,7 @@ import psutil
 
 from skerry.lab.control import Lab
 from skerry.lab.plan import Plan
-from skerry.lab.settings import MAX_SITES
+from skerry.lab.settings import MAX_SITES_ON_ONE_MACHINE
 from skerry.operator.connection import operate
 from skerry.runtime.errors import Conflict, Invalid
 
@@ -69,9 +69,8 @@ def import_unbuilt_site(lab: Lab) -> None:
     beside, block = plan.sites[0], plan.block
     place = f"{UNBUILT},{beside.region},{beside.position[0]},{beside.position[1]}"
     rows = ["site,region,x_ms,y_ms,kind,name,address"]
-    rows += [
-        f"{place},node,node-{n},{block.ip(MAX_SITES + n)}:{block.first_port}" for n in (1, 2, 3)
-    ]
+    last = max(MAX_SITES_ON_ONE_MACHINE, len(plan.sites))
+    rows += [f"{place},node,node-{n},{block.ip(last + n)}:{block.first_port}" for n in (1, 2, 3)]
     with tempfile.NamedTemporaryFile("w", suffix=".csv") as inventory:
         print(*rows, sep="\n", file=inventory, flush=True)
         _command(lab, "fleet", "import", f"--fleet={lab.folder.fleet}", inventory.name)

@@ -19,7 +19,7 @@ from skerry.lab.orders import ReadPlan, Reserve
 from skerry.lab.plan import Plan, extend, region_sizes
 from skerry.lab.readiness import wait_until_serving
 from skerry.lab.reservations import AddressBlock
-from skerry.lab.settings import CHANGEABLE, MAX_SITES, Settings
+from skerry.lab.settings import CHANGEABLE, MAX_SITES_ON_ONE_MACHINE, Settings
 from skerry.lab.wan.control import change_wan, save_wan
 from skerry.node.config import AgentConfig, Api, NodeConfig, load_config, parse_address, save_config
 from skerry.node.private_files import make_private_directory
@@ -120,8 +120,7 @@ def grow(
         plan = Plan.load(lab.folder)
         if plan.settings.machines:
             raise Conflict("A lab over several machines cannot grow. Make a larger one.")
-        if len(plan.sites) + sites > MAX_SITES:
-            raise Invalid(f"A lab has at most {MAX_SITES} sites.")
+        _require_room(len(plan.sites) + sites)
         ports = _reserve(lab, plan.block, [0] * sites * plan.settings.replicas).ports
         barred, old_count = _barred(lab.folder, plan), len(plan.processes)
         extend(plan, {len(plan.regions) + new_region: sites}, ports)
@@ -154,7 +153,14 @@ def _new(folder: Folder, options: dict[str, Any]) -> Settings:
     return _checked(Settings(**options))
 
 
+def _require_room(sites: int) -> None:
+    if sites > MAX_SITES_ON_ONE_MACHINE:
+        raise Invalid(f"A lab on one machine has at most {MAX_SITES_ON_ONE_MACHINE} sites.")
+
+
 def _checked(settings: Settings) -> Settings:
+    if not settings.machines:
+        _require_room(settings.sites)
     for host in settings.machines:
         try:
             parse_address(f"{host}:1")

@@ -21,6 +21,8 @@ from skerry.operator.install.inventory import Inventory, Machine, Site
 from skerry.runtime.errors import Invalid
 
 SMALLEST_FIVE_NODE_REGION = 7
+# Half of the small sites have one host, a quarter have two, and a quarter three to six.
+SMALL_SITES_HOSTS = tuple(hosts for most in (3, 4, 5, 6) for hosts in (1, 2, 1, most))
 SITES_A_RELAY = 60
 # A link takes two descriptors, and a process may be limited to 20,000.
 LINKS_A_RELAY = 7500
@@ -73,8 +75,9 @@ class Plan(Struct):
 
     def is_beside_a_node(self, agent: Machine) -> bool:
         """Of its own site. On a single machine, each process stands for a machine of its own."""
-        beside = self.on_machine(self.machine_of[agent.name]) if self.settings.machines else []
-        return any(other.role == "site" and other.site == agent.site for other in beside)
+        nodes = (f"{agent.site}/node-{n}" for n in range(1, self.settings.replicas + 1))
+        beside = (self.machine_of[node] == self.machine_of[agent.name] for node in nodes)
+        return bool(self.settings.machines) and any(beside)
 
     def source_ips(self) -> dict[str, str]:
         return {site.name: self.block.ip(n) for n, site in enumerate(self.sites, 1)}
@@ -135,7 +138,7 @@ class _Builder:
             self._add_node(f"{site.name}/node-{number}", site.name, is_region=False)
         hosts = tuple(
             HostSpec(f"{site.name}-host-{number:02}", *self._settings.host_size)
-            for number in range(1, self._settings.hosts + 1)
+            for number in range(1, self._hosts_at(len(self._plan.sites)) + 1)
         )
         # A real host has an agent, a cache and a daemon of its own.
         is_real = self._settings.driver == "libvirt"
@@ -157,6 +160,14 @@ class _Builder:
         for index in range(size):
             site = chosen[index % len(chosen)].name
             self._add_node(f"{region}/node-{index + 1}", site, is_region=True)
+
+    def _hosts_at(self, number: int) -> int:
+        """The large sites are spread evenly, beginning with the first."""
+        large, sites = self._settings.large_sites, self._settings.sites
+        if large is None or (number - 1) * large % sites < large:
+            return self._settings.hosts
+        larger_before = (number - 1) * large // sites
+        return SMALL_SITES_HOSTS[(number - larger_before) % len(SMALL_SITES_HOSTS)]
 
     @property
     def _machine_count(self) -> int:

@@ -39,7 +39,7 @@ def held_port() -> int:
 
 
 class AddressBlock(Struct, frozen=True):
-    """4,096 loopback addresses, one a site, and the ports that its nodes use on them."""
+    """8,192 loopback addresses, one a site, and the ports that its nodes use on them."""
 
     number: int
     first_port: int
@@ -47,10 +47,11 @@ class AddressBlock(Struct, frozen=True):
     @classmethod
     def at_random(cls) -> "AddressBlock":
         # Random, so that a stopped lab is unlikely to find its block taken when it restarts.
-        return cls(random.randrange(32, 4080), random.choice(NODE_PORTS))
+        return cls(random.randrange(32, 4080, 2), random.choice(NODE_PORTS))
 
     def ip(self, site_number: int) -> str:
-        return socket.inet_ntoa((127 << 24 | self.number << 12 | site_number).to_bytes(4, "big"))
+        address = (127 << 24 | self.number << 12) + site_number
+        return socket.inet_ntoa(address.to_bytes(4, "big"))
 
 
 class Reservations:

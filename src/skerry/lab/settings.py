@@ -4,7 +4,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-MAX_SITES = 4000
+MAX_SITES = 8000
+# On one machine, each API needs a port of its own.
+MAX_SITES_ON_ONE_MACHINE = 4000
 MAX_BOOT_MS = 600_000
 MAX_HOSTS = 1000
 MAX_RELAYS = 256
@@ -15,6 +17,8 @@ class Settings(Struct, frozen=True, kw_only=True):
     sites: int
     regions: int | None = None
     hosts: int = 40
+    # If given, only so many sites have `hosts`, and the others have one to six.
+    large_sites: int | None = None
     host_size: tuple[int, int, int] = (144, 589824, 4000)
     # At each site, the last hosts have an agent each, so that one of them can fail alone.
     lone_hosts: int = 0

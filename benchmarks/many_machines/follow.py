@@ -1,0 +1,147 @@
+"""The script that one machine follows. The first machines hold the fleet, and the rest load it."""
+
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from benchmarks.many_machines import bundle
+from benchmarks.many_machines.meeting import Meeting, host_meeting
+from benchmarks.many_machines.records import Record, recording
+from skerry.cli.bench import bench
+from skerry.lab import launch
+from skerry.lab.absence import import_unbuilt_site
+from skerry.lab.control import Lab
+from skerry.lab.plan import Plan
+from skerry.runtime.errors import Invalid, Unavailable
+
+# A fleet of 1,000 sites kept up with this (journal/design/many-machines.md).
+PROJECTS_PER_S = 48
+# From the last machine's fill to the load's start, so that all have heard the time.
+NOTICE_S = 2.0
+MOST_NAMED = 8
+
+
+@dataclass
+class Script:
+    bundle: Path
+    directory: Path
+    out: Path
+    machine: int
+    machines: int
+    port: int
+    seed: int
+    seconds: float
+    warmup_s: float
+    settle_s: float
+    bench_options: tuple[str, ...]
+    tell: Callable[[str], None]
+
+    def follow(self) -> int:
+        """Returns the exit status."""
+        self.out.mkdir(parents=True, exist_ok=True)
+        self._record = Record(self.machine, self.machines, {"began": time.time()})
+        self._lab = Lab(self.directory)
+        self._plan = plan = bundle.unpack(self.bundle, self._lab.folder, self.machine)
+        self._holders = len(plan.settings.machines)
+        if not self.machine < self.machines > self._holders:
+            raise Invalid(
+                f"The fleet takes {self._holders} machines and the load at least one more. "
+                "--of counts them all, and --machine is below it."
+            )
+        address = plan.settings.machines[0], self.port
+        with ExitStack() as stack:
+            if self.machine < self._holders:
+                stack.callback(self._lab.down)
+            if self.machine == 0:
+                stack.callback(host_meeting(address, self.machines).join)
+            self._meeting = Meeting(address, self.machine, self.machines)
+            stack.callback(self._meeting.leave)
+            stack.callback(self._record.save, self.out)
+            self._reach("unpacked")
+            self._meeting.hear_all()
+            return self._hold_fleet() if self.machine < self._holders else self._send_load()
+
+    def _hold_fleet(self) -> int:
+        with recording(self._lab, self._record, self.out):
+            launch.up(self.directory, self.tell, machine=self.machine)
+            self._reach("started")
+            self._meeting.hear_all()
+            # Without relays, the load adds the unbuilt site itself.
+            if self.machine == 0 and self._plan.relays:
+                import_unbuilt_site(self._lab)
+            self._meeting.hear_all()
+            if spare := _spare_site(self._plan):
+                self._lab.cut(spare)
+            self._meeting.hear_all()
+            psutil.cpu_times_percent()
+            self._agree_on_the_start()
+            self._await_the_end()
+        return 0
+
+    def _send_load(self) -> int:
+        self._record.part = part = self.machine - self._holders
+        for _ in range(3):
+            self._meeting.hear_all()
+        self.tell("the fleet serves")
+        time.sleep(self.settle_s)
+        psutil.cpu_times_percent()
+        options = {
+            "dir": self.directory,
+            "seed": self.seed,
+            "seconds": self.seconds,
+            "warmup": self.warmup_s,
+            "parts": self.machines - self._holders,
+            "part": part,
+            "start-at": 0,  # The meeting decides that.
+            "projects-per-s": PROJECTS_PER_S,
+            "json": self.out / f"part-{part}.json",
+        } | ({"cut": spare} if (spare := _spare_site(self._plan)) else {})
+        given = ["--keep", *(f"--{name}={value}" for name, value in options.items())]
+
+        def when_filled() -> float:
+            self._reach("filled")
+            return self._agree_on_the_start()
+
+        status = 0
+        try:
+            bench.main([*given, *self.bench_options], "skerry bench", obj=when_filled)
+        except SystemExit as ended:
+            status = ended.code
+        if self._record.timed:
+            self._reach("checked")
+            self._await_the_end()
+        return status
+
+    def _agree_on_the_start(self) -> float:
+        """A host steals only from a busy machine, so each reports on the whole set-up."""
+        start = max(self._meeting.hear_all(time.time())) + NOTICE_S
+        stolen = self._meeting.hear_all(psutil.cpu_times_percent().steal)
+        worst = sorted(enumerate(stolen), key=lambda pair: -pair[1])[:MOST_NAMED]
+        self.tell(
+            f"CPU stolen in the set-up: {stolen[self.machine]:.0f}% here. The worst machines: "
+            + ", ".join(f"{machine} ({percent:.0f}%)" for machine, percent in worst)
+        )
+        self._record.timed = start + self.warmup_s, start + self.warmup_s + self.seconds
+        self.tell(f"timing from Unix time {self._record.timed[0]:.0f} for {self.seconds:g} s")
+        return start
+
+    def _await_the_end(self) -> None:
+        """A machine that was lost under the load may have been meant to be."""
+        with suppress(Unavailable):
+            self._meeting.hear()
+        self.tell("the run has ended")
+
+    def _reach(self, stage: str) -> None:
+        self._record.reached[stage] = time.time()
+        self.tell(stage)
+
+
+def _spare_site(plan: Plan) -> str:
+    """The one to cut, which holds no region's node. Only relays can cut a site."""
+    keepers = {process.site for process in plan.processes if process.role == "region"}
+    free = [site.name for site in plan.sites if site.name not in keepers]
+    return free[-1] if free and plan.relays else ""
