@@ -558,3 +558,5 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [openstacksdk takes a refused download for the image](sdk-takes-a-refused-download-for-data.md)
 - [openstacksdk takes a refused upload for done](sdk-takes-a-refused-upload-for-done.md)
 - [openstacksdk took a refused check of a role for its absence](refused-role-check-read-as-absent.md)
+- [A returning host erased its evacuated guests' disks](returning-host-erased-evacuated-disks.md)
+- [A node in a VM could share a disk with its witness](node-in-a-vm-shared-a-disk-with-its-witness.md)

@@ -136,7 +136,7 @@ def evacuate(
 ) -> None:
     """Rebuild a fenced HOST's guests on other hosts at its site. Their local disks are lost."""
     name = " or ".join(names)
-    loss = f"The local disks of its guests stay behind on {name}, which erases them if it returns."
+    loss = f"The local disks of its guests stay behind on {name}. Lifting its fence erases them."
     confirm(yes, f"{loss} Boot them afresh from their images?")
     if yes:
         progress()(loss)

@@ -17,6 +17,7 @@ from skerry.compute.agents.protocol import (
 from skerry.compute.agents.safekeeping import Safekeeping
 from skerry.compute.agents.session import Session, has_ended
 from skerry.compute.restores import keepsakes, recalled_deletes
+from skerry.compute.servers import left_copies
 from skerry.compute.site.settings import settings_of
 from skerry.compute.site.standing import ASKS_AGAIN_S
 from skerry.listing import deletions
@@ -167,6 +168,8 @@ class Feed:
                 if after is None:
                     session.changed.pop((claim.host, claim.server_id), None)
                 else:
+                    if claim.tombstone:
+                        claim = left_copies.as_told(self._homes.local, claim)
                     session.changed[claim.host, claim.server_id] = claim
                     self._due[session.number] = session
                     if session.run and is_kept:

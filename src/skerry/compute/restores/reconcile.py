@@ -118,7 +118,7 @@ class Reconciler:
                 if adoption.goes_on_deleting(guest):
                     continue
             if is_due:
-                claim = claims.claim_on(tx, host, server_id)
+                claim = left_copies.as_told(tx, claims.claim_on(tx, host, server_id))
                 if claim.guest and claim.instructed_at <= up_to:
                     due.append(claim.guest)
         if not (left := list(rest)) and claims.is_unheard(tx, host):

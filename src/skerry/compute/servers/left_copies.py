@@ -1,14 +1,16 @@
 """The disk that a server leaves on a fenced host. It is erased last.
 
 Its tombstone only stops it, until the server has a guest elsewhere or is deleted. If it never gets
-one, and the host comes back into service, the server returns to that disk.
+one, and the host comes back into service, the server returns to that disk. Even then a host is not
+told to erase it until its fence is lifted, as its agent starts at boot, before anyone can copy it.
 """
 
 from skerry.compute import claims
 from skerry.compute.attachments.pins import books as pins
 from skerry.compute.server_groups import groups
+from skerry.compute.servers.lifecycle import DELETING
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.hosts import Claim, Guest
+from skerry.models.hosts import Claim, Guest, Host
 from skerry.models.operations import SET_ASIDE
 from skerry.models.servers import Server
 
@@ -44,6 +46,19 @@ def erase(tx: Transaction, server: Server) -> Server:
         if (claim := tx.get(Claim, host, server.id)) and claim.guest and claim.is_left_copy:
             claims.instruct(tx, claim, claims.removal_of(tx, claim.guest))
     return replace(server, left_on=())
+
+
+def as_told(reader: Reader, claim: Claim) -> Claim:
+    """What its host is told of a claim. Lifting a fence has the host told everything again."""
+    if not (claim.tombstone and claim.guest and claim.is_removal):
+        return claim
+    server = reader.get(Server, claim.server_id)
+    was_never_used = claim.guest.operation.disk == "create"
+    is_wanted = claim.evacuated_at or (server and server.task != DELETING and not was_never_used)
+    host = reader.get(Host, claim.host)
+    if is_wanted and host and host.fenced and not host.gives_up_disks:
+        return replace(claim, guest=_stopped(claim.guest))
+    return claim
 
 
 def to_return_to(reader: Reader, server: Server) -> Claim | None:
