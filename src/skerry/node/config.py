@@ -83,8 +83,8 @@ class AgentConfig(ProcessConfig, frozen=True, kw_only=True):
     faults: Faults = Faults()
     libvirt: LibvirtSettings | None = None
     # Keeps it from being a witness, so that one disk going back cannot hide lost writes. It is off
-    # as most hosts run no node, and a shared address is noticed anyway. Set it if a node runs here
-    # at another address (journal/design/witnesses.md).
+    # as most hosts run no node, and a shared address or a libvirt guest is noticed anyway. Set it
+    # if a node runs here in some other way (journal/design/witnesses.md).
     runs_a_node: bool = False
 
     def __post_init__(self) -> None:

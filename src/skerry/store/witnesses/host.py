@@ -120,6 +120,10 @@ class ReplicaWitness:
             else:
                 await asyncio.sleep(UNFIT_PAUSE_S)
 
+    def look_again(self) -> None:
+        """Its machine may have begun to run a node."""
+        self._has_news.set()
+
     async def _keep_trying_the_disk(self) -> None:
         while True:
             is_in_doubt = 0 < self._slow_writes < MAX_SLOW_WRITES
