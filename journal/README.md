@@ -109,6 +109,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Pins belong to a claim](design/pins.md)
 - [Where a tenant's image is kept](design/image-data.md)
 - [Storing and sending a plan in pieces](design/plans-in-pieces.md)
+- [An edit of networks costs what it changes](design/cheap-edits.md)
 - [A router's subnets win over whatever is outside](design/overlapping-routers.md)
 
 ## Listings

@@ -1,5 +1,7 @@
 # Storing and sending a plan in pieces
 
+[A later entry](cheap-edits.md) changed where pieces end, and split the directory's record.
+
 **Decision.** A project's plan is cut into pieces of about 16 entries, each named by its content. The region stores one row a piece, and one
 row that names them. A site or an endpoint says which pieces it holds, and is sent the rest, compressed, at most 32 kB at a time.
 

@@ -11,7 +11,7 @@ from skerry.compute.attachments.ports.reads import PAGE_BYTES
 from skerry.mapper import replace
 from skerry.models.plans import Group, MovedPort, Plan, PlanPiece, StoredPlan
 from skerry.models.ports import Port
-from skerry.networks import shares, storage
+from skerry.networks import remains, shares, storage
 from skerry.networks.pieces import Pieces, each_name, head_of
 from skerry.networks.recovery import digest_of
 from skerry.runtime.pace import BURST_BYTES, BYTES_PER_S, MAX_WAIT_S
@@ -116,15 +116,56 @@ def test_a_plan_that_an_earlier_release_stored_whole_is_read_and_then_cut(fleet,
     assert not local(fleet, fleet.regions[0]).get(StoredPlan, project_id).plan.items
 
 
-def test_edits_of_a_large_plan_are_slowed_and_not_refused(fleet, neutron):
-    web = neutron.make(GROUP, name="web")
-    add_rules(neutron, web, 9)
+def paced(fleet):
+    counts = (n.program.homes.runtime.counts for site in fleet.sites for n in fleet.nodes(site))
+    return sum(each["bulky_changes_paced"] for each in counts)
+
+
+def test_ten_edits_at_a_time_of_the_largest_usual_plan_are_small_and_never_paced(fleet, neutron):
+    names = [{"name": f"{n:02}-" + "workers-" * 11} for n in range(95)]
+    groups = neutron.client.post(path_of(GROUP), {f"{GROUP}s": names}).expect(201).json[f"{GROUP}s"]
+    add_rules(neutron, groups[0], 7)
+    oldest = neutron.listed(RULE, f"protocol=tcp&security_group_id={groups[0]['id']}")
+    oldest.sort(key=lambda rule: rule["port_range_min"])
+    fleet.tenant.boot(site=FAR, **in_groups(groups[0]["id"]))
     fleet.world.run_for(10)
-    began_at, marks_bytes = fleet.world.now, 8 * 900
-    for _ in range(4):
-        for sent in [neutron.begin("network") for _ in range(10)]:
-            sent.result().expect(201)
-    assert fleet.world.now - began_at > (39 * marks_bytes - BURST_BYTES) / BYTES_PER_S
+    clients, before = [fleet.tenant.at(site) for site in fleet.sites] * 3, paced(fleet)
+    for client in clients:
+        client.get(path_of(GROUP, groups[0])).expect(200)
+    sizes = frames_between_sites(fleet)
+    for turn in range(4):
+        rule = {"direction": "ingress", "protocol": "udp", "remote_ip_prefix": f"10.0.{turn}.0/24"}
+        bodies = ({RULE: rule | {"security_group_id": group["id"]}} for group in groups)
+        sent = [
+            c.begin("POST", path_of(RULE), b) for c, b in zip(clients[:10], bodies, strict=False)
+        ]
+        assert {each.result().status for each in sent} == {201}
+        sent = [client.begin("DELETE", path_of(RULE, oldest.pop(0))) for client in clients[:10]]
+        assert {each.result().status for each in sent} == {204}
+    assert paced(fleet) == before
+    assert sum(sizes) / 80 < 90_000, "bytes an edit, on all links together"
+    fleet.world.run_for(3)
+    names = shares.names_in(local(fleet, FAR), fleet.tenant.project_id)
+    plan = shares.copy_of(local(fleet, FAR), fleet.tenant.project_id)
+    assert names.groups == {group["id"]: group["name"] for group in groups}
+    assert remains.trimmed(plan, names).items == plan.items
+
+
+def test_large_edits_are_slowed_and_not_refused(fleet, neutron):
+    web, began_at = neutron.make(GROUP, name="web"), fleet.world.now
+    add_rules(neutron, web, 9)
+    assert paced(fleet) and fleet.world.now - began_at > (900 * 100 - BURST_BYTES) / BYTES_PER_S
+
+
+def test_a_flood_of_small_edits_is_paced(fleet, neutron):
+    web = neutron.make(GROUP, name="web")
+    add_rules(neutron, web, 3)
+    fleet.world.run_for(10)
+    before, rule = paced(fleet), {"security_group_id": web["id"], "direction": "ingress"}
+    texts = {f"10.0.{n}.0/24": random.Random(n).randbytes(120).hex() for n in range(90)}
+    sent = [neutron.begin(RULE, **rule, remote_ip_prefix=p, description=texts[p]) for p in texts]
+    assert {each.result().status for each in sent} <= {201, 429, 503}
+    assert paced(fleet) > before
 
 
 def test_ports_come_from_another_site_in_small_pages(fleet, neutron):

@@ -39,7 +39,7 @@ from skerry.mapper import Homes, Reader, Transaction, carried_over, decode_recor
 from skerry.models.directory import DirectoryRecord, Membership, NameClaim
 from skerry.models.endings import Ending
 from skerry.models.moves import Fence, Handover
-from skerry.models.plans import NetworkNames
+from skerry.models.plans import NamesPart, NetworkNames
 from skerry.recovery import tenure
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound, Unavailable
 
@@ -87,7 +87,7 @@ class DirectoryHome:
     def _change(self, tx: Transaction, change: Change) -> bytes | None:
         context = self._context(tx, change.token)
         kind, key = self._kind_to_change(tx, change), change.address.key
-        if kind is NetworkNames:
+        if kind in (NetworkNames, NamesPart):
             raise Forbidden("These names follow their project's plan. Change that.")
         before = tx.get(kind, *key)
         if change.basis is None and before is not None:

@@ -43,7 +43,7 @@ from skerry.models.directory import (
 from skerry.models.endings import Ending
 from skerry.models.kept_room import RoomReserve
 from skerry.models.moves import Handover, SlotTerms
-from skerry.models.plans import NetworkNames
+from skerry.models.plans import NamesPart, NetworkNames
 from skerry.models.server_sets import ServerSet
 from skerry.runtime.batches import until_full
 from skerry.runtime.errors import Unavailable
@@ -82,6 +82,7 @@ KINDS: Mapping[str, type[DirectoryRecord]] = {
         models.QuotaClass,
         Ending,
         NetworkNames,
+        NamesPart,
         Handover,
         ServerSet,
         RoomReserve,
@@ -478,6 +479,8 @@ def _take_share(shares: Counter[str], entry: LogEntry | EarlyEntry, size: int) -
         return False
     # A key pair's key names its user. Other deletions name nobody, and so each has its own share.
     record = entry.body and decode_record(kind, entry.body)
+    if kind is NamesPart or getattr(record, "has_parts", False):
+        return False  # They must come in their order (`networks/names.py`).
     owner = getattr(record, "owner", None) or getattr(record, "user_id", entry_key(entry)[0])
     if shares[owner] + size > PREVIEW_BYTES_A_TENANT:
         return False

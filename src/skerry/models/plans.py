@@ -18,6 +18,8 @@ from skerry.models.ports import Port, Trail
 MAX_MTU = 1450
 MAX_NETWORKS = 255
 MAX_HINTS = 16
+MAX_TAGS = 50
+MARK_BYTES = 8
 DEFAULT_LIMITS = {
     "network": 100,
     "subnet": 100,
@@ -38,7 +40,7 @@ Spans = tuple[tuple[int, int], ...]
 # A site's addresses by their network. It has ports only on a network that is here.
 Blocks = dict[str, Spans]
 PackedId = Annotated[bytes, Meta(min_length=16, max_length=16)]
-Tags = Annotated[tuple[Name, ...], Meta(max_length=50)]
+Tags = Annotated[tuple[Name, ...], Meta(max_length=MAX_TAGS)]
 
 
 class Item(Struct, frozen=True, kw_only=True, omit_defaults=True, tag_field="kind"):
@@ -147,6 +149,8 @@ class Plan(Struct, frozen=True, omit_defaults=True):
     moved: dict[str, MovedPort] = {}
     # The ids of those that have since been deleted, the latest last.
     deleted: tuple[PackedId, ...] = ()
+    # Every node cuts it alike (`networks/pieces.py`). False if 0.8.0 may have to read it.
+    is_cut_evenly: bool = False
 
     def all(self, kind: type[ItemT]) -> Iterator[ItemT]:
         return (item for item in self.items.values() if isinstance(item, kind))
@@ -213,6 +217,19 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     port_sites: tuple[str, ...] = ()
     # The version that last moved a port, even if that port has been deleted.
     last_move: int = 0
+    # If so, its stored groups, networks and marks are empty: use `networks/names.py`.
+    has_parts: bool = False
+
+
+@model("network_names_part", home="any", key=("project_id", "number"))
+class NamesPart(DirectoryRecord, kw_only=True, frozen=True):
+    """Some of the groups, networks and marks of a large plan's NetworkNames."""
+
+    project_id: Name
+    number: Name
+    groups: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+    networks: dict[str, tuple[str, ...]] = {}  # noqa: RUF012 (msgspec copies it)
+    marks: bytes = b""
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])

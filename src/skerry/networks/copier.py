@@ -393,16 +393,16 @@ class Copier:
         local, collect = self._homes.local, partial(self._homes.runtime.long_work.collect, "")
         joined = await collect(share.project_id for share in resumable(local.query(Share)))
         named = resumable(local.query(NetworkNames))
-        return joined + await collect(n.project_id if self._is_meant(n) else None for n in named)
-
-    def _is_meant(self, names: NetworkNames) -> bool:
-        return is_meant(self._homes.local, names, self._homes.site)
+        return joined + await collect(
+            n.project_id if self._lacks_join(n.project_id) else None for n in named
+        )
 
     def _lacks_join(self, project_id: str) -> bool:
-        local = self._homes.local
-        share, names = shares.share_of(local, project_id), shares.names_in(local, project_id)
-        has_network = must_stay(names, self._homes.site)
-        return not (share.ports_at if has_network else share.joined_at) and self._is_meant(names)
+        local, site = self._homes.local, self._homes.site
+        if (share := shares.share_of(local, project_id)).ports_at:
+            return False
+        names = shares.names_in(local, project_id)
+        return must_stay(names, site) or (not share.joined_at and is_meant(local, names, site))
 
     def _is_due(self, project_id: str) -> bool:
         local = self._homes.local

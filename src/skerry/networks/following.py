@@ -159,7 +159,7 @@ def _wanted(reader: Reader, project_id: str) -> int:
 
 
 def _has_items(names: NetworkNames | None) -> bool:
-    return bool(names and (names.groups or names.networks or names.has_routers))
+    return bool(names and (names.groups or names.networks or names.has_routers or names.has_parts))
 
 
 def _store_empty(project_id: str, tx: Transaction) -> None:

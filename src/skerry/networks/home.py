@@ -14,6 +14,7 @@ from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, Transaction, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import Project, Role
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.plans import (
     ALLOWED_KINDS,
     Allowed,
@@ -21,6 +22,7 @@ from skerry.models.plans import (
     FoundPlan,
     Group,
     Join,
+    NamesPart,
     Network,
     NetworkNames,
     Plan,
@@ -33,6 +35,8 @@ from skerry.net.topology import Identity
 from skerry.networks import edits, ids, moves, protocol, remains, storage
 from skerry.networks.allowances import allowance_of, highest, is_low, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
+from skerry.networks.names import changed_parts, is_large, without_parts
+from skerry.networks.pacing import EditPace
 from skerry.networks.peers import are_peers
 from skerry.networks.pieces import Parcel, Pieces, head_of
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
@@ -69,7 +73,7 @@ class PlanHome:
     def __init__(self, homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
         self._homes, self._tokens, self._deposits = homes, tokens, deposits
         self._origin = homes.topology.group(homes.group).number
-        self._has_news = asyncio.Event()
+        self._has_news, self._pace = asyncio.Event(), EditPace(homes, deposits)
         homes.rpc.serve(protocol.PLAN, self._read_plan, any_node)
         homes.rpc.serve(protocol.PIECES, self._read_pieces, any_node)
         homes.rpc.serve(protocol.COPY, self._copy, lambda peer: peer.role == "site")
@@ -159,7 +163,9 @@ class PlanHome:
             message = "The project's networks keep changing. Nothing was done. Try again."
             raise Unavailable(message, needs_version=before.version)
         plan, size = self._store(tx, change.project_id, after)
-        wait_s = 0.0 if change.edit.limits else self._homes.pace.charge(change.project_id, size)
+        # Its first edit since the upgrade cuts a plan anew, which is not the project's doing.
+        is_free = change.edit.limits or (before.items and plan.is_cut_evenly > before.is_cut_evenly)
+        wait_s = 0.0 if is_free else self._pace.charge(change.project_id, plan.version, size)
         if change.held is None:
             return Changed(plan)
         renamed = tuple(edits.renamed(before, after))
@@ -267,17 +273,22 @@ class PlanHome:
 
     def _store(self, tx: Transaction, project_id: str, plan: Plan) -> tuple[Plan, int]:
         """Gives it with its new version, and about how many bytes other sites must be sent."""
-        plan = replace(plan, version=log.next_sequence(tx, self._origin))
-        since = min(plan.closing.values(), default=None)
-        size = storage.save(tx, StoredPlan(project_id=project_id, plan=plan, closes_since=since))
-        names = self._names_of(tx, project_id, plan)
-        logged = log.append(tx, self._origin, NetworkNames, (project_id,), names)
+        names, size = self._names_of(tx, project_id, plan), 0
+        for part in list(changed_parts(tx, names)):
+            size += len(log.append(tx, self._origin, NamesPart, log.key_of(part), part) or b"")
+        version, since = (
+            log.next_sequence(tx, self._origin),
+            min(plan.closing.values(), default=None),
+        )
+        plan = replace(plan, version=version, is_cut_evenly=fleet_uses(tx, V0_9))
+        size += storage.save(tx, StoredPlan(project_id=project_id, plan=plan, closes_since=since))
+        logged = log.append(tx, self._origin, NetworkNames, (project_id,), without_parts(names))
         return plan, size + len(logged or b"")
 
     def _names_of(self, reader: Reader, project_id: str, plan: Plan) -> NetworkNames:
         digest, old = digest_of(plan), reader.get(NetworkNames, project_id)
         earlier = (each for each in digests_in(old) if each != digest)
-        return NetworkNames(
+        names = NetworkNames(
             sequence=plan.version,
             project_id=project_id,
             id_prefix=ids.prefix_of(project_id),
@@ -292,6 +303,8 @@ class PlanHome:
             port_sites=moves.sites_in(self._homes.topology, plan),
             last_move=max([old.last_move if old else 0, *(m.version for m in plan.moved.values())]),
         )
+        has_parts = (old and old.has_parts) or (is_large(names) and fleet_uses(reader, V0_9))
+        return replace(names, has_parts=has_parts)
 
     async def _tidy(self) -> None:
         """Mend what a restore or a move has parted, and reopen what a dead deletion has closed."""
@@ -327,7 +340,9 @@ class PlanHome:
             self._store(tx, project_id, placed)
         plan, names = self._plan(tx, project_id), tx.get(NetworkNames, project_id)
         closing = {key: at for key, at in plan.closing.items() if at > reopens_through}
-        is_named = names and replace(names, revision=0) == self._names_of(tx, project_id, plan)
+        due = self._names_of(tx, project_id, plan)
+        is_named = names and replace(names, revision=0) == without_parts(due)
+        is_named = is_named and not any(changed_parts(tx, due))
         stored = tx.row(StoredPlan, project_id)
         is_stored = stored and digest_of(storage.load(tx, project_id).plan) == digest_of(plan)
         if (stored or names) and (closing != plan.closing or not (is_named and is_stored)):

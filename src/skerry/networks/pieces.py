@@ -88,17 +88,25 @@ def each_name(names: bytes) -> list[bytes]:
 
 
 def _cut(plan: Plan) -> Iterator[bytes]:
-    yield from _cut_field("items", plan.items.items())
-    yield from _cut_field("moved", plan.moved.items())
-    yield from _cut_field("deleted", ((each.hex(), each) for each in plan.deleted))
+    # A project's ids are drawn to share its slot, which is their CRC-32, so that one cuts badly.
+    spread = _spread if plan.is_cut_evenly else crc32
+    yield from _cut_field("items", plan.items.items(), spread)
+    yield from _cut_field("moved", plan.moved.items(), spread)
+    yield from _cut_field("deleted", ((each.hex(), each) for each in plan.deleted), spread)
 
 
-def _cut_field(field: str, entries: Iterable[tuple[str, object]]) -> Iterator[bytes]:
+def _spread(key: bytes) -> int:
+    return hashlib.sha256(key).digest()[0]
+
+
+def _cut_field(
+    field: str, entries: Iterable[tuple[str, object]], spread: Callable[[bytes], int]
+) -> Iterator[bytes]:
     piece, size = list[msgspec.Raw](), 0
     for key, entry in entries:
         piece.append(msgspec.Raw(encoded := _encode(entry)))
         size += len(encoded)
-        if crc32(key.encode()) % USUAL_ENTRIES == 0 or size > LARGEST_PIECE_BYTES:
+        if spread(key.encode()) % USUAL_ENTRIES == 0 or size > LARGEST_PIECE_BYTES:
             yield _encode({field: piece})
             piece, size = [], 0
     if piece:

@@ -33,6 +33,7 @@ from skerry.networks import lost_moves, moves, remains, storage
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import holding
 from skerry.networks.blocks.grants import apart_from, with_blocks
+from skerry.networks.names import find_names
 from skerry.networks.pieces import PARCEL_BYTES, Parcel, Pieces, head_of
 from skerry.networks.shares import as_join, deleted_at, names_in
 from skerry.recovery import DEPOSITS, Deposits, Found, Resource, Taking, recover
@@ -68,7 +69,8 @@ SHARES_AT_ONCE = 100
 
 
 def digest_of(plan: Plan) -> bytes:
-    return hashlib.sha256(msgspec.msgpack.encode(replace(plan, version=0))).digest()[:16]
+    content = replace(plan, version=0, is_cut_evenly=False)
+    return hashlib.sha256(msgspec.msgpack.encode(content)).digest()[:16]
 
 
 def digests_in(names: NetworkNames | None) -> tuple[bytes, ...]:
@@ -101,7 +103,7 @@ def with_ports_placed(
 
 
 def _vouched(reader: Reader, region: str, stored: StoredPlan) -> Plan:
-    plan, names = stored.plan, reader.get(NetworkNames, stored.project_id)
+    plan, names = stored.plan, find_names(reader, stored.project_id)
     if names and reader.row(PlanLoss, region):
         found = reader.get(FoundPlan, stored.project_id)
         plan = found.plan if found and _is_later(found.plan, plan, names, is_sealed=True) else plan
@@ -249,7 +251,7 @@ def _forget_blocks(tx: Transaction, project_id: str) -> None:
 
 def _take_copy(tx: Transaction, project_id: str, copy: Plan, moved: Plan, is_sealed: bool) -> None:
     """Into the stored plan, which is deposited. So a second loss does not undo this."""
-    row, names = storage.load(tx, project_id), tx.get(NetworkNames, project_id)
+    row, names = storage.load(tx, project_id), find_names(tx, project_id)
     if not names:
         return
     if not (row.found and row.revision > tx.restored_at):

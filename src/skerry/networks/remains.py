@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from skerry.models.plans import (
+    MARK_BYTES,
     AnyItem,
     Group,
     GroupRule,
@@ -25,7 +26,6 @@ from skerry.models.plans import (
 from skerry.networks import edits
 from skerry.runtime.errors import SkerryError
 
-MARK_BYTES = 8
 _SWITCHES = ("is_up", "has_security", "has_dhcp", "has_gateway", "has_snat")
 _FIXED = ("router_id", "subnet_id", "network_id", "cidr", "number", "mtu", "hints")
 

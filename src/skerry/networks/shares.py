@@ -19,6 +19,7 @@ from skerry.models.plans import (
 )
 from skerry.models.ports import PortRow
 from skerry.networks.allowances import has_room, with_more
+from skerry.networks.names import find_names
 from skerry.networks.protocol import Readiness
 from skerry.runtime.errors import Refused, Unavailable
 
@@ -47,7 +48,7 @@ def stored_plan(reader: Reader, project_id: str) -> Plan | None:
 
 
 def names_in(reader: Reader, project_id: str) -> NetworkNames:
-    return reader.get(NetworkNames, project_id) or NetworkNames(project_id=project_id, id_prefix="")
+    return find_names(reader, project_id) or NetworkNames(project_id=project_id, id_prefix="")
 
 
 def unready(
