@@ -1,6 +1,7 @@
 """A change to a plan, and the rules that every plan keeps. Nothing here does any I/O."""
 
 from collections import Counter
+from collections.abc import Sequence
 from typing import Annotated, Any
 
 import msgspec
@@ -12,6 +13,7 @@ from skerry.models.plans import (
     DEFAULT_LIMITS,
     MAX_MTU,
     MAX_NETWORKS,
+    MAX_TAGS,
     AnyItem,
     Group,
     GroupRule,
@@ -30,6 +32,7 @@ from skerry.runtime.errors import Conflict, Invalid, NotFound
 MIN_MTU = 68
 # Each edit reads and checks the whole plan.
 MAX_PLAN_BYTES = 512 << 10
+RETAGGING = ("added_tag", "removed_tag", "old_tags")
 _LABELS = ("name", "description", "tags")
 _EDITABLE: dict[type[Item], tuple[str, ...]] = {
     Group: _LABELS,
@@ -45,7 +48,7 @@ class Edit(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """All of it is done, or none."""
 
     add: Annotated[tuple[AnyItem, ...], _FEW] = ()
-    # New values of fields, by their item's id. With `old_tags`, it must still have those.
+    # New values of fields, by their item's id. They may include those that `retagged` takes.
     patch: Annotated[dict[str, dict[str, Any]], _FEW] = {}
     remove: Annotated[tuple[str, ...], _FEW] = ()
     limits: Limits = {}
@@ -65,8 +68,25 @@ def over_quota(kind: str, limit: int) -> Conflict:
     )
 
 
-def tags_changed() -> Conflict:
-    return Conflict("Its tags keep changing. Nothing was done. Try again.", has_other_tags=True)
+def lacks_tag(tag: str) -> NotFound:
+    return NotFound(f"It has no tag {tag[:255]!r}.")
+
+
+def retagged(
+    tags: tuple[str, ...],
+    added_tag: str = "",
+    removed_tag: str = "",
+    old_tags: Sequence[str] | None = None,
+) -> tuple[str, ...]:
+    """An endpoint of 0.8.0 sends all the new tags instead, with the old ones that it expects."""
+    if old_tags is not None and tuple(old_tags) != tags:
+        raise Conflict("Its tags keep changing. Nothing was done. Try again.", has_other_tags=True)
+    if removed_tag and removed_tag not in tags:
+        raise lacks_tag(removed_tag)
+    tags = tuple(tag for tag in dict.fromkeys((*tags, added_tag)) if tag and tag != removed_tag)
+    if len(tags) > MAX_TAGS:
+        raise Invalid(f"It can have at most {MAX_TAGS} tags. Nothing was done.")
+    return tags
 
 
 def required(plan: Plan, kind: type[ItemT], item_id: str) -> ItemT:
@@ -162,9 +182,10 @@ def _free_number(plan: Plan) -> int:
 
 
 def _patched(item: Any, fields: dict[str, Any]) -> AnyItem:
-    fields = dict(fields)
-    if fields.pop("old_tags", None) not in (None, list(item.tags)):
-        raise tags_changed()
+    retagging = {name: fields[name] for name in RETAGGING if name in fields}
+    fields = {name: value for name, value in fields.items() if name not in retagging}
+    if retagging:
+        fields.setdefault("tags", retagged(item.tags, **retagging))
     if fixed := sorted(fields.keys() - _EDITABLE.get(type(item), ())):
         raise Invalid(f"A {item.noun()}'s {fixed[0][:60]} cannot change. Nothing was done.")
     try:
@@ -221,7 +242,7 @@ def _check_interface(plan: Plan, interface: Interface) -> None:
     subnet = required(plan, Subnet, interface.subnet_id)
     if subnet.gateway is None:
         raise Invalid(f"Subnet {subnet.id} has no gateway_ip for a router to take.")
-    if other := plan.interface_on(subnet.id):
+    if (other := plan.interface_on(subnet.id)) and other.id != interface.id:
         raise Invalid(f"Router {other.router_id} already has a port on subnet {subnet.id}.")
     if (joined := plan.router_of(subnet.network_id)) and joined != router:
         raise Conflict(f"A network has one router, and this one's is {joined.id}.")

@@ -120,10 +120,14 @@ async def edit(services: Services, request: Request, port: Row, fields: PortFiel
     if _is_a_routers(port):
         if fields.groups:
             raise Conflict("A router's port has no port security. Nothing was done.")
-        patch = {port["id"]: changed | sent_fields(fields, "old_tags")}
+        sent = sent_fields(fields, *edits.RETAGGING).items()
+        retagging = {name: value for name, value in sent if value not in (None, "")}
+        patch = {port["id"]: changed | retagging}
         plan = await requests.change(services, request, project_id, patch=patch)
         return model.interface_row(homes, project_id, plan, edits.required(plan, Interface, *patch))
     if server_id := model.server_id_of(port["id"]):
+        if fields.added_tag:
+            changed["tags"] = fields.added_tag
         if changed:
             raise unsupported(f"changing the {shown[min(changed)]} of {_FIRST_PORT}")
         held = {groups.key_of(homes.local, project_id, each) for each in port["security_groups"]}

@@ -1,9 +1,6 @@
 """The tags of any resource that has them."""
 
-from functools import partial
 from typing import Any
-
-from msgspec import UNSET, UnsetType
 
 from skerry.api import odd_labels
 from skerry.api.compute.fields import Fields, convert
@@ -11,9 +8,11 @@ from skerry.api.messages import Request, Response, json_response
 from skerry.api.network import floating, networks, port_changes, requests, security_groups
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.orders import FloatingFields, PortFields
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.labels import leads_out, require_removable
 from skerry.models.plans import Group, Item, Network, Plan, Router, Subnet, Tags
-from skerry.runtime.errors import Conflict, Invalid, NotFound
+from skerry.networks import edits
+from skerry.runtime.errors import Conflict, Invalid
 
 _ITEMS: dict[str, type[Item]] = {kind.kind(): kind for kind in (Network, Subnet, Router)}
 KINDS = (*_ITEMS, Group.kind(), "port", floating.KIND)
@@ -31,12 +30,13 @@ async def list_all(kind: str, services: Services, request: Request) -> Response:
 async def replace_all(kind: str, services: Services, request: Request) -> Response:
     if len(set(tags := request.json(_Body).tags)) < len(tags):
         raise Invalid("A tag is given twice. Nothing was done.")
-    await _write(kind, services, request, tags)
+    await _require_removable(kind, services, request, tags)
+    await _write(kind, services, request, tags=tags)
     return json_response({"tags": tags})
 
 
 async def delete_all(kind: str, services: Services, request: Request) -> Response:
-    await _write(kind, services, request, ())
+    await _write(kind, services, request, tags=())
     return Response(204)
 
 
@@ -46,21 +46,32 @@ async def check(kind: str, services: Services, request: Request) -> Response:
 
 
 async def add_or_remove(kind: str, services: Services, request: Request) -> Response:
-    """It is tried again if another request changes the tags meanwhile."""
+    shape: Any = Tags
     tag, is_added = request.params["tag"], request.method == "PUT"
+    if is_added:
+        await _require_removable(kind, services, request, convert([tag], shape, "tags"))
+    else:
+        odd_labels.require_unmistakable(
+            request, tag, await _read_with(tag, kind, services, request)
+        )
+    change = {"added_tag" if is_added else "removed_tag": tag}
+    if fleet_uses(services.homes.local, V0_9):
+        await _write(kind, services, request, **change)
+    else:
+        await _swap(kind, services, request, change)
+    return Response(201 if is_added else 204)
+
+
+async def _swap(kind: str, services: Services, request: Request, change: dict[str, Any]) -> None:
+    """A home of 0.8.0 takes only all the tags, and refuses if they have changed meanwhile."""
     for tries_left in reversed(range(MOST_TRIES)):
-        old = await (_read if is_added else partial(_read_with, tag))(kind, services, request)
-        if not is_added:
-            odd_labels.require_unmistakable(request, tag, old)
-        new = [each for each in dict.fromkeys((*old, tag)) if is_added or each != tag]
-        shape: Any = Tags
+        old = await _read(kind, services, request)
         try:
-            await _write(kind, services, request, convert(new, shape, "tags"), old)
-            break
+            new = edits.retagged(old, **change)
+            return await _write(kind, services, request, tags=new, old_tags=old)
         except Conflict as conflict:
             if not (tries_left and conflict.details.get("has_other_tags")):
                 raise
-    return Response(201 if is_added else 204)
 
 
 async def _read_with(tag: str, kind: str, services: Services, request: Request) -> tuple[str, ...]:
@@ -70,7 +81,7 @@ async def _read_with(tag: str, kind: str, services: Services, request: Request) 
         await services.networks.latest_plan(request.caller, found[0])
         tags = await _read(kind, services, request)
     if tag not in tags:
-        raise NotFound(f"It has no tag {tag[:255]!r}.")
+        raise edits.lacks_tag(tag)
     return tags
 
 
@@ -90,16 +101,14 @@ async def _read(kind: str, services: Services, request: Request) -> tuple[str, .
     return tuple((await current(services, request))["tags"])
 
 
-async def _write(
-    kind: str,
-    services: Services,
-    request: Request,
-    tags: tuple[str, ...],
-    old: tuple[str, ...] | UnsetType = UNSET,
+async def _require_removable(
+    kind: str, services: Services, request: Request, tags: tuple[str, ...]
 ) -> None:
     if any(map(leads_out, tags)):
         require_removable(tags, await _read(kind, services, request))
-    fields: dict[str, Any] = {"tags": tags} | ({} if old is UNSET else {"old_tags": old})
+
+
+async def _write(kind: str, services: Services, request: Request, **fields: Any) -> None:
     if kind in _ITEMS:
         networks.require_own(services, request.params["id"])
         project_id, _, item = await requests.find_item(services, request, _ITEMS[kind])

@@ -44,7 +44,9 @@ def require_changeable(tx: Transaction, server_id: str, is_enforced: bool = True
 
 
 def labelled(thing: T, labels: Labels) -> T:
-    if labels.old_tags not in (UNSET, thing.tags):
-        raise edits.tags_changed()
-    given = {"description": labels.description, "tags": labels.tags}
+    tags = edits.retagged(thing.tags, labels.added_tag, labels.removed_tag, labels.old_tags)
+    given = {
+        "description": labels.description,
+        "tags": tags if labels.tags is UNSET else labels.tags,
+    }
     return replace(thing, **{name: value for name, value in given.items() if value is not UNSET})

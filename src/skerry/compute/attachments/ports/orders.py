@@ -21,8 +21,10 @@ class Labels(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     description: Text | UnsetType = UNSET
     tags: Tags | UnsetType = UNSET
-    # It is refused unless the tags are still these, so that one of them can be added or removed.
-    old_tags: Tags | UnsetType = UNSET
+    # As for `edits.retagged`.
+    old_tags: Tags | None = None
+    added_tag: Text = ""
+    removed_tag: Text = ""
 
 
 class PortFields(Labels, frozen=True, kw_only=True):
