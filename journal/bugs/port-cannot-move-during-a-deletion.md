@@ -1,7 +1,5 @@
 # A port cannot move while its group's deletion is undecided
 
-**Open.** 0.7.0 has it too.
-
 **Found by** a model, tracing a run of `verification/record --profile regions` (seed 1040109).
 
 **How it shows.** A free port joins a security group whose deletion has just begun, and a launch then needs that port at another site. The deletion gets 409, as it should. But the launch gets 503, "Port ID could not leave", within a second,
@@ -11,6 +9,6 @@ On real processes, 1 of 6 such launches got it, and 3 of 6 on 0.7.0. None of 12 
 **Cause.** The port joins after its site has said that the group is unused, and before that site hears that the group is closing. `moves.with_moves` moves no port that needs a closing item, so the site thaws the port.
 `whereabouts.bring` tries only once, and refuses when it finds the port where it was.
 
-**Not yet tried.** `bring` could try again while the request has time, or `freeze` could wait as `require_open` does.
+**Fix.** `bring` tries again while the request has time. That also ends the same 503 for requests that race for one port, of which the losers now get 409.
 
-**Test.** `tests/networks/test_moves_during_a_deletion.py`, a strict xfail.
+**Test.** `tests/networks/test_moves_during_a_deletion.py`.

@@ -5,12 +5,9 @@ import pytest
 from tests.networks.neutron import Neutron, on, path_of
 
 HERE, THERE = "site-004", "site-003"
-still_open = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/port-cannot-move-during-a-deletion.md"
-)
 
 
-@pytest.mark.parametrize("is_its_group", [pytest.param(True, marks=still_open), False])
+@pytest.mark.parametrize("is_its_group", [True, False])
 def test_a_launch_with_that_port_waits_for_the_deletions_outcome(make_fleet, is_its_group):
     fleet = make_fleet(sites=4)
     tenant, statuses = fleet.tenant.at(HERE), set()

@@ -133,8 +133,19 @@ def test_sites_that_race_for_a_port_give_it_to_one_server(fleet, neutron, networ
     port = neutron.port(network)
     sent = [fleet.tenant.at(s).begin_launch(site=s, **on(port)) for s in fleet.sites[:3]]
     (server_id,) = (each.result().id for each in sent if each.result().status == 202)
-    assert {each.result().status for each in sent} <= {202, 409, 503}
+    assert {each.result().status for each in sent} == {202, 409}
     assert_has_it(fleet, neutron, server_id, port)
+
+
+@pytest.mark.parametrize("is_hinted", [False, True])
+@pytest.mark.parametrize("cut_for_s", [0, 20])
+def test_a_new_port_is_not_sent_to_a_cut_site(fleet, neutron, is_hinted, cut_for_s):
+    network = neutron.network(site=FIRST if is_hinted else None)
+    fleet.tenant.boot(site=FIRST, **on(network))
+    fleet.cut(FIRST)
+    fleet.world.run_for(cut_for_s)
+    port = neutron.at(NEXT).port(network)
+    fleet.tenant.at(NEXT).launch(**on(port)).expect(202)
 
 
 def test_it_follows_an_attachment_and_a_floating_address(fleet, neutron, network):

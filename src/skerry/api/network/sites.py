@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from skerry.api.messages import Request
@@ -10,6 +11,8 @@ from skerry.api.network.selection import Row, in_order, order_of, page_in, page_
 from skerry.api.services import Services
 from skerry.compute.attachments.ports import orders
 from skerry.compute.attachments.ports.orders import Done, PortOrder
+from skerry.compute.site.host_admin import SETTINGS
+from skerry.directory.nearby import first_answer
 from skerry.directory.placement import UUID_ID
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.models.ports import NicOrder
@@ -19,6 +22,8 @@ from skerry.networks.shares import share_of
 from skerry.runtime.errors import Forbidden, Invalid, NotFound, SkerryError
 
 MAX_SORTED_ROWS = 3000
+# For a site that a new port would like. One that it is sent to in vain leaves the request in doubt.
+ANSWER_WITHIN_S, ASK_NEXT_AFTER_S = 2.0, 0.7
 
 
 class Run(NamedTuple):
@@ -117,15 +122,28 @@ def hinted_sites(
 async def site_for_new_port(
     services: Services, request: Request, project_id: str, nic: NicOrder
 ) -> str:
-    """Where its network is hinted or in use, as its server is then most likely to be there."""
+    """Where its network is hinted or in use, as its server is then most likely to be there.
+
+    A free port follows its server, so the endpoint's own site does if none of those answers.
+    """
     homes = services.homes
-    if hinted := hinted_sites(services, project_id, [nic], homes.site):
-        return hinted[0]
-    if nic.network_id in share_of(homes.local, project_id).blocks:
+    if not (liked := hinted_sites(services, project_id, [nic], homes.site)):
+        if nic.network_id in share_of(homes.local, project_id).blocks:
+            return homes.site
+        joins = await services.networks.joins(request.caller, project_id)
+        users = {join.site for join in joins if nic.network_id in join.blocks}
+        liked = [site for site in homes.topology.served_around(homes.site) if site in users]
+    if liked[:1] in ([], [homes.site]):
         return homes.site
-    joins = await services.networks.joins(request.caller, project_id)
-    users = {join.site for join in joins if nic.network_id in join.blocks}
-    return next((s for s in homes.topology.served_around(homes.site) if s in users), homes.site)
+
+    async def answering(site: str) -> str:
+        await homes.read(site, SETTINGS, None, ANSWER_WITHIN_S)
+        return site
+
+    with suppress(SkerryError):
+        asks = [partial(answering, site) for site in liked]
+        return await first_answer(asks, ANSWER_WITHIN_S, ASK_NEXT_AFTER_S)
+    return homes.site
 
 
 async def _site_of_network(services: Services, project_id: str, network_id: str) -> str | None:

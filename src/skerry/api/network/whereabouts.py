@@ -20,12 +20,15 @@ from skerry.mapper.large_tables import resumable
 from skerry.models.plans import NetworkNames
 from skerry.models.ports import PortRow, Trail
 from skerry.networks import edits, moves
+from skerry.networks.asking import PAUSE_S
 from skerry.networks.protocol import Readiness
+from skerry.runtime.errands import time_left
 from skerry.runtime.errors import OutcomeUnknown, Refused, SkerryError, Unavailable
 
 T = TypeVar("T")
 
 MOST_TRIES = 3
+LEAST_MOVE_S = 2.0
 
 # Within `chasing`: the project and the first site of each port that the request has sent off.
 _origins: ContextVar[dict[str, tuple[str, str]]] = ContextVar("ports' origins")
@@ -40,7 +43,7 @@ async def leads_to(services: Services, request: Request, port_ids: Iterable[str]
             leads.setdefault(homes.site, {})
             continue
         with noted_in(None):
-            trail = await _known_trail(services, request, port_id)
+            trail = await known_trail(services, request, port_id)
         if trail:
             leads.follow(homes.topology, trail)
         elif home:
@@ -136,18 +139,21 @@ async def bring(
             )
         await prepare(here)
 
-    if not (away := await find_away()):
-        return
-    for here, row in away:
-        if row.project_id != project_id:
-            raise edits.not_found("port", row.id)
-        require_can_follow(row, here, site)
-    # First, so that no port is sent to a site that cannot hear of it.
-    await prepare(site)
-    await _each(starmap(send_off, away))
-    await prepare(site)
-    for here, row in await find_away():
-        raise Unavailable(f"Port {row.id} could not leave {here}. Nothing was done. Try again.")
+    runtime, tries = services.homes.runtime, 0
+    while away := await find_away():
+        for here, row in away:
+            if row.project_id != project_id:
+                raise edits.not_found("port", row.id)
+            require_can_follow(row, here, site)
+        if not tries:
+            await prepare(site)  # First, so that no port is sent to a site that cannot hear of it.
+        elif time_left(runtime.clock) < LEAST_MOVE_S:
+            raise Unavailable(f"Port {row.id} could not leave {here}. Nothing was done. Try again.")
+        else:  # Another request wanted it too, or the deletion of its group has yet to fail.
+            await asyncio.sleep(runtime.random.uniform(0, tries * PAUSE_S))
+        await _each(starmap(send_off, away))
+        await prepare(site)
+        tries += 1
 
 
 async def _each(steps: Iterable[Awaitable[T]]) -> list[T]:
@@ -157,7 +163,7 @@ async def _each(steps: Iterable[Awaitable[T]]) -> list[T]:
     return [task.result() for task in tasks]
 
 
-async def _known_trail(services: Services, request: Request, port_id: str) -> Trail | None:
+async def known_trail(services: Services, request: Request, port_id: str) -> Trail | None:
     """Without the plan, the port's first site is asked, unless that has retired."""
     homes, networks, caller = services.homes, services.networks, request.caller
     if (first := moves.first_site(homes.topology, port_id)) is None:
