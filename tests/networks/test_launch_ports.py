@@ -4,7 +4,8 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.models.ports import PortRow
-from tests.networks.neutron import on
+from tests.networks.neutron import Neutron, on
+from tests.quota.test_reserves import reserve
 
 FAR, OTHER = "site-004", "site-002"
 
@@ -49,12 +50,57 @@ def test_a_launch_that_names_the_full_site_stays_there(fleet, port):
     fleet.tenant.launch(site=FAR, **on(port)).expect(409)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/port-ties-a-launch-to-its-site.md"
-)
-def test_a_keyed_launch_takes_its_port_to_a_site_with_room(fleet, port):
+@pytest.mark.parametrize("is_full", [True, False])
+def test_a_keyed_launch_takes_its_port_to_a_site_with_room_once(fleet, neutron, port, is_full):
+    def repeats():
+        sent = (fleet.tenant.at(site).launch(key="once", **on(port)) for site in fleet.sites)
+        return {each.expect(202).id for each in sent}
+
+    others = [fleet.admin.boot(16, FAR) for _ in range(1 + is_full)]
+    (server_id,) = repeats()
+    fleet.admin.destroy(others[0]).expect(204)
+    neutron.destroy(server_id)
+    assert repeats() == {server_id}
+    neutron.destroy(fleet.tenant.boot(site=OTHER, **on(port)))
+    assert repeats() == {server_id}
+    neutron.delete("port", port).expect(204)
+    assert repeats() == {server_id}
+
+
+@pytest.mark.parametrize("has_keys", [False, True])
+def test_racing_launches_with_ports_fill_every_host(make_fleet, has_keys):
+    fleet = make_fleet(sites=4)
+    neutron = Neutron(fleet.tenant)
+    network = neutron.network()
+    ports = [neutron.port(network) for _ in range(8)]
+    keys = [port["id"] if has_keys else None for port in ports]
+    sent = [fleet.tenant.begin_launch(16, key=k, **on(p)) for p, k in zip(ports, keys, strict=True)]
+    assert [each.result().status for each in sent] == [202] * 8
+
+
+@pytest.mark.parametrize("key", [None, "once"])
+def test_an_affinity_group_and_its_ports_go_to_a_site_with_room(fleet, neutron, port, key):
+    wish = {"server_group": {"name": "together", "policy": "affinity"}}
+    made = fleet.tenant.using("2.64").post(f"{COMPUTE}/os-server-groups", wish).expect(200)
+    group, tenant = made.json["server_group"]["id"], fleet.tenant.at(FAR)
+    second = neutron.at(FAR).port({"id": port["network_id"]})
     fill(fleet, FAR)
-    fleet.tenant.launch(key="once", **on(port)).expect(202)
+    tenant.launch(group=group, key=key, **on(port)).expect(202)
+    tenant.launch(group=group, **on(second)).expect(202)
+    assert sites_with(fleet, port) == sites_with(fleet, second) != [FAR]
+
+
+@pytest.mark.parametrize("is_full", [True, False])
+def test_a_launch_takes_its_port_to_the_site_of_its_reserve(fleet, is_full):
+    tenant = fleet.new_tenant("web", cores=4)
+    neutron = Neutron(tenant.at("site-001"))
+    reserve(tenant, FAR, 4, via=FAR).expect(200)
+    port = neutron.at(OTHER).port(neutron.network())
+    if is_full:
+        fill(fleet, OTHER)
+    fill(fleet, "site-001")
+    neutron.client.launch(**on(port)).expect(202)
+    assert sites_with(fleet, port) == [FAR]
 
 
 def test_a_refused_launch_leaves_its_port_where_it_was(fleet, port):

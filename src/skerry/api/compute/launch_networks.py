@@ -2,7 +2,7 @@
 
 from skerry.api.compute.calls import Call
 from skerry.api.compute.fields import Fields, Key, ip_address
-from skerry.api.network import groups, model, port_changes, sites, whereabouts
+from skerry.api.network import groups, model, port_changes, sites
 from skerry.compute.orders import LaunchOrder
 from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
@@ -42,12 +42,7 @@ def group_names(call: Call, given: list[str]) -> tuple[str, ...]:
 async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> LaunchOrder:
     """With what the site needs to know of its names, and with any site that its NICs require."""
     services, request = call.services, call.request
-    project_id, networks, keys = request.caller.project_id, services.networks, []
-    for name in given_groups:
-        if (key := await groups.find_key(services, project_id, name)) is None:
-            raise Invalid(groups.no_such_group(name))
-        keys.append(key)
-    site = order.site
+    project_id, site, keys = request.caller.project_id, order.site, await _keys(call, given_groups)
     try:
         for server_id in filter(None, (model.server_id_of(nic.port_id) for nic in order.nics)):
             await port_changes.server_with_port(services, request, server_id)
@@ -56,14 +51,33 @@ async def resolved(call: Call, order: LaunchOrder, given_groups: list[str]) -> L
             site = await sites.site_for(services, request, project_id, order.nics, site)
     except NotFound as error:
         raise Invalid(error.message) from None
-    names = networks.names(project_id)
-    own = {key: names.groups.get(key, "") for key in keys if key not in FIXED_GROUPS}
-    if not (own or order.nics):
+    known = _known(call, keys)
+    if not (known.groups or order.nics):
         return order
     first = site or next(iter(hinted_sites(call, order)), None)
-    if own and first in (None, services.homes.site):
-        await networks.require_can_learn(project_id, own)
-    return replace(order, site=site, known=KnownNames(project_id, names.sequence, own))
+    if known.groups and first in (None, services.homes.site):
+        await services.networks.require_can_learn(project_id, known.groups)
+    return replace(order, site=site, known=known)
+
+
+async def with_names(call: Call, order: LaunchOrder, given_groups: list[str]) -> LaunchOrder:
+    """The same, for one that may go to any site."""
+    return replace(order, known=_known(call, await _keys(call, given_groups)))
+
+
+async def _keys(call: Call, given_groups: list[str]) -> list[str]:
+    project_id, keys = call.request.caller.project_id, []
+    for name in given_groups:
+        if (key := await groups.find_key(call.services, project_id, name)) is None:
+            raise Invalid(groups.no_such_group(name))
+        keys.append(key)
+    return keys
+
+
+def _known(call: Call, keys: list[str]) -> KnownNames:
+    names = call.services.networks.names(call.request.caller.project_id)
+    own = {key: names.groups.get(key, "") for key in keys if key not in FIXED_GROUPS}
+    return KnownNames(names.project_id, names.sequence, own)
 
 
 def hinted_sites(call: Call, order: LaunchOrder) -> list[str]:
@@ -73,14 +87,12 @@ def hinted_sites(call: Call, order: LaunchOrder) -> list[str]:
     return sites.hinted_sites(services, call.request.caller.project_id, order.nics, here)
 
 
-async def is_only_drawn_by_ports(call: Call, order: LaunchOrder) -> bool:
-    """Whether a launch that named no site could as well take its ports to another."""
-    services, ports = call.services, [nic.port_id for nic in order.nics if nic.port_id]
-    if not ports or any(
-        model.site_of_id(services.homes.topology, n.network_id) for n in order.nics
-    ):
-        return False
-    return await whereabouts.can_all_leave(services, call.request, ports)
+def is_only_drawn_by_ports(call: Call, order: LaunchOrder) -> bool:
+    """Of a launch that names no site."""
+    topology = call.services.homes.topology
+    return any(nic.port_id for nic in order.nics) and not any(
+        model.site_of_id(topology, nic.network_id) for nic in order.nics
+    )
 
 
 def site_for_repeats(call: Call, order: LaunchOrder) -> str | None:

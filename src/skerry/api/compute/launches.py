@@ -37,8 +37,16 @@ from skerry.api.routing import Access
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
-from skerry.models.formats import V0_8, fleet_uses
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, NoCapacity, NotFound, Unavailable
+from skerry.models.formats import V0_8, V0_9, fleet_uses
+from skerry.runtime.errors import (
+    Conflict,
+    Forbidden,
+    Invalid,
+    NoCapacity,
+    NotFound,
+    OverQuota,
+    Unavailable,
+)
 from skerry.runtime.timing import Spent, spent
 
 MAX_LIST_ITEMS = 16
@@ -171,7 +179,67 @@ async def _launch(call: Call, order: LaunchOrder, named: tuple[_SecurityGroup, .
     if not order.nics and FIXED_GROUPS.keys() >= set(given):
         return await _send(call, order, site)
     attempt = partial(_send_with_networks, call, order, site, given)
+    if not site and launch_networks.is_only_drawn_by_ports(call, order):
+        attempt = partial(_send_with_ports, call, order, given)
     return await whereabouts.chasing(call.services, call.request, attempt)
+
+
+async def _send_with_ports(call: Call, order: LaunchOrder, given: list[str]) -> Launched:
+    """It tries its first port's site, which needs no region, and then searches for room.
+
+    So a repeat may have landed as either kind of launch, if its port has ever moved.
+    """
+    services, request = call.services, call.request
+    ports = [nic.port_id for nic in order.nics if nic.port_id]
+
+    async def first_answer(*sites: str | None) -> Launched | None:
+        for site in sites:
+            with suppress(Conflict):  # There, the key is another request's.
+                as_sent = replace(order, site=site)
+                if first := await services.compute.first_answer(request.caller, as_sent):
+                    return first
+        return None
+
+    may_have_searched = order.idempotency_key and await whereabouts.known_trail(
+        services, request, ports[0]
+    )
+    if may_have_searched and (first := await first_answer(None)):
+        return first
+    try:
+        try:
+            return await _send_with_networks(call, order, None, given)
+        except (NoCapacity, OverQuota) as refusal:
+            is_of_one_site = isinstance(refusal, NoCapacity) or refusal.details.get("reserves")
+            if not (is_of_one_site and await whereabouts.can_all_leave(services, request, ports)):
+                raise
+        return await _search_with_ports(call, order, given, ports)
+    except (Invalid, Conflict):
+        with suppress(Unavailable):  # Or a cut would turn every mistaken launch into a 503.
+            if first := await first_answer(launch_networks.site_for_repeats(call, order), None):
+                return first
+        raise
+
+
+async def _search_with_ports(
+    call: Call, order: LaunchOrder, given: list[str], ports: list[str]
+) -> Launched:
+    """As any launch with no site does. A site that would take it asks for its ports."""
+    services, request = call.services, call.request
+    if not fleet_uses(services.homes.local, V0_9):
+        raise Unavailable(
+            "The site of its port cannot take the launch, and no other can be sought until the "
+            "fleet's upgrade has ended. Nothing was created. Name a zone, or try again later."
+        )
+    order, hinted = await launch_networks.with_names(call, order, given), list[str]()
+    while True:
+        attempt = partial(services.compute.launch, request.caller, order, request.id, b"", hinted)
+        try:
+            return await services.networks.when_ready(request.caller, "", attempt)
+        except Invalid as refusal:
+            if not (site := refusal.details.get("needs_ports_at")):
+                raise
+        await whereabouts.bring(services, request, request.caller.project_id, ports, site)
+        hinted = [site]
 
 
 async def _send_with_networks(
@@ -193,16 +261,7 @@ async def _send_with_networks(
         if first:
             return first
         raise
-    try:
-        return await _send_resolved(
-            call, replace(there, site=None) if follows_host else there, site
-        )
-    except NoCapacity:
-        if site or not await launch_networks.is_only_drawn_by_ports(call, there):
-            raise
-        if (roomy := await compute.other_site_with_room(caller, there)) is None:
-            raise
-    return await _send_with_networks(call, replace(order, site=roomy), roomy, given)
+    return await _send_resolved(call, replace(there, site=None) if follows_host else there, site)
 
 
 async def _send_resolved(call: Call, order: LaunchOrder, site: str | None) -> Launched:

@@ -42,6 +42,9 @@ def offer(
         return None
     with shares.naming(site.settings.site):
         nics = order.nics
+        if order.site is None and not all(tx.row(PortRow, n.port_id) for n in nics if n.port_id):
+            message = "The launch has found room, but its ports are elsewhere. Nothing was done."
+            raise Invalid(message, needs_ports_at=site.settings.site)
         plan = making.plan_for(tx, known.project_id, nics, known.version) if nics else None
         own, is_sure = memberships.for_launch(tx, known)
         groups = {name: name for name in order.security_groups if name in FIXED_GROUPS} | own
