@@ -196,16 +196,15 @@ def _workloads(fleet: Fleet, plan: Plan) -> list[Workload]:
 
 
 def _our_shares(workload: Workload, plan: Plan) -> list[list[Tenant]]:
-    """The tenants of each process on this machine. The family's are not sliced."""
+    """The tenants of each process on this machine."""
     if workload.kind == GIANT:
         # The first part has the largest of the other tenants.
         whole = [workload.tenants] if plan.part == plan.parts - 1 else []
         return spread(whole, LAUNCHES_PER_GIANTS_PROCESS_S / workload.launches_per_s)
-    can_slice = workload.kind == STATED
-    most = LAUNCHES_PER_PROCESS_S if can_slice else LAUNCHES_PER_TENANT_PROCESS_S
+    most = LAUNCHES_PER_PROCESS_S if workload.kind == STATED else LAUNCHES_PER_TENANT_PROCESS_S
     count = plan.processes or math.ceil(workload.launches_per_s / plan.parts / most)
     ours = divide(workload.tenants, count * plan.parts)[plan.part :: plan.parts]
-    if can_slice and plan.reads:
+    if plan.reads:
         return spread(ours, LAUNCHES_PER_TENANT_PROCESS_S / workload.launches_per_s)
     return ours
 
