@@ -12,6 +12,7 @@ import time
 from contextlib import ExitStack, suppress
 from importlib.util import find_spec
 from pathlib import Path
+from uuid import UUID
 
 import psutil
 
@@ -28,7 +29,8 @@ def lacking():
 
 class MockMachine(ExitStack):
     def __init__(self, folder, kind):
-        """`kind` is "ipmi", "redfish", or "stuck" for an IPMI BMC that obeys and stays on."""
+        """`kind` is "ipmi", "redfish", or "stuck" for an IPMI BMC that obeys and stays on. A
+        "nameless" one gives no UUID."""
         super().__init__()
         folder.mkdir(parents=True)
         self._folder, self._is_hung = folder, False
@@ -105,7 +107,7 @@ class MockMachine(ExitStack):
         return command, "fence_redfish", options
 
 
-def serve_ipmi(is_stuck):
+def serve_ipmi(kind):
     from pyghmi.ipmi.bmc import Bmc
 
     class Switch(Bmc):
@@ -114,9 +116,12 @@ def serve_ipmi(is_stuck):
         def get_power_state(self):
             return self.power
 
+        def get_system_guid(self):
+            return super().get_system_guid() if kind == "nameless" else UUID(SYSTEM)
+
         def power_off(self):
             print("told to power off", flush=True)
-            self.power = "on" if is_stuck else "off"
+            self.power = "on" if kind == "stuck" else "off"
 
     switch = Switch({USER: PASSWORD}, port=0, address="::ffff:127.0.0.1")
     switch.port = switch.serversocket.getsockname()[1]  # It finds its sessions by this.
@@ -124,4 +129,4 @@ def serve_ipmi(is_stuck):
 
 
 if __name__ == "__main__":
-    serve_ipmi(sys.argv[1] == "stuck")
+    serve_ipmi(sys.argv[1])

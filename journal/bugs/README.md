@@ -560,3 +560,4 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [openstacksdk took a refused check of a role for its absence](refused-role-check-read-as-absent.md)
 - [A returning host erased its evacuated guests' disks](returning-host-erased-evacuated-disks.md)
 - [A node in a VM could share a disk with its witness](node-in-a-vm-shared-a-disk-with-its-witness.md)
+- [A wrong BMC address fenced another machine](wrong-bmc-fenced-another-machine.md)

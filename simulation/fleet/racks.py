@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 from unittest.mock import patch
+from uuid import UUID
 
 from simulation.fleet.fleet import Fleet
 from simulation.world import Process
@@ -21,7 +22,10 @@ from skerry.net.topology import Identity, Topology
 class RackHost:
     def __init__(self, fleet: Fleet, site: str, number: int, vcpus: int) -> None:
         self.name = f"{site}-rack-{number:02}"
-        self.hypervisor = FakeHypervisor([HostSpec(self.name, vcpus, 4096 * vcpus, 100 * vcpus)])
+        # As its BMC gives it.
+        self.uuid: UUID | None = UUID(int=number)
+        spec = HostSpec(self.name, vcpus, 4096 * vcpus, 100 * vcpus, system_uuid=self.uuid)
+        self.hypervisor = FakeHypervisor([spec])
         self.is_on, self._fleet, self._keepsakes = True, fleet, Keepsakes()
         self.ip, self.bmc_ip, self.password = f"192.0.2.{number}", f"198.51.100.{number}", "secret"
         # "dead" answers nothing, and "stuck" takes the order but stays on.
@@ -91,11 +95,16 @@ def modelled_bmcs(rack: list[RackHost]) -> Iterator[None]:
             await asyncio.sleep(2)
         return host.is_on
 
+    async def system_uuid(bmc: Bmc, _password: str) -> UUID | None:
+        return next(host.uuid for host in rack if host.bmc_ip == bmc.options["ip"])
+
     async def is_alive(address: str, _port: int) -> bool:
         if any(host.ip == address and host.is_on and not host.is_cut for host in rack):
             return True
         await asyncio.sleep(outside.KNOCK_TIMEOUT_S)
         return False
 
-    with patch.multiple(outside, is_on_after=is_on_after, is_alive=is_alive):
+    with patch.multiple(
+        outside, is_on_after=is_on_after, is_alive=is_alive, system_uuid=system_uuid
+    ):
         yield

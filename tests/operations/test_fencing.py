@@ -1,15 +1,19 @@
 """Debian's fence agents against mock BMCs, from a real site's leader."""
 
+import asyncio
 import os
 import signal
 import time
 from contextlib import ExitStack
+from uuid import UUID
 
 import pytest
 
-from benchmarks.mock_machine import PASSWORD, MockMachine, lacking
+from benchmarks.mock_machine import PASSWORD, SYSTEM, MockMachine, lacking
+from skerry.compute.fencing import outside
 from skerry.lab.catalog import IMAGES
 from skerry.lab.client import SERVERS
+from skerry.models.fencing import Bmc
 from tests.lab.real_fleet import RealFleet
 from tests.lab.waiting import eventually
 
@@ -71,3 +75,16 @@ def test_only_the_host_whose_bmc_switches_it_off_is_evacuated(
     assert found == {("switched_off", WORKS), ("fence_failed", DEAD), ("down", DEAD)}
     files = (path for path in desk.folder.path.rglob("*") if path.is_file())
     assert not any(b"lab only" in path.read_bytes() for path in files)
+
+
+@pytest.mark.parametrize(
+    ("kind", "given"),
+    [("ipmi", UUID(bytes=UUID(SYSTEM).bytes_le)), ("redfish", UUID(SYSTEM)), ("nameless", None)],
+)
+def test_a_bmc_is_asked_for_its_machines_uuid(make_machine, kind, given):
+    words = make_machine(WORKS, kind).words
+    options = dict(word.split("=", 2)[1:] for word in words if word.startswith("--option="))
+    bmc = Bmc(host=WORKS, agent=words[1], options=options, probe=("", 0), sealed_password={})
+    assert asyncio.run(outside.system_uuid(bmc, PASSWORD)) == given
+    with pytest.raises(outside.BmcFailure):
+        asyncio.run(outside.system_uuid(bmc, "mistyped"))

@@ -158,7 +158,7 @@ def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
 
 
 # With a BMC, a dead host's servers run again in about 75 s, with no operator. No host has one by
-# default, because a wrong address switches off another machine and lets guests run twice. Give it
+# default, because only an operator knows its address and password. Give it
 # for hosts where nobody is on call (journal/design/fencing.md).
 @host.command("set-bmc")
 @fleet_option
@@ -179,6 +179,14 @@ def remove(fleet_dir: Path, as_json: bool, yes: bool, name: str) -> None:
     type=click.File(encoding="utf-8-sig"),
     help="It has the BMC's password. Without it, the password is asked for.",
 )
+# This lets a site fence a machine that has no system UUID of its own. It is off because a wrong
+# address then switches off another machine. Give it once you have checked the address by hand
+# (journal/bugs/wrong-bmc-fenced-another-machine.md).
+@click.option(
+    "--without-uuid",
+    is_flag=True,
+    help="Your word that this BMC is HOST's, if either of them gives no system UUID of its own.",
+)
 def set_bmc(
     fleet_dir: Path,
     as_json: bool,
@@ -187,10 +195,11 @@ def set_bmc(
     options: tuple[str, ...],
     probe: str,
     password_file: TextIO | None,
+    without_uuid: bool,
 ) -> None:
     """Let HOST's site switch it off if it dies, and then evacuate its servers with HA_Enabled=True.
 
-    The site first checks the BMC and the probe, so HOST must be up.
+    The site first checks the probe, and that the BMC is HOST's, so HOST must be up.
 
     \b
     Example:
@@ -218,7 +227,7 @@ def set_bmc(
     async def work(crew: Crew, _: HostAdmin, found: Host) -> Host:
         nodes = await versions.of_nodes(crew, [crew.site(found.site)])
         versions.require_present(nodes, "Fencing through a BMC")
-        order = bmcs.BmcOrder(found.name, agent, given, address, password.encode())
+        order = bmcs.BmcOrder(found.name, agent, given, address, password.encode(), without_uuid)
         return await crew.rpc.call_group(found.site, bmcs.SET, order, bmcs.SET_TIMEOUT_S)
 
     _echo_hosts(as_json, [_on_host(fleet_dir, name, work)])

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from typing import Literal
+from uuid import UUID
 
 import msgspec
 from msgspec import UNSET, UnsetType
@@ -169,6 +170,8 @@ class HostSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     ip: str | None = None
     # Set by the driver. None from an agent of 0.6.0.
     layout: Layout | None = None
+    # Its BMC must give the same. By default, the one that libvirt reads from the firmware.
+    system_uuid: UUID | None = None
 
     @property
     def shape(self) -> Shape:

@@ -38,3 +38,5 @@ class Bmc(Record, kw_only=True, frozen=True):
     awaits_calm: bool = False
     # The password together with the BMC that it is for, encrypted likewise. Hosts keep only this.
     sealed_order: dict[bytes, bytes] | None = None
+    # An operator has said that it or its host has no system UUID, and vouches for its address.
+    lacks_uuid: bool = False

@@ -1,7 +1,8 @@
-"""What a libvirt daemon holds beyond an agent's records. Both calls block."""
+"""What a libvirt daemon holds beyond an agent's records. Its calls block."""
 
 from collections.abc import Container, Iterator
 from contextlib import suppress
+from uuid import UUID
 from xml.etree import ElementTree
 
 import libvirt
@@ -18,6 +19,12 @@ def foreign_size(domains: Domains, hosts: list[str], own: set[str]) -> Shape:
             ram_mb = -(-int(found.findtext("memory", "")) // 1024)
             total += Shape(int(found.findtext("vcpu", "")), ram_mb)
     return total
+
+
+def system_uuid(domains: Domains) -> UUID | None:
+    """Only root may read the firmware's, which the daemon does."""
+    text = ElementTree.fromstring(domains.connection.getCapabilities()).findtext("host/uuid")
+    return UUID(text) if text else None
 
 
 def defined_for(domains: Domains, host: str) -> list[str]:

@@ -24,7 +24,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure, pins_lacked
-from skerry.agent.libvirt.census import defined_for, foreign_size
+from skerry.agent.libvirt.census import defined_for, foreign_size, system_uuid
 from skerry.agent.libvirt.config_drive import config_drive
 from skerry.agent.libvirt.daemon import Daemon, in_thread
 from skerry.agent.libvirt.domains import Domains
@@ -120,6 +120,10 @@ class LibvirtHypervisor:
                 self._daemon.kind = "kvm"
             else:
                 log.warning("KVM does not work here, so guests are emulated, which is slow")
+            own = await self._daemon.call(system_uuid)
+            self._specs = [
+                replace(each, system_uuid=each.system_uuid or own) for each in self._specs
+            ]
             await self._ports.open(await self._daemon.call(Domains.has_users))
             for host in self._names:
                 folder = self._directory / "guests" / host

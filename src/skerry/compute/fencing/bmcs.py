@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice
+from uuid import UUID
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -28,7 +29,9 @@ AGENTS = {
     "fence_ipmilan": (("ip", "username"), ("ipport", "lanplus", "cipher", "auth", "privlvl")),
     "fence_redfish": (("ip", "username", "systems_uri"), ("ipport", "ssl_insecure")),
 }
-SET_TIMEOUT_S = outside.AGENT_TIMEOUT_S + 15
+SET_TIMEOUT_S = 2 * outside.AGENT_TIMEOUT_S + 15
+# SMBIOS gives these for a machine that has none.
+_NO_UUID = None, UUID(int=0), UUID(int=2**128 - 1)
 
 
 class BmcOrder(msgspec.Struct, frozen=True):
@@ -38,6 +41,7 @@ class BmcOrder(msgspec.Struct, frozen=True):
     probe: tuple[str, int]
     # As bytes, which the audit trail leaves out.
     password: bytes
+    lacks_uuid: bool = False
 
 
 SET = Method[BmcOrder, Host]("fencing.set_bmc", BmcOrder, Host)
@@ -59,6 +63,7 @@ def serve_bmcs(homes: Homes, tokens: Tokens) -> None:
             options=order.options,
             probe=neighbours.checked(order.probe),
             sealed_password={},
+            lacks_uuid=order.lacks_uuid,
         )
         bmc = sealed(tokens, bmc, password)
         _host_for(await homes.sync(), bmc)
@@ -120,9 +125,38 @@ async def fault_of(homes: Homes, bmc: Bmc, password: str) -> str | None:
         )
     try:
         is_on = await outside.is_on_after(bmc, password, "status")
+        await require_its_hosts(homes, bmc, password)
     except outside.BmcFailure as failure:
         return str(failure)
     return None if is_on else "Its BMC says that it is off, so that is another machine's BMC."
+
+
+async def require_its_hosts(homes: Homes, bmc: Bmc, password: str) -> None:
+    """Raises BmcFailure unless the machine behind it is shown to be its host."""
+    host = hosts.existing(homes.local, bmc.host)
+    if host.system_uuid is None and not host.real_guests:
+        return  # A fake host has no machine to compare, and no guest that could run twice.
+    found, own = await outside.system_uuid(bmc, password), UUID(host.system_uuid or "0" * 32)
+    twins = (h for h in homes.local.query(Host) if h.system_uuid == host.system_uuid)
+    if found is None or found in _NO_UUID:
+        doubt = "Its BMC gives no system UUID"
+    elif own in _NO_UUID:
+        doubt = "Its agent gives no system UUID"
+    # IPMI, SMBIOS and RFC 4122 each have their own order of bytes, and BMCs use all three.
+    elif found.bytes not in (own.bytes, own.bytes_le, own.bytes[::-1]):
+        raise outside.BmcFailure(
+            f"That is another machine's BMC. It gives the system UUID {found}, and the host's "
+            f"agent gives {own}."
+        )
+    elif twin := next((each for each in twins if each.name != host.name), None):
+        doubt = f"{twin.name} has the same system UUID"
+    else:
+        return
+    if not bmc.lacks_uuid:
+        raise outside.BmcFailure(
+            f"{doubt}, so nothing shows that the BMC is this host's. If you are sure that it is, "
+            "run `skerry host set-bmc` with --without-uuid."
+        )
 
 
 def check_options(agent: str, options: dict[str, str], password: str) -> None:

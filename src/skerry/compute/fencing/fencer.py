@@ -144,6 +144,8 @@ class Fencer:
                 raise outside.BmcFailure(_UNREADABLE)
             # First, so that a BMC which is dead too does not use up the hour's fences.
             await outside.is_on_after(bmc, password, "status")
+            # Its address may have gone to another machine since the last check.
+            await bmcs.require_its_hosts(homes, bmc, password)
             if not await homes.write_now(partial(self._begin, bmc)):
                 return None
             self._counted_since[name] = self._now

@@ -81,6 +81,7 @@ def register(tx: Transaction, site: Group, specs: Sequence[HostSpec]) -> list[Ho
         told = replace(told, physical=spec.shape, ip=spec.ip or host.ip)
         if isinstance(spec, Greeting):
             told = replace(told, format=spec.format or (V0_7 if spec.has_serial else 0))
+            told = replace(told, system_uuid=spec.system_uuid and str(spec.system_uuid))
         told = replace(told, capacity=told.capacity_at(ratios), up=host.up and not told.trouble)
         host = host if told == host else silence.put_host(tx, told)
         registered.append(note_layout(tx, host, spec.layout))
