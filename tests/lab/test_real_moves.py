@@ -212,6 +212,10 @@ def test_a_dead_hosts_guest_is_evacuated_and_does_not_run_twice_when_it_returns(
     before = starts.read_text().count("starting up")
     assert before and old_disk.exists()
     hosts.lab.start("site-001/libvirt"), hosts.lab.start(AGENTS[FIRST])
+    eventually(lambda: hosts.desk.run("host", "list")[0]["state"] == "fenced")
+    hosts.desk.attempt("doctor")  # It has every agent list its guests again.
+    assert old_disk.exists() and hosts.running_on(server_id) == [SECOND]
+    hosts.desk.run("host", "unfence", FIRST)
     eventually(lambda: not old_disk.exists())
     assert starts.read_text().count("starting up") == before
     assert hosts.running_on(server_id) == [SECOND]
