@@ -3,7 +3,6 @@
 import pytest
 
 from simulation.fleet.client import COMPUTE
-from skerry.directory import ticks
 from skerry.models.hosts import Host
 from tests.compute.sites import new_flavor
 from tests.compute.test_adoption import go_back
@@ -120,6 +119,4 @@ def test_room_that_cannot_be_kept_is_refused_and_changes_nothing(site, monkeypat
     for room in ({"none": 1}, {"c1": 0}, {"c1": 101}, {"c1": 9}, {"pinned": 1}):
         reserve(site, 400, **room)
     assert b"no room for 1" in reserve(site, 409, c16=3).body
-    monkeypatch.setattr(ticks, "has_begun", lambda _: False)
-    assert b"not upgraded" in reserve(site, 503, c1=1).body
     site.tenant.get(url_of(site)).expect(404)

@@ -5,7 +5,7 @@ import hashlib
 import pytest
 
 from simulation.fleet import COMPUTE, PASSWORD
-from skerry.directory import log, ticks, upgrade
+from skerry.directory import log
 from skerry.directory.editor import Editor
 from skerry.directory.feed import FeedReader
 from skerry.directory.placement import home_of
@@ -151,43 +151,3 @@ def test_a_site_that_lacks_a_new_user_catches_up_and_answers(wide, monkeypatch, 
         client.get(f"{COMPUTE}/servers/{server_id}/os-instance-actions").expect(200)
     else:
         client.destroy(server_id).expect(204)
-
-
-@pytest.fixture
-def upgrading(make_fleet, monkeypatch):
-    """A fleet with users and no tick, whose nodes answer as 0.6.0 until they are restarted."""
-    with monkeypatch.context() as patch:
-        patch.setattr(ticks.Ticker, "__init__", lambda *_: None)
-        patch.setattr("skerry.directory.service.answer_about_upgrade", lambda _: None)
-        return make_fleet(sites=4, hosts=1)
-
-
-def restart(fleet, *nodes):
-    for node in nodes:
-        node.kill()
-        node.start()
-        fleet.world.run_for(5)
-
-
-def test_unsigned_tokens_work_until_the_last_node_is_upgraded(upgrading):
-    fleet, signed = upgrading, upgrading.tenant
-    unsigned = forged(fleet, "site-001", signed, proof=None)
-    *others, last = [node for group in fleet.groups for node in fleet.nodes(group)]
-    restart(fleet, *others)
-    fleet.world.run_for(10)
-    assert {unsigned.at(site).get(FLAVORS).status for site in fleet.sites} == {200}
-    restart(fleet, last)
-    fleet.world.run_for(10)
-    assert {unsigned.at(site).get(FLAVORS).status for site in fleet.sites} == {401}
-    assert {signed.at(site).get(FLAVORS).status for site in fleet.sites} == {200}
-
-
-def test_a_silent_site_holds_up_the_end_only_for_a_while(upgrading, monkeypatch):
-    monkeypatch.setattr(upgrade, "SILENCE_S", 60)
-    fleet = upgrading
-    unsigned = forged(fleet, "site-001", fleet.tenant, proof=None)
-    fleet.cut(STOLEN)
-    restart(fleet, *(n for group in fleet.groups if group != STOLEN for n in fleet.nodes(group)))
-    unsigned.get(FLAVORS).expect(200)
-    fleet.world.run_for(75)
-    unsigned.get(FLAVORS).expect(401)

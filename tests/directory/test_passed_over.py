@@ -11,7 +11,6 @@ from skerry.directory.placement import home_of
 from skerry.mapper import replace
 from skerry.models.directory import LogEntry, QuotaClass, Tick
 from skerry.net.rpc import Method
-from tests.directory.test_login_keys import restart, upgrading  # noqa: F401
 from tests.directory.test_trust import FLAVORS
 from tests.quota.test_default_class import limits, new_project, set_class
 
@@ -80,16 +79,6 @@ def test_a_group_that_passed_over_the_quota_class_gets_it(wide, monkeypatch, kin
         set_class(wide.admin, cores=7).expect(200)
     upgrade(wide, group)
     assert wide.leader(group).program.homes.local.get(QuotaClass, "default").limit.cores == 7
-
-
-def test_the_quota_class_is_refused_until_every_node_would_store_it(upgrading):  # noqa: F811
-    fleet = upgrading
-    *others, last = [node for group in fleet.groups for node in fleet.nodes(group)]
-    restart(fleet, *others)
-    assert b"not upgraded" in set_class(fleet.admin, cores=7).expect(503).body
-    restart(fleet, last)
-    fleet.world.run_for(10)
-    set_class(fleet.admin, cores=7).expect(200)
 
 
 def test_a_project_that_a_late_region_made_without_the_class_is_reported(fleet, monkeypatch):

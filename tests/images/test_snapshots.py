@@ -103,10 +103,3 @@ def test_a_snapshot_outlives_a_crash(fleet, victim):
     wait_for_status(tenant, image_id, "active")
     tenant.wait_for(server_id, "ACTIVE")
     fleet.world.run_until(lambda: len(set(all_files(fleet))) == 2, what="one file and its seal")
-
-
-def test_a_snapshot_is_refused_while_a_leader_may_not_know_the_action(fleet, monkeypatch):
-    server_id = fleet.tenant.boot()
-    monkeypatch.setattr("skerry.directory.ticks.has_begun", lambda _: False)
-    assert b"upgrade" in snapshot(fleet.tenant, server_id).expect(503).body
-    assert not own_images(fleet.tenant)

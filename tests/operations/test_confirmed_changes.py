@@ -274,7 +274,7 @@ def test_the_sites_where_its_nodes_stood_before_a_move_still_count(make_office):
 def test_a_region_that_was_lost_before_its_upgrade_had_ended_waits_for_every_site(
     make_office, monkeypatch
 ):
-    monkeypatch.setattr(ticks, "until_upgraded", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(ticks.Ticker, "_run", lambda *_: asyncio.Event().wait())
     office = make_office(sites=4)
     lose = by_restore(office, REGION)
     office.stop(PLAIN)
@@ -286,7 +286,7 @@ def test_a_region_that_was_lost_before_its_upgrade_had_ended_waits_for_every_sit
 
 
 def test_a_site_can_be_retired_while_its_region_awaits_it(make_office, monkeypatch):
-    monkeypatch.setattr(ticks, "until_upgraded", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(ticks.Ticker, "_run", lambda *_: asyncio.Event().wait())
     office = make_office(sites=4)
     lose = by_restore(office, REGION)
     office.stop(PLAIN)
@@ -316,7 +316,7 @@ def test_a_region_does_not_serve_with_a_restore_that_the_last_release_left_open(
 def test_nor_does_it_pass_over_that_restore_when_it_is_lost_again(
     make_office, monkeypatch, known_to
 ):
-    monkeypatch.setattr(ticks, "until_upgraded", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(ticks.Ticker, "_run", lambda *_: asyncio.Event().wait())
     office = make_office()
     origin, gaps = office.fleet.groups[REGION].number, (migration.Gap((SITE,)),)
     left_open = migration.Gaps(origin=origin, sequence=1, gaps=gaps)

@@ -13,7 +13,7 @@ pytestmark = pytest.mark.slow
 def test_a_leader_of_the_last_release_opens_no_port_that_was_not_asked_for(make_old_desk):
     desk = make_old_desk(sites=2, hosts=2)
     tenant = desk.fleet.new_tenant("careful")
-    wanted = {tenant.boot(OLD): ["default", "skerry-open"]}
+    wanted = {tenant.boot(OLD): ["default"]}
     like = tenant.show(OLD, *wanted).json["server"]
     desk.install_present()
     desk.run("restart", NEW)

@@ -4,6 +4,7 @@ import pytest
 
 from skerry.lab.catalog import IMAGES
 from tests.lab.waiting import eventually
+from tests.operations import last_release
 
 SETS, SITE, LATE = "/fleet/v1/server-sets", "site-002", "site-002/node-3"
 
@@ -20,8 +21,6 @@ def test_a_site_gets_the_set_and_the_room_though_an_old_node_returns(make_old_de
     server = {"flavorRef": "c1", "imageRef": IMAGES["cirros"]}
     wish = {"server_set": {"name": "web", "sites": [SITE], "per_site": 2, "server": server}}
     room = {"reserve": {"instances": 4, "cores": 8, "ram": 32768, "room": {"c2": 1}}}
-    tenant.at("site-001").send("POST", SETS, wish).expect(503)
-    admin.send("PUT", reserve, room).expect(503)
 
     def fits():
         return admin.get(f"/fleet/v1/sites?flavor=c1&near={SITE}").json["sites"][0]["fits"]
@@ -51,7 +50,7 @@ def test_a_site_gets_the_set_and_the_room_though_an_old_node_returns(make_old_de
 @pytest.mark.slow
 @pytest.mark.timeout(400)
 def test_neither_the_upgrade_nor_the_same_template_after_it_rolls_a_set(make_old_desk):
-    desk = make_old_desk(version="0.7.0", sites=1, hosts=2)
+    desk = make_old_desk(sites=1, hosts=2)
     tenant = desk.fleet.new_tenant("shop").at("site-001")
     server = {"flavorRef": "c1", "imageRef": IMAGES["cirros"], "user_data": "YWJj\n"}
     server |= {"tags": ["web", "edge"], "description": ""}
@@ -69,7 +68,7 @@ def test_neither_the_upgrade_nor_the_same_template_after_it_rolls_a_set(make_old
     before = eventually(whole)
     desk.install_present()
     desk.run("restart", "site-001", "region-01")
-    assert "0.7.0" not in desk.versions().values()
+    assert last_release.VERSION not in desk.versions().values()
     assert eventually(whole) == before
     for count, tags in ((3, ["web", "edge"]), (4, ["edge", "web"])):
         change = {"per_site": count, "server": server | {"tags": tags}}

@@ -1,6 +1,5 @@
 """A lab of the last release becomes one of this checkout by `skerry restart`, under load."""
 
-import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -8,15 +7,10 @@ from importlib import metadata
 
 import pytest
 
-from skerry.directory.claims import parse
-from skerry.directory.upgrade import ASK_EVERY_S
 from skerry.lab.chaos.history import History, Launch
-from skerry.lab.client import Client
 from skerry.store.formats import LEFT_BEHIND_AFTER_S
 from tests.lab.waiting import eventually
 from tests.operations import last_release
-from tests.operations.datagrams import every_site_takes_datagrams
-from tests.operations.desk import free_address
 
 SITES = [f"site-{number:03}" for number in range(1, 5)]
 CORES = 24
@@ -107,62 +101,3 @@ def test_a_node_that_missed_the_upgrade_is_shut_out_until_a_restart_takes_it_alo
     desk.run("restart")
     assert set(desk.versions().values()) == {metadata.version("skerry")}
     eventually(lambda: desk.attempt("doctor").returncode == 0)
-
-
-def test_datagrams_begin_once_the_last_node_is_upgraded(make_old_desk):
-    desk = make_old_desk(sites=2, regions=1, hosts=1)
-    desk.install_present()
-    desk.run("restart", "site-001", "region-01")
-    desk.run("restart", "site-002")
-    # The lab's own relay is still the last release's, which carries no datagrams.
-    for word in ("down", "up"):
-        subprocess.run([*last_release.SKERRY, "lab", word, "--dir", desk.folder.path], check=True)
-    eventually(lambda: every_site_takes_datagrams(desk))
-
-
-def test_the_last_releases_tokens_work_until_its_last_node_is_gone(make_old_desk):
-    desk = make_old_desk(sites=2, hosts=1)
-    fleet, sites = desk.fleet, SITES[:2]
-
-    def log_in(site):
-        return Client(fleet.api(site), fleet.admin.cacert).log_in(**fleet.lab.cluster["demo"])
-
-    def statuses(client):
-        return {client.at(fleet.api(site)).get("/compute/v2.1/flavors").status for site in sites}
-
-    old = log_in(sites[0])
-    desk.install_present()
-    desk.run("restart", sites[0], "region-01")
-    unsigned, signed = log_in(sites[1]), log_in(sites[0])
-    assert parse(signed.token).claims.proof and not parse(unsigned.token).claims.proof
-    time.sleep(3 * ASK_EVERY_S)
-    assert statuses(old) == statuses(unsigned) == statuses(signed) == {200}
-    assert statuses(log_in(sites[1])) == {200}, "A node of 0.6.0 still checks the password."
-    desk.run("restart", sites[1])
-    eventually(lambda: statuses(old) == statuses(unsigned) == {401})
-    assert statuses(signed) == statuses(log_in(sites[1])) == {200}
-
-
-def test_an_unbuilt_site_that_0_5_0_corrected_is_no_longer_waited_for(make_old_desk, tmp_path):
-    corrector = last_release.build(tmp_path / "0.5.0", "c716ba0")
-    desk = make_old_desk(sites=1, hosts=1)
-    rows = [f"late,region-01,node,node-{n},{free_address()},http://{free_address()}" for n in "123"]
-    (inventory := tmp_path / "late.csv").write_text(
-        "\n".join(["site,region,kind,name,address,api", *rows])
-    )
-    addresses = ("--address", free_address(), "--api", f"http://{free_address()}")
-    for words in (
-        ("fleet", "import", inventory),
-        ("group", "replace", "late/node-1", *addresses, "--yes"),
-    ):
-        command = desk.spawn(*words, log=(log := tmp_path / "log"), PYTHONPATH=str(corrector))
-        assert command.wait() == 0, log.read_text()
-
-    def is_named():
-        reply = desk.fleet.admin.get("/compute/v2.1/os-hypervisors")
-        return (reply.status, reply.headers.get("Skerry-Unavailable-Sites", "0")) != (200, "0")
-
-    eventually(is_named)
-    desk.install_present()
-    desk.run("restart", SITES[0], "region-01")
-    eventually(lambda: not is_named())

@@ -6,7 +6,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
-from skerry.directory import endings, ticks
+from skerry.directory import endings
 from skerry.directory.editor import Editor
 from skerry.directory.log import Key, key_of
 from skerry.directory.nearby import NEXT_AFTER_S, abandon, first_region
@@ -17,7 +17,6 @@ from skerry.mapper import Homes, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import DirectoryRecord, Revocation
 from skerry.models.endings import Ending
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.net.topology import Group
 from skerry.recovery import tenure
 from skerry.runtime.errands import time_left
@@ -161,8 +160,6 @@ class EndingEditor(Editor):
     def _addressed_to(self, region: Group, ending: Ending) -> Ending:
         its_id, slots = hex_id_in(self._homes, region), self._homes.topology.slots
         is_closed = slots.is_moving(slots.slot_of(its_id))
-        if is_closed and not fleet_uses(self._homes.local, V0_8):
-            raise Unavailable("A node of 0.7.0 would drop an ending in a slot that has moved.")
         return replace(ending, id=its_id, origin=region.number if is_closed else 0)
 
     async def _once_one_answers(
@@ -214,15 +211,11 @@ class EndingEditor(Editor):
             await asyncio.sleep(spread_at - clock.monotonic())
 
     def _stand_ins(self, ending: Ending) -> list[Group]:
-        """None while a node of 0.6.0 runs, which would not store the record.
-
-        A home decides nothing in a slot that is moving, but can still take an ending.
-        """
+        """A home decides nothing in a slot that is moving, but can still take an ending."""
         topology, home = self._homes.topology, self._home(ending.subject_id)
         is_moving = topology.slots.is_moving(topology.slots.slot_of(ending.subject_id))
         others = (region for region in topology.homes() if is_moving or region is not home)
-        count = REGIONS_TO_TRY * ticks.has_begun(self._homes.local)
-        return topology.nearest(self._homes.group, others)[:count]
+        return topology.nearest(self._homes.group, others)[:REGIONS_TO_TRY]
 
 
 def _is_unanswered(attempt: asyncio.Future[R | None]) -> bool:

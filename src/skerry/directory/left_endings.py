@@ -14,7 +14,6 @@ from skerry.directory.placement import home_of
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
 from skerry.mapper.large_tables import resumable
 from skerry.models.endings import Ending
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.recovery import tenure
 from skerry.runtime.errors import Unavailable
 
@@ -24,7 +23,7 @@ RETRY_S = 1.0
 def require_can_leave(homes: Homes, reader: Reader, ending: Ending) -> None:
     """Not once the region has heard that the move has ended, as it may then be retired."""
     home = home_of(homes.topology, ending.id)
-    if (home.name, home.number) != (homes.group, ending.origin) or not fleet_uses(reader, V0_8):
+    if (home.name, home.number) != (homes.group, ending.origin):
         raise Unavailable(f"{homes.group} cannot take this now. Nothing was done. Try again.")
 
 

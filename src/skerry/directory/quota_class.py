@@ -15,7 +15,6 @@ from skerry.mapper import Reader, decode_record
 from skerry.models.directory import LogEntry, QuotaClass
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
-from skerry.runtime.errors import Invalid, Unavailable
 
 if TYPE_CHECKING:
     from skerry.directory.copy import Copy
@@ -46,10 +45,7 @@ class DefaultLimit:
         """From this site's copy, or if that has none, from the home."""
         if (limit := self.copied) is not None:
             return limit
-        try:
-            held, _ = await self._editor.fetch(QuotaClass, (NAME,))
-        except Invalid:  # A home of 0.6.0 knows no such record, and so has none.
-            return DEFAULT_LIMIT
+        held, _ = await self._editor.fetch(QuotaClass, (NAME,))
         return (await self._copy.find(QuotaClass, NAME) or held).limit if held else DEFAULT_LIMIT
 
     async def change(self, caller: Caller, change: Callable[[Size], Size]) -> Size:
@@ -58,12 +54,6 @@ class DefaultLimit:
         def edit(old: QuotaClass | None) -> QuotaClass:
             return QuotaClass(id=NAME, limit=change(old.limit if old else DEFAULT_LIMIT))
 
-        try:
-            stored = await self._editor.edit(caller.token, QuotaClass, (NAME,), edit)
-        except Invalid:
-            raise Unavailable(
-                "The region that keeps the default quota class is not upgraded yet. Nothing was "
-                "done."
-            ) from None
+        stored = await self._editor.edit(caller.token, QuotaClass, (NAME,), edit)
         assert stored is not None
         return stored.limit

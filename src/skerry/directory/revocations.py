@@ -17,7 +17,7 @@ from skerry.mapper import Reader, Transaction, replace
 from skerry.models.directory import ApplicationCredential, Revocation, User
 from skerry.models.endings import Ending
 from skerry.net.topology import Topology
-from skerry.runtime.errors import NotFound, Unavailable
+from skerry.runtime.errors import NotFound
 
 MAX_REVOCATIONS_PER_USER = 1000
 SHARES, MAX_IN_A_SHARE = 16, 64
@@ -39,16 +39,14 @@ def is_revoked(reader: Reader, claims: Claims) -> bool:
 
 
 def as_stored(tx: Transaction, topology: Topology, asked: Revocation, sequence: int) -> Revocation:
-    """Its own record, or its share. Nodes of 0.6.0 read no shares, so an upgrade has no limit."""
+    """Its own record, or its share."""
     user_id, credential_id = asked.user_id, asked.credential_id
     count = ticks.count_of(tx, tick_id := ticks.tick_id_beside(topology, user_id))
     own = replace(asked, tick=count, tick_id=tick_id, shared_by=(), logins_from=0)
     held = tx.query(Revocation).where(user_id=user_id)
     live = held.keep(lambda old: not (old.shared_by or _has_lapsed(tx, old, count)))
-    if live.count() < MAX_REVOCATIONS_PER_USER or not ticks.has_begun(tx):
+    if live.count() < MAX_REVOCATIONS_PER_USER:
         return own
-    if credential_id is None:
-        raise Unavailable("This site still runs 0.6.0. Nothing was revoked. Use another site.")
     if _has_lost_its_credential(tx, own):
         raise NotFound("The token has already ended, with its application credential.")
     share_id = _share_id(credential_id, asked.audit_id)

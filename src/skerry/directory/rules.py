@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Any
 
-from skerry.directory import endings, image_rules, lapses, revocations, set_rules, ticks
+from skerry.directory import endings, image_rules, lapses, revocations, set_rules
 from skerry.directory.caller import Caller
 from skerry.directory.placement import home_of
 from skerry.directory.quota_class import logged_limit
@@ -22,7 +22,6 @@ from skerry.models.directory import (
     KeyPair,
     Membership,
     Project,
-    QuotaClass,
     Revocation,
     Role,
     ServerGroup,
@@ -93,11 +92,6 @@ def vet(
     context.require("admin")
     if isinstance(either, Tick) and context.caller:
         raise Forbidden("Only a region counts time.")
-    if isinstance(either, QuotaClass) and not ticks.has_begun(context.tx):
-        raise Unavailable(
-            "Some nodes are not upgraded yet, and would not store the default quota class. Nothing "
-            "was done. Finish the upgrade, and try again."
-        )
     held = before.password if isinstance(before, User) else None
     if isinstance(after, User) and held and held.login_key and held.is_same(after.password):
         after = replace(after, password=held)
@@ -114,8 +108,7 @@ def vet(
                 kept = before.demoted_at if isinstance(before, Grant) and not is_voiding else 0
                 after = replace(after, demoted_at=kept)
             if isinstance(after, User) and isinstance(before, User):
-                # While 0.6.0 runs, no credential is parted from its user, and more may be made.
-                is_disabled = not (before.enabled and after.enabled) and ticks.has_begun(context.tx)
+                is_disabled = not (before.enabled and after.enabled)
                 disabled_at = context.sequence if is_disabled else before.disabled_at
                 after = replace(after, disabled_at=disabled_at)
             return replace(after, tokens_from=context.sequence if is_voiding else _since(before))

@@ -26,7 +26,6 @@ from skerry.directory.restored_site import RestoredSite
 from skerry.directory.spreading import Spreader
 from skerry.directory.ticks import Ticker
 from skerry.directory.trimming import Trimmer
-from skerry.directory.upgrade import answer_about_upgrade
 from skerry.mapper import Homes
 
 
@@ -45,7 +44,6 @@ class Directory:
         keep_topology_current(homes)
         FeedReader(homes, copy)
         Confirmer(homes, copy)
-        answer_about_upgrade(homes)
         reread_when_elected(homes)
         serve_fences(homes)
         serve_leases(homes)

@@ -2,12 +2,11 @@
 
 from operator import attrgetter
 
-from skerry.directory import ticks
 from skerry.directory.caller import Caller
 from skerry.mapper import Reader, replace
 from skerry.models.labels import require_removable
 from skerry.models.server_sets import ServerSet, Template
-from skerry.runtime.errors import Conflict, Forbidden, Invalid, OverQuota, Unavailable
+from skerry.runtime.errors import Conflict, Forbidden, Invalid, OverQuota
 
 MAX_SETS_PER_PROJECT = 100
 MAX_DELETED_KEPT = 100
@@ -16,16 +15,7 @@ MAX_TEMPLATE_BYTES = 32 << 10
 """Every site stores it."""
 
 
-def require_upgraded(reader: Reader) -> None:
-    if not ticks.has_begun(reader):
-        raise Unavailable(
-            "Some nodes are not upgraded yet, and would not store a server set. Nothing was done. "
-            "Finish the upgrade, and try again."
-        )
-
-
 def as_stored(reader: Reader, caller: Caller | None, wanted: ServerSet, sequence: int) -> ServerSet:
-    require_upgraded(reader)
     before = reader.get(ServerSet, wanted.id)
     if before and (before.deleted or before.project_id != wanted.project_id):
         raise Invalid("A server set cannot come back, or go to another project.")

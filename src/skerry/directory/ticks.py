@@ -4,9 +4,7 @@ Each region that has slots counts spans of TICK_S by its monotonic clocks, in a 
 site copies. A login names the count at which it ends. The record is homed by its id like any other,
 so it keeps counting if its hash slot gets another home.
 
-No region starts to count while a node of 0.6.0 runs, which would not store the record. So the first
-Tick also says that the upgrade has ended, and that every token must carry its user's signature.
-The end of any later upgrade is told by `Tick.format`.
+The end of an upgrade is told by `Tick.format`.
 """
 
 import asyncio
@@ -18,7 +16,7 @@ from functools import partial
 from skerry.directory.editor import Editor
 from skerry.directory.log import is_restoring
 from skerry.directory.placement import home_of
-from skerry.directory.upgrade import ASK_EVERY_S, is_new_fleet, until_all_use_format, until_upgraded
+from skerry.directory.upgrade import ASK_EVERY_S, is_new_fleet, until_all_use_format
 from skerry.mapper import Homes, Reader, RecordChange, replace
 from skerry.models.directory import Tick
 from skerry.models.formats import fleet_uses
@@ -34,8 +32,12 @@ RETRY_S, RESTORE_POLL_S = 5.0, 0.25
 
 
 def tick_id_beside(topology: Topology, id_or_name: str) -> str:
-    home = home_of(topology, id_or_name)
-    return next(text for n in itertools.count() if home_of(topology, text := f"tick-{n}") is home)
+    return first_tick_of(topology, home_of(topology, id_or_name).name)
+
+
+def first_tick_of(topology: Topology, region: str) -> str:
+    ids = (f"tick-{number}" for number in itertools.count())
+    return next(each for each in ids if home_of(topology, each).name == region)
 
 
 def count_of(reader: Reader, tick_id: str) -> int:
@@ -69,8 +71,6 @@ class Ticker:
         homes = self._homes
         while is_restoring(homes.local):
             await asyncio.sleep(RESTORE_POLL_S)
-        if homes.group in homes.topology.slots.homes():
-            await until_upgraded(homes, lambda: has_begun(homes.local))
         while homes.group in homes.topology.slots.homes():
             with suppress(SkerryError):
                 await self._tick_if_due()
@@ -90,8 +90,7 @@ class Ticker:
 
     async def _tick_if_due(self) -> None:
         homes = self._homes
-        ids = (f"tick-{number}" for number in itertools.count())
-        if not homes.local.row(Tick, first := next(filter(self._is_home, ids))):
+        if not homes.local.row(Tick, first := first_tick_of(homes.topology, homes.group)):
             is_new = is_new_fleet(homes.local) and not has_begun(homes.local)
             await self._editor.create(None, Tick(id=first, format=FORMAT if is_new else 0))
         elif self._now() >= self._ticked_at + TICK_S:

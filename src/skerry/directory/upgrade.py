@@ -1,8 +1,4 @@
-"""How a group records its format, and how a region learns that an upgrade has ended everywhere.
-
-It asks two things. Is a node of 0.6.0 left, to sign tokens that lack a user's signature? And has
-every group shut out the nodes that do not know this release's format?
-"""
+"""How a group records its format, and how a region learns that every group uses it."""
 
 import asyncio
 from collections.abc import Callable
@@ -20,19 +16,8 @@ from skerry.runtime.release import FORMAT, V0_8
 ASK_EVERY_S = 2.0
 RECORD_WITHIN_S = 0.25
 GROUPS_AT_ONCE = 16
-SILENCE_S = 3600.0
-"""How long a silent group holds up the end. A lost one must not keep unsigned tokens good."""
 
-_SIGNS_LOGINS = Method[None, None]("directory.signs_logins", None, None)
 _USES_FORMAT = Method[int, bool]("directory.uses_format", int, bool)
-_UNKNOWN_TO_IT = f"does not serve {_SIGNS_LOGINS.name!r}"
-
-
-def answer_about_upgrade(homes: Homes) -> None:
-    async def answer(*_: object) -> None:
-        """That this node knows the question is the answer."""
-
-    homes.rpc.serve(_SIGNS_LOGINS, answer, regions)
 
 
 def keep_format(homes: Homes) -> None:
@@ -61,7 +46,7 @@ def keep_format(homes: Homes) -> None:
 
 
 def is_new_fleet(reader: Reader) -> bool:
-    """One with no user yet has no older node, and no tokens to honour."""
+    """One with no user yet has no older node."""
     return not (reader.restored_at or reader.query(User).first())
 
 
@@ -73,26 +58,6 @@ async def until_all_use_format(homes: Homes, is_known: Callable[[], bool]) -> No
         using |= {group.name for group, does in zip(some, found, strict=True) if does}
         if not all(found):
             await asyncio.sleep(ASK_EVERY_S)
-
-
-async def until_upgraded(homes: Homes, is_known_to_be: Callable[[], bool]) -> None:
-    if is_new_fleet(homes.local):
-        return
-    now, upgraded = homes.runtime.clock.monotonic, set[str]()
-    old_seen_at = now()
-    while not is_known_to_be():
-        waiting = _groups_besides(homes, upgraded)
-        found: list[bool | None] = []
-        for start in range(0, len(waiting), GROUPS_AT_ONCE):
-            some = waiting[start : start + GROUPS_AT_ONCE]
-            found += await asyncio.gather(*(_is_upgraded(homes, group) for group in some))
-            if False in found:
-                old_seen_at = now()
-                break
-        upgraded |= {group.name for group, is_new in zip(waiting, found, strict=False) if is_new}
-        if all(found) or now() > old_seen_at + SILENCE_S:
-            return
-        await asyncio.sleep(ASK_EVERY_S)
 
 
 def _groups_besides(homes: Homes, done: set[str]) -> list[Group]:
@@ -109,17 +74,3 @@ async def _uses_format(homes: Homes, group: Group) -> bool:
         return False
 
     return any(await asyncio.gather(*(ask(member.name) for member in group.members)))
-
-
-async def _is_upgraded(homes: Homes, group: Group) -> bool | None:
-    """False if any member is old, and otherwise None until no old one can come back to lead."""
-
-    async def ask(name: str) -> bool | None:
-        try:
-            await homes.rpc.call(name, _SIGNS_LOGINS, None, ASK_EVERY_S)
-        except SkerryError as error:
-            return False if _UNKNOWN_TO_IT in error.message else None
-        return True
-
-    found = await asyncio.gather(*(ask(member.name) for member in group.members))
-    return False not in found and ((True in found and await _uses_format(homes, group)) or None)

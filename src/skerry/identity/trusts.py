@@ -5,7 +5,6 @@ So it is copied, revoked and restored as a credential is, and ends with the role
 
 from collections.abc import Iterator
 
-from skerry.directory import ticks
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
@@ -15,7 +14,7 @@ from skerry.identity.passwords import RANDOM_SECRET_COST
 from skerry.mapper import Homes
 from skerry.mapper.large_tables import resumable
 from skerry.models.directory import ApplicationCredential, Role, SecretHash
-from skerry.runtime.errors import Forbidden, NotFound, Unavailable
+from skerry.runtime.errors import Forbidden, NotFound
 
 
 class Trusts:
@@ -45,8 +44,6 @@ class Trusts:
     async def create(
         self, caller: Caller, trustee_id: str, role: Role, impersonates: bool, ends_us: int | None
     ) -> ApplicationCredential:
-        if not ticks.has_begun(self._homes.local):
-            raise Unavailable("Trusts work once the fleet's upgrade has ended. Nothing was done.")
         trust_id, noise = (
             hex_id_beside(self._homes, caller.user_id),
             self._homes.runtime.secret_bytes,

@@ -42,7 +42,7 @@ class Subscribe(msgspec.Struct, array_like=True):
     lacking: list[int]
     # To a site: how long after this arrives it should push, to be in step with its collector.
     push_in_s: float | None = None
-    # Nothing reads these, but an index of 0.6.0 must be sent them.
+    # Nothing reads these, but they hold their places for 0.8.0.
     told: tuple[int, float] | None = None
     is_current: bool = True
     has_witnesses: bool = True
@@ -54,7 +54,7 @@ class Subscribe(msgspec.Struct, array_like=True):
 class Omissions(msgspec.Struct, array_like=True, kw_only=True):
     """How many seconds ago an index node learned of each site's retirement.
 
-    Nothing reads the other two fields, but an index of 0.6.0 must be sent them.
+    Nothing reads the other two fields, but they hold their places for 0.8.0.
     """
 
     outages: tuple[()] = ()
@@ -71,7 +71,7 @@ class Subscribed(msgspec.Struct, array_like=True):
     omissions: Omissions | None = None
     # From a site's busy leader: another replica should push instead.
     is_busy: bool = False
-    # Until when nodes are marked as untold: see `polling/untold.py`. None from 0.6.0.
+    # Until when nodes are marked as untold: see `polling/untold.py`.
     marks: dict[str, int] | None = None
     # The wall clock of each site that the publisher is, or collects.
     walls: dict[int, Span] = {}
@@ -98,7 +98,7 @@ class Pull(msgspec.Struct, array_like=True):
     # For one project, or else for all but those that are late at the asker.
     project: bytes = EVERY_PROJECT
     apart: tuple[bytes, ...] = ()
-    # Nothing reads these two, but a node of 0.6.0 has them in these places.
+    # Nothing reads these two, but they hold their places for 0.8.0.
     stretch: int = 1
     is_current: bool = True
     part: IndexPart = None

@@ -15,6 +15,7 @@ from skerry.net.rpc import Method, nodes_and_operators
 from skerry.net.topology import Identity
 from skerry.recovery import Wait, awaited
 from skerry.runtime.errors import OutcomeUnknown, SkerryError, Unavailable
+from skerry.runtime.release import FORMAT
 from skerry.store.interface import Status
 
 # A region's members are at different sites, and may need a new connection and a resent packet.
@@ -114,14 +115,14 @@ async def ask_group(homes: Homes, group: str, ask: Ask, timeout_s: float) -> Gro
             report = max(report, second, key=lambda r: (r.has_leader, len(r.heard)))
     if _tells_formats(report):
         return report
-    # A node of an older release drops the others' formats from its report, or is refused by them.
+    # A node of an older release may be refused by the others, and so cannot speak for them.
     asked = (call(group, GROUP_REPORT, ask, timeout_s, None, [name]) for name in report.members)
     reports = await asyncio.gather(*asked, return_exceptions=True)
     return next((r for r in reports if isinstance(r, GroupReport) and _tells_formats(r)), report)
 
 
 def _tells_formats(report: GroupReport) -> bool:
-    return any(node.status.own_format for node in report.heard.values())
+    return any(node.status.own_format >= FORMAT for node in report.heard.values())
 
 
 class Reporter:

@@ -13,7 +13,6 @@ So once the project's record tells of a restore, no total from an earlier era is
 
 import logging
 
-from skerry.directory import ticks
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import (
@@ -121,8 +120,8 @@ class Purse:
         return replace(era, retired=kept.names) if kept else era
 
     def _without_retired(self, era: Era) -> Era:
-        """Every launch rewrites the rights. But a node of 0.6.0 must be sent the very same list."""
-        if not (era.retired and ticks.has_begun(self._tx)):
+        """Every launch rewrites the rights."""
+        if not era.retired:
             return era
         kept = self._tx.get(RetiredSites, 0) or RetiredSites()
         if not set(era.retired) <= set(kept.names):

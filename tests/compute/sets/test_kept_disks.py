@@ -123,7 +123,10 @@ def test_another_key_is_refused_if_nobody_knows_whose_the_set_has(site, monkeypa
     new_pair(site.tenant)
     new_pair(colleague := colleague_of(site))
     with monkeypatch.context() as as_before:
-        as_before.setattr(keys, "fleet_uses", lambda *_: False)
+        keep = keys.settled
+        as_before.setattr(
+            keys, "settled", lambda *a: replace(keep(*a), key_owner=None, former_keys=())
+        )
         web = OwnedSet(site.tenant, server=template(key_name="deploy")).whole()
         before, web.client = web.ids(), colleague
         web.change()

@@ -7,7 +7,7 @@ import pytest
 from simulation.fleet import PASSWORD
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.sets import SETS, begin_new_set, template
-from skerry.directory import set_rules, ticks
+from skerry.directory import set_rules
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import GuestSetup
 from tests.api.things import PUBLIC_KEY
@@ -112,8 +112,3 @@ def test_a_deleted_project_loses_its_sets_and_keeps_its_servers_as_any_does(site
     site.world.run_for(30)
     site.admin.get(web.url).expect(404)
     assert web.ids() == {kept} and [found.kind for found in site.findings()] == ["lost_set"]
-
-
-def test_no_set_is_made_until_every_node_is_upgraded(site, monkeypatch):
-    monkeypatch.setattr(ticks, "has_begun", lambda _: False)
-    assert b"not upgraded" in begin_new_set(site.tenant).result().expect(503).body

@@ -34,7 +34,6 @@ RIGHTS = {
     "directory.passed_over": NODES,
     "directory.reread": NODES,
     "directory.find": NODES,
-    "directory.signs_logins": REGIONS,
     "directory.uses_format": REGIONS,
     "directory.find_named": NODES,
     "directory.check_token": NODES,

@@ -18,12 +18,10 @@ RIGHTS = {
     # A node answers only itself and its workers.
     "listing.is_crowded": set(),
     "listing.floor": PEER,
-    "listing.wall": PEER,
     "listing.ago": PEER,
     "listing.reaches_index": PEER,
     "listing.outdate": PEER,
     "listing.fleet_time": NODES,
-    "listing.witness": REGIONS,
     "listing.notice": REGIONS,
     "listing.recall_notices": REGIONS,
     "listing.mark_sites": REGIONS,

@@ -18,45 +18,13 @@ from tests.operations import last_release
 from tests.operations.wire import shapes
 from tests.operations.wire.differences import differences
 
-HARMLESS_FROM_OLD = {
-    # It counts only in a token with a proof.
-    "Claims.withdrawals: is given ahead_s",
-    # It fills them only for a subscriber that has no witnesses, and this release claims them.
-    "Omissions.outages: list is unknown",
-    # Renamed.
-    "Statement.witnesses: is given bench",
-    # Hints about idle rights, which this release ignores.
-    *("Ask.unused: is given is_blind", "Greeting.unused: is given holders"),
-}
-HARMLESS_FROM_NEW = {
-    # It is 0 until the upgrade has ended.
-    "Claims.ahead_s: is given withdrawals",
-    *(f"Claims.ahead_s: {bound} is stricter" for bound in ("ge", "le")),
-    # It is not sent until the upgrade has ended.
-    "Act.action: Snapshot is unknown",
-    # It is None, or what a node of 0.6.0 put there.
-    *("LogBatch.gaps: any is unknown", "Change.sets: any is unknown"),
-    # They have the same types and defaults.
-    *("Ask.is_blind: is given unused", "Hints.holders: is given unused"),
-    # The empty tuple is an empty list on the wire.
-    "Omissions.outages: array is unknown",
-    "Statement.bench: is given witnesses",
-    # This release only reads these records.
-    *(f"Gap.{name}: missing" for name in ("floor", "reached", "taken")),
-}
+HARMLESS_FROM_OLD = set()
+HARMLESS_FROM_NEW = set()
 # A node and its own workers are always of one release.
 WITHIN_A_NODE = {"listing.kept", "listing.note_contact", "listing.is_crowded", "store.Piece"}
 NO_LONGER_SERVED = {
-    # The caller goes on as if that node were down.
-    *("compute.note_key", "listing.last_contact", "listing.leftovers", "listing.told"),
-    *("listing.page_end", "listing.page_ended", "directory.milestone"),
-    *("listing.reached", "listing.reached_ago", "listing.recall_polls"),
-    # They follow a restore or a vouch by 0.6.0, which is refused during the upgrade.
-    *("compute.noted_keys", "directory.apply_after_gap", "directory.caught_up", "directory.seen"),
-    *("directory.change_again", "directory.how_far_set_aside", "directory.read_set_aside"),
-    "quota.set_again",
-    # On behalf of a site of 0.5.0.
-    "outlines.keep",
+    # Only a node that runs beside 0.7.0 or older asks these.
+    *("directory.signs_logins", "listing.wall", "listing.witness"),
 }
 
 
@@ -72,24 +40,14 @@ def between(sender, reader):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("version", "from_old", "from_new", "not_served"),
-    [
-        ("0.6.0", HARMLESS_FROM_OLD, HARMLESS_FROM_NEW, NO_LONGER_SERVED),
-        ("0.7.0", set(), set(), set()),
-    ],
-    ids=last_release.COMMITS,
-)
-def test_this_release_and_the_last_decode_what_the_other_sends(
-    build_release, version, from_old, from_new, not_served
-):
+def test_this_release_and_the_last_decode_what_the_other_sends(built_release):
     if not (find_spec("libvirt") and find_spec("pycdlib")):
         skip_for("Agents' calls are declared beside imports of libvirt and pycdlib.")
-    old, new = shapes_of(build_release(version)), shapes_of(last_release.PRESENT)
-    assert between(old, new) == from_old
-    assert between(new, old) == from_new
+    old, new = shapes_of(built_release), shapes_of(last_release.PRESENT)
+    assert between(old, new) == HARMLESS_FROM_OLD
+    assert between(new, old) == HARMLESS_FROM_NEW
     gone = (name.split() for name in old.keys() - new.keys())
-    assert {name for kind, name, *_ in gone if kind == "request"} == not_served
+    assert {name for kind, name, *_ in gone if kind == "request"} == NO_LONGER_SERVED
 
 
 @pytest.mark.parametrize(

@@ -13,12 +13,10 @@ from skerry.compute.orders import Snapshot
 from skerry.compute.servers.actions import IMAGE_PROPERTIES, About
 from skerry.compute.servers.image_properties import inherited_from
 from skerry.compute.servers.lifecycle import allowed_step
-from skerry.directory import ticks
 from skerry.directory.catalog import is_image_for
 from skerry.models.directory import Image
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.labels import require_removable
-from skerry.runtime.errors import Refused, SkerryError, Unavailable
+from skerry.runtime.errors import Refused, SkerryError
 
 
 class NewSnapshot(Fields):
@@ -34,11 +32,6 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
         services.compute.show(caller, server_id), _kept_by(call, server_id)
     )
     allowed_step(server, "snapshot")
-    if not ticks.has_begun(services.homes.local):
-        raise Unavailable(
-            "Some nodes are not upgraded yet, and cannot take a snapshot. Nothing was done. "
-            "Finish the upgrade, and try again."
-        )
     services.image_data.check_room(caller.project_id, 1)
     base = services.homes.local.get(Image, server.image_id)
     origin = {"instance_uuid": server.id, "base_image_ref": server.image_id}
@@ -74,6 +67,4 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
 
 async def _kept_by(call: Call, server_id: str) -> dict[str, str] | None:
     homes, about = call.services.homes, About(call.request.caller.token, server_id)
-    if not fleet_uses(homes.local, V0_8):
-        return None
     return await homes.read(await call.services.compute.site_of(server_id), IMAGE_PROPERTIES, about)

@@ -13,7 +13,6 @@ from contextlib import suppress
 from skerry.compute.agents.liveness import FINDING_TICKS, TICK_S
 from skerry.compute.agents.session import Session
 from skerry.mapper import Homes
-from skerry.models.formats import V0_8, group_uses
 from skerry.models.hosts import Host, QuietHost, UnmarkedHost
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
@@ -62,8 +61,7 @@ class RollCall:
     def _note_return(self) -> None:
         replica, local = self._homes.replica, self._homes.local
         has_guests = any(host.up and host.guests for host in local.query(Host))
-        # A node of 0.7.0 would never answer.
-        if has_guests and group_uses(local, V0_8) and not replica.is_in_doubt:
+        if has_guests and not replica.is_in_doubt:
             replica.is_in_doubt = True
             self._homes.runtime.keep("await the hosts' roll call", self._await_end)
 

@@ -14,7 +14,6 @@ from msgspec import Struct
 from skerry.compute.kept_room import counting, places
 from skerry.compute.kept_room.counting import ROWS_A_TRANSACTION
 from skerry.compute.site.settings import reconciled_settings, require_all_known
-from skerry.directory import ticks
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.mapper.large_tables import resumable
@@ -25,7 +24,6 @@ from skerry.models.kept_room import CountedServer, KeptRoom, RoomReserve, RoomWa
 from skerry.models.servers import Server
 from skerry.net.rpc import nodes_and_operators
 from skerry.quota.usage import require
-from skerry.runtime.errors import Unavailable
 
 ROUND_S = 5.0
 # While a reserve is not in force, as just after a restore, other projects can take its room.
@@ -58,10 +56,6 @@ class RoomKeeper:
         kept = reader.get(KeptRoom, ask.project_id) or KeptRoom(project_id=ask.project_id)
         if not ask.instead:
             return places.Arrangement(reader, kept, kept.wanted).present if kept.wanted else kept
-        if not ticks.has_begun(reader):  # A region of 0.6.0 would store the reserve without it.
-            raise Unavailable(
-                "Some nodes are not upgraded yet, and would keep no room. Nothing was changed."
-            )
         require_all_known(reader, self._homes.site)
         return self._if_it_wanted(ask.project_id, ask.instead)
 

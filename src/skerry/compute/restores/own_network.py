@@ -7,7 +7,6 @@ from functools import partial
 from skerry.compute.attachments.addresses.network import OWN_NETWORK, Network, network_of, take_back
 from skerry.compute.site.settings import SERVERS, settings_of
 from skerry.mapper import Homes, Procedure, Transaction
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.hosts import KnownNetwork
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError
@@ -38,20 +37,13 @@ def recover_own_network(homes: Homes) -> None:
         while (state := OWN_NETWORK.state(homes.local)) and state.awaited:
             site = homes.topology.group(homes.site)
             with suppress(SkerryError):
-                await homes.write_now(partial(_settle, site, await _known(homes, site)))
+                await homes.write_now(
+                    partial(_settle, site, await homes.read(site.region, _ASK, None, TIMEOUT_S))
+                )
             await asyncio.sleep(ASK_GAP_S)
 
     homes.before_leading(doubt)
     homes.while_leading(ask)
-
-
-async def _known(homes: Homes, site: Group) -> KnownNetwork | None:
-    try:
-        return await homes.read(site.region, _ASK, None, TIMEOUT_S)
-    except SkerryError:
-        if fleet_uses(homes.local, V0_8):
-            raise
-        return None  # A region of 0.7.0 will never answer.
 
 
 def _settle(site: Group, known: KnownNetwork | None, tx: Transaction) -> None:

@@ -10,7 +10,6 @@ import msgspec
 from skerry.directory.catalog import is_image_for
 from skerry.mapper import Reader, Transaction
 from skerry.models.directory import Image
-from skerry.models.formats import V0_8, group_uses
 from skerry.models.servers import BuiltFrom, ImageProperties, Server
 
 
@@ -22,7 +21,7 @@ def inherited_from(image: Image) -> dict[str, str]:
 def keep(tx: Transaction, server: Server) -> None:
     """Its guest has a new disk. An image that it may no longer read adds nothing."""
     image = tx.get(Image, server.image_id)
-    if not (image and is_image_for(server.project_id, image) and group_uses(tx, V0_8)):
+    if not (image and is_image_for(server.project_id, image)):
         return
     forget(tx, server)
     if properties := inherited_from(image):

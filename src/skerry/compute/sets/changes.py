@@ -17,7 +17,6 @@ from skerry.compute.site.settings import reconciled_settings
 from skerry.compute.steps import delete, engine
 from skerry.compute.steps.books import Books
 from skerry.mapper import Homes, Procedure, Transaction, replace
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import SetStamp
 from skerry.runtime.errors import Conflict, Unavailable
@@ -60,7 +59,5 @@ class SetChanges:
         name = f"{wish.name}-{self._site[:100]}-{drawn & 0xFFFFFF:06x}"
         order = replace(launch.order, name=name, max_count=most)
         launch = replace(launch, order=order, request_id=f"req-{uuid.UUID(int=drawn, version=4)}")
-        # A node of 0.7.0 would take any digest but the stored template's for an older template.
-        digest = wish.template.meaning() if fleet_uses(tx, V0_8) else wish.template.digest()
-        stamp = SetStamp(wish.id, digest, wish.changed, place)
+        stamp = SetStamp(wish.id, wish.template.meaning(), wish.changed, place)
         self._launches.launch_for(tx, wish, launch, stamp=stamp)

@@ -3,7 +3,6 @@
 from itertools import accumulate
 
 from skerry.mapper import Reader, replace
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.server_sets import ServerSet, Template, UsedKey
 from skerry.runtime.errors import Conflict, Invalid
 
@@ -20,8 +19,6 @@ def settled(reader: Reader, sender: str, new: ServerSet, old: ServerSet | None) 
     sent = _respelt(new.template, used)
     public_key, owner = _meant(sent, sender, used, old.template.key_name if old else None)
     new = replace(new, template=replace(new.template, public_key=public_key))
-    if not fleet_uses(reader, V0_8):
-        return new
     # A key that its owner has replaced must not come back.
     replaced = new.template.key_name, owner
     kept = [k for k in used if (k.name, k.owner) != replaced or k.public_key == public_key]

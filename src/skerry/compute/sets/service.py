@@ -4,7 +4,7 @@ from typing import Any
 
 from skerry.compute.sets import keys, templates
 from skerry.compute.site.admin_calls import known_site
-from skerry.directory import Caller, Directory, set_rules
+from skerry.directory import Caller, Directory
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor, not_found
 from skerry.directory.placement import UUID_ID, uuid_beside
@@ -73,7 +73,6 @@ class ServerSets:
     ) -> None:
         """Bring what a set names into this site's copy, as any of it may be a moment old."""
         homes, copy = self._homes, self._copy
-        set_rules.require_upgraded(homes.local)
         if len(set(sites)) < len(sites):
             raise Invalid("A site is named twice. Nothing was done.")
         if not all(map(homes.topology.find, sites)):

@@ -36,8 +36,6 @@ class EmptyingOrder(msgspec.Struct, frozen=True):
     skip: tuple[str, ...] = ()
     # The other hosts of the same job.
     others: tuple[str, ...] = ()
-    # False while the site has a node of 0.6.0, which as leader would leave the members stopped.
-    moves_groups: bool = True
 
     @property
     def hosts(self) -> tuple[str, ...]:
@@ -63,8 +61,6 @@ def drain(tx: Transaction, books: Books, batch: EmptyingOrder) -> Emptied:
         if moving and moving.confirms_itself and moving.target not in batch.hosts:
             return server  # An earlier drain is moving it.
         if moving is None and server.group and together.must_move_together(tx, server):
-            if not batch.moves_groups:
-                raise Conflict("Its affinity group can move once its site's upgrade has ended.")
             if not together.is_moving(tx, server):
                 together.plan(tx, books, server, _action(tx, batch, "migrate"))
                 engine.resume_group_move(tx, books, server.group.id)

@@ -11,7 +11,6 @@ from skerry.compute.site.settings import region_doubt
 from skerry.directory import Caller
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.deletions import AdminChange
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.hosts import Host, SiteSettings
 from skerry.models.restores import Briefed, HeardRestore
 from skerry.models.rosters import Roster
@@ -65,7 +64,7 @@ async def _take_back_hosts(homes: Homes, region: str) -> None:
                 expect(tx, homes.topology.group(homes.site), [spec])
 
     restored_at = (local := homes.local).restored_at
-    if restored_at and not local.row(Briefed, restored_at) and fleet_uses(local, V0_8):
+    if restored_at and not local.row(Briefed, restored_at):
         rosters = await homes.read(region, _OWN, None)
         await homes.write_now(store)
 

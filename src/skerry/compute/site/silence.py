@@ -14,7 +14,6 @@ from skerry.compute import claims
 from skerry.compute.servers.lifecycle import DELETING
 from skerry.compute.site.settings import holder_of_later_record
 from skerry.mapper import Homes, Reader, Transaction, replace
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.hosts import Claim, HalfDeleted, Host, QuietHost, UnmarkedHost
 from skerry.models.restores import UNHEARD_HOST
 from skerry.models.servers import Server
@@ -90,8 +89,7 @@ def mark_of(reader: Reader, server: Server) -> str | None:
     if (host := reader.get(Host, server.host) if server.host else None) is None:
         return None
     holder = holder_of_later_record(reader, server) if reader.restored_at else None
-    # A site of 0.7.0 would take it for no mark at all.
-    if holder and _is_passed_over(claims.host_named(reader, holder)) and fleet_uses(reader, V0_8):
+    if holder and _is_passed_over(claims.host_named(reader, holder)):
         return UNHEARD_HOST
     quiet = reader.get(QuietHost, host.name)
     return host.name if not host.up or (quiet and quiet.hides_power) else None

@@ -14,7 +14,6 @@ from skerry.compute.usage.sums import HOUR_MS, NOTHING, Amounts, Tally, plus, si
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, replace
 from skerry.mapper.large_tables import resumable
-from skerry.models.formats import V0_8, group_uses
 from skerry.models.quota import Rights
 from skerry.models.servers import Server
 from skerry.models.usage import UsageSum, UsedSpan
@@ -80,7 +79,7 @@ def serve_usage(homes: Homes, tokens: Tokens) -> None:
 
     async def leaders_present() -> int:
         """Its clock begins every span, so no other may end those that still run."""
-        if homes.is_leader or not group_uses(homes.local, V0_8):
+        if homes.is_leader:
             return await own_present(homes.rpc.identity, None)
         if homes.leader is None:
             raise Elsewhere(f"{homes.site} has no leader.")

@@ -13,7 +13,6 @@ from skerry.directory.procedures import READ_LOG
 from skerry.directory.taking_back import unheard_name_holders
 from skerry.mapper import Homes, Procedure, Reader, Record, Transaction, encode_record
 from skerry.models.directory import NameClaim
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.moves import Closure, Handover
 from skerry.models.recovery import Deposit
 from skerry.net.rpc import regions
@@ -122,8 +121,7 @@ def _require_fit(homes: Homes, estate: Estate, reader: Reader, move: Move) -> No
         raise Forbidden("A region may ask for slots only for itself.")
     require_restored(reader)
     # Its doubts about closed slots can only be settled at their next home, so they go along.
-    # An heir of 0.7.0 would drop such rows.
-    is_closed = fleet_uses(reader, V0_8) and _closed(homes, reader).keys() >= {*move.slots}
+    is_closed = _closed(homes, reader).keys() >= {*move.slots}
     is_fit = estate.is_recovered(reader) and (is_closed or not estate.doubts_in(reader))
     if not is_fit or unheard_name_holders(reader, homes.topology):
         raise Unavailable(f"{homes.group} is recovering. `skerry doctor` says whom it awaits.")

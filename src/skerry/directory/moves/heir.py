@@ -12,7 +12,7 @@ from typing import TypeVar
 
 import msgspec
 
-from skerry.directory import log, sweeping, ticks
+from skerry.directory import log, sweeping
 from skerry.directory.copied import await_copy
 from skerry.directory.copy import Copy
 from skerry.directory.home import require_restored
@@ -112,8 +112,6 @@ class Heir:
         topology = self._homes.topology
         require_restored(tx)
         DEPOSITS.require(tx)
-        if not ticks.has_begun(tx):
-            raise Conflict("Some nodes are not upgraded yet. Nothing was done. Finish the upgrade.")
         regions = topology.slots.homes().union(region.name for region in topology.regions())
         others = regions - {self._homes.group}
         is_known = all(0 <= slot < topology.slots.count for slot in order.slots)

@@ -20,7 +20,6 @@ from skerry.listing.indexing.second_opinions import SecondOpinions
 from skerry.listing.indexing.tenancies import Tenancies
 from skerry.listing.polling import retirements
 from skerry.listing.polling.arrivals import Revisions
-from skerry.listing.polling.last_release import ask_witnesses_the_time
 from skerry.listing.polling.notices import Notices, Notifier
 from skerry.listing.protocol import (
     CONFIRM,
@@ -34,7 +33,6 @@ from skerry.listing.protocol import (
 )
 from skerry.listing.rounds import (
     BOUND_S,
-    LEASE_S,
     MARGIN_S,
     RESEND_S,
     ROUND_S,
@@ -272,10 +270,6 @@ class Collection:
             hears_most or min(lateness.compared_at.values(), default=-math.inf) > now - BOUND_S
         ):
             self.time.agree(len(lateness.served_sites) - len(lateness.lacking()))
-        if self.time.is_due and now - self._intake.met_old_at < 2 * ROUND_S:
-            self._rpc.runtime.spawn(ask_witnesses_the_time(self._rpc, self.time), "learn the time")
-        if any(peer.is_old and now - peer.answered_at < LEASE_S for peer in self._peers.values()):
-            self.notices.doubt()
         self.notices.tend()
         lagging, noticed = Revisions(), Revisions()
         if self.is_ready:

@@ -26,7 +26,7 @@ from skerry.listing.rows import project_of
 from skerry.listing.streams.upstream import Intake
 from skerry.net.topology import Group
 from skerry.runtime.disk import Disk
-from skerry.runtime.errors import Elsewhere, SkerryError
+from skerry.runtime.errors import SkerryError
 
 # Each node of the region is asked this often whether it has restarted, and may have lost its file.
 REPEAT_S = 60.0
@@ -122,8 +122,6 @@ class Tenancies:
             try:
                 request = packed({**pairs, EVERY_PROJECT: whole}), run, packed(pruned)
                 reply = await self._rpc.call(name, ADD_TENANTS, request, BOUND_S)
-            except Elsewhere:
-                reply = b"0.6.0"  # It keeps no such file, and is never taken to have one.
             except SkerryError:
                 await asyncio.sleep(ROUND_S)
                 continue

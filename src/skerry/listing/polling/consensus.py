@@ -80,12 +80,9 @@ class Consensus:
         return not self._agreed or self._now() > self._agreed[-1].heard_at + BOUND_S / 2
 
     def agree(self, sites_heard: int) -> None:
-        self.agree_among(list(self._fresh(self._all).values()), sites_heard)
-
-    def agree_among(self, spans: list[Span], clocks: int) -> None:
-        """Most of them are no earlier than the span, and most are no later."""
-        now = self._now()
-        if len(spans) < (most := max(clocks, len(spans)) // 2 + 1):
+        """Most of their clocks are no earlier than the span, and most are no later."""
+        now, spans = self._now(), list(self._fresh(self._all).values())
+        if len(spans) < (most := max(sites_heard, len(spans)) // 2 + 1):
             return
         earliest, latest = (sorted(side) for side in zip(*spans, strict=True))
         if latest[most - 1] - earliest[-most] <= MAX_AHEAD_S:

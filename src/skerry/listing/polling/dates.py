@@ -72,8 +72,6 @@ class _Asked(NamedTuple):
 FLOOR = Method[_Asked, _Dated]("listing.floor", _Asked, _Dated)
 # From an index node, with a time: a revision that the site had reached well before it.
 REACHED_BY = Method[float, int]("listing.reached_by", float, int)
-# Only 0.7.0 and older ask it.
-WALL = Method[None, float]("listing.wall", None, float)
 
 
 class Dates:
@@ -85,7 +83,6 @@ class Dates:
         self._set_back_from = -math.inf
         self._saved = _Loss(0, math.inf)
         if not homes.is_worker:
-            homes.rpc.serve(WALL, self._serve_wall, homes.rpc.own_group)
             homes.rpc.serve(FLOOR, self._serve_floor, homes.rpc.own_group)
             homes.rpc.serve(REACHED_BY, self._serve_reached_by, index_nodes(homes.topology))
             homes.runtime.keep("date this site's changes", self._keep, disk)
@@ -136,9 +133,6 @@ class Dates:
     async def _serve_reached_by(self, _index: Identity, time: float) -> int:
         since = self._clock.monotonic() - self._clock.wall() + time
         return (await self.floors(time, since)).deleted
-
-    async def _serve_wall(self, _peer: Identity, _request: None) -> float:
-        return self._clock.wall()
 
     async def _ask(self, name: str, time: float, since: float, lag_s: float = 0) -> _Dated | None:
         asked_at = self._clock.monotonic()

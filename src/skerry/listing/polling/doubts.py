@@ -19,7 +19,7 @@ from skerry.listing.routes import index_nodes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
-from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
+from skerry.runtime.errors import SkerryError, Unavailable
 
 
 class _Asked(NamedTuple):
@@ -97,10 +97,7 @@ class Doubts:
         since_s = (ends_at - since) * (1 + MAX_DRIFT)
         heard_s = (self._now() - copy.unseen.heard_at) * (1 - MAX_DRIFT)
         asked = _Asked(copy.number, project, since_s, heard_s, copy.revision, copy.digest)
-        try:
-            reached = await self._rpc.call(peer, ARRIVED_BY, asked, SILENT_S)
-        except Elsewhere:
-            return None  # It runs 0.6.0.
+        reached = await self._rpc.call(peer, ARRIVED_BY, asked, SILENT_S)
         if self._now() > ends_at:
             raise Unavailable(f"{peer} may have counted back from too late a time.")
         return reached

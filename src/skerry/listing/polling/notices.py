@@ -31,10 +31,8 @@ from typing import NamedTuple
 
 from skerry.listing.polling.arrivals import Arrivals, Revisions, SentArrivals
 from skerry.listing.polling.consensus import MAX_AHEAD_S, Consensus
-from skerry.listing.polling.last_release import serve_as_witness, tell_witnesses
 from skerry.listing.polling.polls import DOUBT_S
 from skerry.listing.polling.untold import (
-    EVERYBODY,
     HEARD_S,
     MAX_SET_BACK_S,
     Electorate,
@@ -47,7 +45,7 @@ from skerry.mapper import Homes
 from skerry.mapper.ages import MAX_DRIFT
 from skerry.net.rpc import Method, Rpc
 from skerry.net.topology import Identity
-from skerry.runtime.errors import Elsewhere, SkerryError, Unavailable
+from skerry.runtime.errors import SkerryError, Unavailable
 
 # A notice outlasts the next renewal by as long as it takes to mark a node that misses that one.
 RENEW_S = 2.0
@@ -108,11 +106,6 @@ class NoticeBoard:
         rpc.topology.watch(lambda _: self._read_fleet_map())
         rpc.serve(NOTICE, self._serve_notice, index_nodes(rpc.topology))
         rpc.serve(RECALL, self._serve_recall, index_nodes(rpc.topology))
-        serve_as_witness(rpc, self.doubt)
-
-    def doubt(self) -> None:
-        """Polls may have left out sites of which it had no notice."""
-        self._began_at = self._now()
 
     def _read_fleet_map(self) -> None:
         if (keepers := Keepers.of(self._rpc.topology)) != self._keepers:
@@ -154,10 +147,6 @@ class Notices(NoticeBoard):
         self._lost_until = -math.inf
         self._search: asyncio.Task[None] | None = None
         self._asking_the_rest, self._fetching = asyncio.Lock(), asyncio.Lock()
-
-    def doubt(self) -> None:
-        if span := self._time.now():
-            self._marks.add({EVERYBODY: math.ceil(span.latest) + EXCUSE_S})
 
     async def left_out(self, stamp: float, arrived_at: float) -> Revisions | None:
         """By any poll with that stamp or a later one. None if that may be anything."""
@@ -431,7 +420,7 @@ class Notifier:
     async def _give(self, notice: Notice, names: list[str]) -> None:
         # Only earlier marks count. A node that restarts may rely on one that is unmarked now.
         covered = {name: min(self._excused.get(name, 0), notice.until) for name in names}
-        ends_at, permit, old = self._now() + SILENT_S, _Permit(notice.left_out), list[str]()
+        ends_at, permit = self._now() + SILENT_S, _Permit(notice.left_out)
         self._permits.append(permit)
 
         def cover(name: str) -> None:
@@ -447,14 +436,6 @@ class Notifier:
                 is_current = notice.keepers == self._electorate.keepers.digest
                 if is_current and not _shares_part(self._rpc, name):
                     self._of_other_parts.add(name)
-            except Elsewhere:
-                old.append(name)
-                if len(old) == 1 and await tell_witnesses(
-                    self._rpc, notice.left_out, notice.until - NOTICE_S - 1
-                ):
-                    old.append(EVERYBODY)
-                for each in covered.keys() & old if EVERYBODY in old else ():
-                    cover(each)
             except SkerryError:
                 self._silent_since.setdefault(name, self._now())
 

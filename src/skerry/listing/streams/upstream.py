@@ -61,8 +61,6 @@ class Intake:
         self.collected: dict[int, None] = {}
         self.awaited: set[int] = set()
         self.all_collected = asyncio.Event()
-        # When a node of 0.6.0 last answered.
-        self.met_old_at = -math.inf
 
     def collect(self, site: int) -> None:
         self.collected[site] = None
@@ -85,8 +83,8 @@ class Upstream:
         # One that overtook the first answer, without which its times mean nothing.
         self._early_push: Push | None = None
         self._renew_at = -math.inf
-        # When the last subscription that was answered was asked for, and whether 0.6.0 answered.
-        self.answered_at, self.is_old = -math.inf, False
+        # When the last subscription that was answered was asked for.
+        self.answered_at = -math.inf
         self._requests, self._is_subscribing = 0, False
         self._gaps: dict[Key, Mark] = {}
         self._turns = [asyncio.Semaphore(MAX_PULLS_PER_PUBLISHER) for _ in range(2)]
@@ -176,7 +174,7 @@ class Upstream:
             else:
                 self._clock = PeerClock(reply.run, asked_at, reply.clock)
                 self.introduced_at = self._now()
-            self.is_busy, self.is_old = reply.is_busy, reply.marks is None
+            self.is_busy = reply.is_busy
             self.answered_at = asked_at
             self._take_reply(request, reply, asked_at)
             for offer in self._admit(reply.run, reply.offers):
@@ -197,8 +195,6 @@ class Upstream:
         if site is not None and request.follows != reply.run:
             intake.marks.stored.pop(site, None)
         self._add_marks(reply.marks or {})
-        if self.is_old:
-            intake.met_old_at = asked_at
         walls = {n: span for n, span in reply.walls.items() if site in (None, n)}
         intake.time.take(walls, asked_at, is_own=site is not None)
         if site is None and reply.omissions:

@@ -14,10 +14,7 @@ from skerry.runtime.errors import Invalid
 
 async def drain(crew: Crew, names: tuple[str, ...]) -> Emptied:
     admin, hosts = HostAdmin(crew.operator.homes), await _at_one_site(crew, names)
-    found = await versions.of_nodes(crew, [crew.site(hosts[0].site)])
-    versions.refuse_too_old(found)
-    begin = partial(admin.drain, moves_groups=versions.are_present(found))
-    return await _Job(crew, admin, hosts, begin).run()
+    return await _Job(crew, admin, hosts, admin.drain).run()
 
 
 async def evacuate(crew: Crew, names: tuple[str, ...]) -> Emptied:

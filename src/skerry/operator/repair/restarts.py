@@ -5,19 +5,15 @@ alone, and nothing more is begun after a failure, so a bad version stops at one 
 """
 
 import asyncio
-from contextlib import suppress
 
-from skerry.directory.migration import unfinished_restore
-from skerry.directory.taking_back import GIVE_WORD, Word
 from skerry.monitoring.health import of_voters
 from skerry.net.topology import Group, group_of
 from skerry.node.care.orders import Inspect, Restart
 from skerry.node.version import VERSION, is_older
-from skerry.operator.connection import MAP_TIMEOUT_S
 from skerry.operator.install.inventory import Machine
 from skerry.operator.repair import versions
 from skerry.operator.repair.crew import LOOK_EVERY_S, Crew, Failures, first_unwell
-from skerry.runtime.errors import Conflict, OutcomeUnknown, SkerryError, Unavailable
+from skerry.runtime.errors import SkerryError
 from skerry.store.interface import Status, left_behind
 
 STALLS_PATIENCE_S = 20.0
@@ -37,7 +33,6 @@ class RollingRestart:
 
     async def run(self, groups: list[Group], at_once: int) -> None:
         await self._check_versions(groups)
-        await asyncio.gather(*map(self._check_restore, self._crew.operator.topology.regions()))
         # Sites first: a bad version costs least there.
         waiting = sorted(groups, key=lambda group: (group.kind != "site", group.name), reverse=True)
         while waiting and not (self.versions or self.failures):
@@ -85,18 +80,13 @@ class RollingRestart:
         found = await versions.of_nodes(self._crew, self._crew.operator.topology.regions())
         return bool(found) and not any(is_older(version, VERSION) for version in found.values())
 
-    async def _check_restore(self, region: Group) -> None:
-        with suppress(Unavailable, OutcomeUnknown):
-            homes = self._crew.operator.homes
-            progress = await homes.write(region.name, GIVE_WORD, Word(), MAP_TIMEOUT_S)
-            if sites := [*progress.awaited]:
-                raise Conflict(f"Nothing was restarted. {unfinished_restore(region.name, sites)}")
-
     async def _check_versions(self, groups: list[Group]) -> None:
         """An agent meets only its own site's nodes. Once those are new, a restart is its cure."""
         crew = self._crew
         versions.refuse_too_old(nodes := await versions.of_nodes(crew))
         behind = {group_of(name) for name, found in nodes.items() if is_older(found, VERSION)}
+        if behind:
+            await versions.refuse_unfinished_upgrade(crew)
         machines = crew.machines(group for group in groups if group.name in behind)
         agents = [machine for machine in machines if not machine.group]
         versions.refuse_too_old(await versions.of_machines(crew, agents))

@@ -4,15 +4,21 @@ A machine that does not answer is passed over, or one cut site would stop every 
 lets the fleet move on while a machine that does answer is two releases behind.
 """
 
+import asyncio
 from collections.abc import Iterable
+from contextlib import suppress
 
+from skerry.directory.editor import Editor
+from skerry.directory.ticks import first_tick_of
+from skerry.models.directory import Tick
 from skerry.net.topology import Group
 from skerry.node.care.orders import CARE, Inspect
 from skerry.node.version import OLDEST_BESIDE, VERSION, is_older
 from skerry.operator.connection import STATUS_TIMEOUT_S
 from skerry.operator.install.inventory import Machine
 from skerry.operator.repair.crew import Crew, listed
-from skerry.runtime.errors import Conflict, Unavailable
+from skerry.runtime.errors import Conflict, OutcomeUnknown, Unavailable
+from skerry.runtime.release import V0_8
 
 
 async def of_nodes(crew: Crew, groups: Iterable[Group] = ()) -> dict[str, str]:
@@ -40,8 +46,17 @@ def refuse_too_old(versions: dict[str, str]) -> None:
         )
 
 
-def are_present(versions: dict[str, str]) -> bool:
-    return not _older(versions, VERSION)
+async def refuse_unfinished_upgrade(crew: Crew) -> None:
+    """A silent group may have kept the last upgrade from ending, though every node heard is new."""
+    topology, editor = crew.operator.topology, Editor(crew.operator.homes)
+    asked = (editor.fetch(Tick, (first_tick_of(topology, home.name),)) for home in topology.homes())
+    with suppress(Unavailable, OutcomeUnknown):
+        if all(tick and tick.format < V0_8 for tick, _ in await asyncio.gather(*asked)):
+            raise Conflict(
+                f"The upgrade to {OLDEST_BESIDE} has not ended at every site and region. Nothing "
+                f"was changed. With {OLDEST_BESIDE}, upgrade or retire each one that `skerry "
+                "doctor` names. Then run this again."
+            )
 
 
 def require_present(versions: dict[str, str], operation: str) -> None:

@@ -11,7 +11,6 @@ from skerry.compute.attachments.ports.orders import Bound, Found, PortDetails, S
 from skerry.compute.site.settings import require_all_known
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Lagging, Reader, encode_record, replace
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import Counts, PlanCopy
 from skerry.models.ports import FloatingRow, PortRow, Trail
 from skerry.models.servers import Server
@@ -102,7 +101,7 @@ def serve_reads(homes: Homes, tokens: Tokens) -> None:
             found = answer(rows[:count], rows[count - 1].id if count < len(rows) else None)
             if homes.rpc.own_group(reader.peer):
                 return found
-            found = found.pack() if fleet_uses(reader, V0_8) else found
+            found = found.pack()
             if count <= 1 or (size := len(encode(found))) <= PAGE_BYTES:
                 return found
             count = max(1, int(0.9 * count * PAGE_BYTES / size))
