@@ -10,6 +10,7 @@ from skerry.compute import claims
 from skerry.compute.servers import left_copies
 from skerry.mapper import replace
 from skerry.models.servers import Server
+from skerry.upgrades import moves
 from tests.compute.sites import HOST_1, HOST_2, HOST_3, cores_used
 from tests.compute.test_restore import back_up, restore
 
@@ -54,7 +55,8 @@ def test_a_revert_to_a_dead_host_keeps_the_guest(site, server_id, dead_for_s):
 def test_a_revert_that_an_older_leader_has_rewritten_is_still_one(site, server_id):
     def rewrite_as_0_5_0(tx):
         server = tx.get(Server, server_id)
-        tx.put(replace(server, move=replace(server.move, goes_back=False, stage="")))
+        stored = replace(server, move=replace(server.move, goes_back=False, stage=""))
+        tx.put(moves.with_stage(tx, stored))
 
     async def write():
         await leader.program.homes.write_now(rewrite_as_0_5_0)

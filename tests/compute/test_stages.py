@@ -6,6 +6,7 @@ from skerry.compute.steps import engine, power
 from skerry.mapper import replace
 from skerry.models.operations import Operation
 from skerry.models.servers import Server
+from skerry.upgrades import moves
 from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_restore import back_up, restore
 
@@ -52,14 +53,18 @@ def events(server_id, monkeypatch):
 
 
 def store_no_stage(monkeypatch):
-    """As 0.6.0, which also leaves `goes_back` set until a revert between hosts has ended."""
+    """As 0.6.0, which also leaves `goes_back` set until a revert between hosts has ended.
+
+    It is converted at once, as if the upgrade came at each stage.
+    """
     save = engine.save
 
     def save_as_0_6_0(tx, books, server):
         server = save(tx, books, server)
         if move := server.move:
             goes_back = server.status == "REVERT_RESIZE" and move.source != move.target
-            return tx.put(replace(server, move=replace(move, stage="", goes_back=goes_back)))
+            stored = replace(server, move=replace(move, stage="", goes_back=goes_back))
+            return tx.put(moves.with_stage(tx, stored))
         return server
 
     monkeypatch.setattr(engine, "save", save_as_0_6_0)

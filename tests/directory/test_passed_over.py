@@ -41,6 +41,13 @@ def passing_over(fleet, monkeypatch, *groups, kinds=passed_over.KINDS):
         fleet.world.run_for(5)
 
 
+def restart(fleet, *nodes):
+    for node in nodes:
+        node.kill()
+        node.start()
+        fleet.world.run_for(5)
+
+
 def upgrade(fleet, group):
     restart(fleet, *fleet.nodes(group))
     fleet.world.run_for(5)

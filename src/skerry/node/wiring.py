@@ -18,7 +18,7 @@ from skerry.api.routing import Routes
 from skerry.api.services import Services
 from skerry.compute.attachments.ports.serving import serve_ports
 from skerry.compute.fencing.neighbours import serve_knocks
-from skerry.compute.idempotency.key_claims import serve_key_claims
+from skerry.compute.idempotency.key_claims import serve_key_claims, serve_withdrawals
 from skerry.compute.idempotency.key_life import KeyLife
 from skerry.compute.launching.canvass import serve_region_room
 from skerry.compute.server_groups.affinity import serve_pins
@@ -55,6 +55,7 @@ from skerry.runtime.disk import BootMemory, Disk
 from skerry.runtime.errors import Invalid
 from skerry.store import open_store
 from skerry.store.interface import Store
+from skerry.upgrades import convert_stored_data
 
 
 @dataclass(frozen=True)
@@ -117,6 +118,7 @@ async def start_node(
     if before_leading:
         homes.before_leading(partial(before_leading, homes))
     keep_format(homes)
+    convert_stored_data(homes)
     tokens = Tokens(homes, signing_key)
     directory = Directory(homes, tokens.copy, tokens.check)
     identity = Identities(homes, tokens, directory.editor, password_cost)
@@ -183,6 +185,7 @@ def _site_services(
     identity.sign_in.earliest_now = listing.fleet_time.earliest
     compute = Compute(homes, tokens, directory, quota, listing)
     image_data = ImageData(homes, tokens, directory, shelf)
+    serve_withdrawals(homes)
     serve_ports(homes, tokens)
     networks = Networks(homes, tokens)
     return Services(

@@ -20,7 +20,6 @@ from skerry.models.kept_room import RoomReserve, RoomWanted
 from skerry.models.quota import NOTHING, UNLIMITED, Ledger
 from skerry.models.size import Size
 from skerry.net.rpc import any_node, nodes_and_operators
-from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
 from skerry.quota.deposited import DepositedLedgers
 from skerry.quota.forgetting import serve_ended_projects
@@ -106,7 +105,6 @@ class RegionQuota:
         homes.serve_write(AWAIT_DEPOSIT, lambda _tx, _: None, nodes_and_operators)
         homes.hold_results(AWAIT_DEPOSIT, self._hold_change)
         homes.serve_read(READ_LEDGER, self._read_ledger, nodes_and_operators)
-        homes.before_leading(upgrade.convert_region)
         homes.while_leading(
             partial(self._runner.lead, tenure.after_each_move(homes, self._take_up))
         )

@@ -17,7 +17,6 @@ from skerry.models.directory import Project
 from skerry.models.quota import DEFAULT_LIMIT, Keeps, ReserveHolder, Rights
 from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
-from skerry.quota import upgrade
 from skerry.quota.atlas import Atlas
 from skerry.quota.forgetting import Forgetting
 from skerry.quota.holder import Holder, project_deleted
@@ -80,7 +79,6 @@ class SiteQuota:
         self.lookout = Lookout(homes, self._expect_launch)
         view = partial(site_view, tokens, homes.group, knows_its_use)
         homes.serve_read(READ_SITE, view, nodes_and_operators)
-        homes.before_leading(upgrade.convert_site)
         homes.while_leading(partial(self._runner.lead, self._take_up))
         homes.while_leading(self._join_the_map)
 

@@ -14,13 +14,13 @@ from skerry.directory.unconfirmed import is_showing
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import Role
+from skerry.models.former_quota import require_converted
 from skerry.models.quota import NOTHING, UNLIMITED, Account, Ledger, Pair
 from skerry.models.size import Size
 from skerry.net.rpc import operators
 from skerry.quota.atlas import Atlas
 from skerry.quota.ledger import read_ledger, uncounted_sites
 from skerry.quota.rights import read_rights
-from skerry.quota.upgrade import require_converted
 from skerry.runtime import Clock
 from skerry.runtime.errands import TIMEOUT_S, deadline_within
 from skerry.runtime.errors import OTHER_VERSION, Forbidden, OutcomeUnknown, SkerryError

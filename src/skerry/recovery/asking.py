@@ -67,9 +67,6 @@ class _Rounds(Generic[Item]):
                 heard.add(holder)
 
         if not resource.is_pending(homes.local):
-            # An earlier release may have ended it, and its mark is slow to read.
-            with suppress(SkerryError):
-                await homes.write_now(note)
             return
         # With no holder yet, one may still come of such a request.
         if self.quiet_s and not self.after and any(self.holders(homes.local)):

@@ -7,7 +7,6 @@ from msgspec import Struct
 from skerry.mapper import Reader, Transaction, replace
 from skerry.mapper.ages import some_of
 from skerry.models.recovery import Recovery
-from skerry.recovery import upgrade
 from skerry.runtime.errors import Unavailable
 
 
@@ -38,7 +37,7 @@ class Resource(Struct, frozen=True):
         if not reader.restored_at:
             return False
         state = self.state(reader)
-        return bool(state.awaited) if state else not upgrade.has_ended(self.name, reader)
+        return state is None or bool(state.awaited)
 
     def require(self, reader: Reader) -> None:
         if self.is_pending(reader):

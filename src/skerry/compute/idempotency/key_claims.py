@@ -11,7 +11,6 @@ from functools import partial
 import msgspec
 
 from skerry.compute.idempotency.claim_recovery import CLAIMS, recover_claims, serve_landed_keys
-from skerry.compute.idempotency.untold_keys import claim_untold_keys
 from skerry.compute.restores.unheard_notes import require_keys_heard
 from skerry.compute.site.settings import require_all_known
 from skerry.directory.placement import project_region
@@ -115,14 +114,17 @@ def _cannot_ask(region: str, cause: object) -> Unavailable:
     )
 
 
+def serve_withdrawals(homes: Homes) -> None:
+    """At a site."""
+    homes.serve_write(WITHDRAW, partial(_withdraw, homes.site), _is_site)
+    serve_landed_keys(homes)
+
+
 class KeyClaims:
     """For site nodes."""
 
     def __init__(self, homes: Homes) -> None:
         self._homes = homes
-        homes.serve_write(WITHDRAW, partial(_withdraw, homes.site), _is_site)
-        serve_landed_keys(homes)
-        claim_untold_keys(homes, self.claim, self.withdraw)
 
     async def claim(self, wanted: KeyClaim, ended: int) -> KeyClaim | None:
         """The claim that stands in its way, if any."""

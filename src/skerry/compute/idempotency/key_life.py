@@ -11,13 +11,12 @@ can make forgetting late, but never early.
 import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import partial
 
 from skerry.compute.restores.adoption import possible_holder
 from skerry.compute.site.settings import require_all_known
-from skerry.mapper import Homes, Procedure, Reader, Record, Transaction
-from skerry.models.servers import KeyClaim, KeyReminder, LaunchKey, LaunchRoute, Server
+from skerry.mapper import Homes, Procedure, Reader, Transaction
+from skerry.models.servers import KeyClaim, LaunchKey, LaunchRoute, Server
 from skerry.net.rpc import any_node
 from skerry.runtime.errors import SkerryError
 
@@ -44,12 +43,10 @@ class KeyLife:
         self._homes, self._clock = homes, homes.runtime.clock
         if homes.rpc.identity.role == "region":
             homes.while_leading(partial(self._sweep_for_ever, KeyClaim))
-            clear_away(homes, LaunchKey)
             return
         homes.serve_read(KEYS_HELD, partial(_keys_held, homes.site), any_node)
         homes.while_leading(partial(self._sweep_for_ever, LaunchKey))
         homes.while_leading(partial(self._sweep_for_ever, LaunchRoute))
-        clear_away(homes, KeyReminder)
 
     async def _sweep_for_ever(self, kind: type[Row]) -> None:
         idle_since: IdleSince = {}
@@ -88,22 +85,6 @@ class KeyLife:
                 await homes.write_now(partial(_drop_unchanged, rows))
         except SkerryError:
             silent.add(home)
-
-
-def clear_away(homes: Homes, kind: type[Record]) -> None:
-    """Delete the rows that an earlier release kept in this group, and that nothing reads."""
-
-    def drop_some(tx: Transaction) -> None:
-        for row in tx.query(kind).limit(ROWS_A_STEP).all():
-            tx.delete(row)
-
-    async def clear() -> None:
-        while homes.local.query(kind).first():
-            with suppress(SkerryError):
-                await homes.write_now(drop_some)
-            await asyncio.sleep(REST_S)
-
-    homes.while_leading(clear)
 
 
 def _has_servers(reader: Reader, row: Row) -> bool:

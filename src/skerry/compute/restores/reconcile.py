@@ -497,5 +497,5 @@ def _needs_its_guest(reader: Reader, server: Server, claim: Claim) -> bool:
     if claim.guest is None or claim.is_removal or not is_awaited(server, claim):
         return False
     if server.move:
-        return not engine.staged(reader, server, claim)[1].operation.brings_guest
+        return not engine.staged(server, claim)[1].operation.brings_guest
     return not claim.guest.operation.builds and server.power != "absent"

@@ -17,17 +17,16 @@ from skerry.compute.steps import (
     revert,
     snapshot,
     together,
-    upgrade,
 )
 from skerry.compute.steps.books import Books
 from skerry.compute.steps.stage import Answer, Event, Follow, Stage, in_error, is_awaited
 from skerry.compute.usage.meter import metered
-from skerry.mapper import Reader, Transaction, replace
+from skerry.mapper import Transaction, replace
 from skerry.models import operations
 from skerry.models.hosts import Claim, Host
 from skerry.models.servers import Server
 
-_KINDS = (boot, power, rebuild, move, together, confirm, revert, snapshot, delete, upgrade)
+_KINDS = (boot, power, rebuild, move, together, confirm, revert, snapshot, delete)
 _UNLESS_LISTED: dict[Event, Follow] = {"forgotten": found.drop_task}
 STAGES = {stage.name: stage for kind in _KINDS for stage in kind.NEXT}
 NEXT: dict[tuple[str, Event], Follow] = {
@@ -113,7 +112,7 @@ def take(tx: Transaction, books: Books, server: Server, event: Event, answer: An
 
 
 def advance(tx: Transaction, books: Books, server: Server, event: Event, answer: Answer) -> Server:
-    server, stage = staged(tx, server, answer.claim)
+    server, stage = staged(server, answer.claim)
     if event == "removed":
         claims.release(tx, answer.claim)
     elif event == "done":
@@ -132,17 +131,15 @@ def resume_boots(tx: Transaction, books: Books, group_id: str) -> None:
         save(tx, books, server)
 
 
-def staged(reader: Reader, server: Server, awaited: Claim) -> tuple[Server, Stage]:
+def staged(server: Server, awaited: Claim) -> tuple[Server, Stage]:
     """A busy server with its stage stored, and that stage."""
-    if server.move is not None:
-        server = upgrade.with_stage(reader, server)
-    elif server.task == AWAITING_IMAGE and awaited.guest is not None:
+    if server.move is None and server.task == AWAITING_IMAGE and awaited.guest is not None:
         server = replace(server, task=awaited.guest.task)
     return server, STAGES[server.move.stage if server.move else server.task or ""]
 
 
 def _answer_for_fenced(tx: Transaction, books: Books, server: Server, claim: Claim) -> Server:
-    server, stage = staged(tx, server, claim)
+    server, stage = staged(server, claim)
     if claim.instructed_at < tx.restored_at and stage is not delete.REMOVING:
         server = advance(tx, books, server, "forgotten", Answer(claim, server.power))
         return server if server.move else in_error(tx, server, _FENCED)

@@ -28,6 +28,8 @@ RETURNING = Stage("returning", "resize_finish", operations.RETURN, goes_back=Tru
 RESUMING = Stage("resuming_newer", "resize_reverting", operations.REVERT, goes_back=True)
 # Its only copy, which is at the move's source, starts again with the flavor that it had there.
 STAYING = Stage("staying", "resize_reverting", operations.REVERT)
+# Up to 0.5.0, a revert began by removing the newer copy. Only stored data has this stage.
+DISCARDING = Stage("discarding", "resize_reverting", operations.REVERT)
 
 
 def start(tx: Transaction, books: Books, server: Server) -> Server:
@@ -114,4 +116,5 @@ NEXT: Table = {
     },
     RESUMING: {"done": _await, "failed": confirm.keep_both, "forgotten": _drop},
     STAYING: {"done": _stay, "failed": _not_restarted},
+    DISCARDING: {"removed": lambda tx, _, server, __: restart_at_source(tx, server)},
 }

@@ -5,10 +5,11 @@ Without these, a group that was restored long ago would wait for every holder ag
 
 from collections.abc import Callable
 
-from skerry.mapper import Reader
+from skerry.mapper import Reader, Transaction
 from skerry.models.directory import Rollback
 from skerry.models.hosts import SiteSettings
 from skerry.models.servers import ConfirmedPins, RecoveredClaims, RecoveredPins
+from skerry.recovery import Resource
 
 _IS_MARKED: dict[str, Callable[[Reader, int], bool]] = {
     "affinity pins": lambda reader, epoch: reader.row(RecoveredPins, epoch) is not None,
@@ -27,7 +28,9 @@ _IS_MARKED: dict[str, Callable[[Reader, int], bool]] = {
 }
 
 
-def has_ended(resource: str, reader: Reader) -> bool:
+def convert(tx: Transaction) -> None:
     # It had no deposits, and heard of its pins from every site.
-    is_marked = _IS_MARKED.get("affinity pins" if resource == "deposits" else resource)
-    return is_marked is not None and is_marked(reader, reader.restored_at)
+    for name, is_marked in (_IS_MARKED | {"deposits": _IS_MARKED["affinity pins"]}).items():
+        resource = Resource(name)
+        if tx.restored_at and not resource.state(tx) and is_marked(tx, tx.restored_at):
+            resource.note(tx, ())

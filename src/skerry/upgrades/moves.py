@@ -1,24 +1,24 @@
-"""The stage of a move that a release up to 0.6.0 wrote last, as those store none.
-
-It is derived when the move is next needed, and not once for all, because a leader of 0.6.0 may
-take turns with this one. Such a leader drops a stored stage, so none is ever stale.
-"""
+"""Gives a stage to each move that a release up to 0.6.0 wrote last, as those store none."""
 
 from skerry.compute import claims
 from skerry.compute.steps import confirm, delete, move, revert
-from skerry.compute.steps.books import Books
-from skerry.compute.steps.stage import Answer, Stage, Table, entering, move_of
+from skerry.compute.steps.stage import Stage, entering, move_of
 from skerry.mapper import Reader, Transaction
-from skerry.models import operations
 from skerry.models.servers import Server
 
-# Up to 0.5.0, a revert began by removing the newer copy.
-DISCARDING = Stage("discarding", "resize_reverting", operations.REVERT)
+SERVERS_A_STEP = 500
+
+
+def convert(tx: Transaction, after: str | None) -> str | None:
+    """A page of the servers. Returns where the next one begins, if any is left."""
+    servers, cursor = tx.query(Server).page(SERVERS_A_STEP, after)
+    for server in servers:
+        if server.move and not server.move.stage:
+            tx.put(with_stage(tx, server))
+    return cursor
 
 
 def with_stage(reader: Reader, server: Server) -> Server:
-    if server.move is None or server.move.stage:
-        return server
     return entering(server, _derived(reader, server))
 
 
@@ -35,7 +35,7 @@ def _derived(reader: Reader, server: Server) -> Stage:
         case "resize_confirming":
             return confirm.ERASING if is_removing else confirm.CHECKING
         case "resize_reverting" if is_removing:
-            return DISCARDING
+            return revert.DISCARDING
         case "resize_reverting":
             return revert.RESUMING if stored.goes_back and len(held) == 2 else revert.STAYING
         case "resize_finish":
@@ -43,10 +43,3 @@ def _derived(reader: Reader, server: Server) -> Stage:
     if stored.source == stored.target:
         return move.RESIZING
     return revert.TURNING if goes_back else move.LEAVING
-
-
-def _restart(tx: Transaction, _: Books, server: Server, __: Answer) -> Server:
-    return revert.restart_at_source(tx, server)
-
-
-NEXT: Table = {DISCARDING: {"removed": _restart}}
