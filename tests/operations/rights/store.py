@@ -10,6 +10,7 @@ RIGHTS = {
     # Inside one group.
     "raft": PEER,
     "raft.8": PEER,
+    "raft.9": PEER,
     "store.forward": PEER,
     "store.forward_batch": PEER,
     "store.witness": OWN_AGENT,
