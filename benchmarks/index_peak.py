@@ -91,7 +91,7 @@ class Peak:
                 process.runtime.spawn(duty(), "keep rows for a cut")
         else:
 
-            def write(site, name, argument, timeout_s, _script):
+            def write(site, name, argument, timeout_s):
                 return rpc.call_group(site, WRITE, (name, argument), timeout_s)
 
             homes = Homes(rpc, SimpleNamespace(write=write))

@@ -34,7 +34,6 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "store.forwarding.UNPACED_BURST": (0, 1),
     "store.forwarding.PACE_S": (0.02,),
     "net.datagrams.MAX_DATAGRAM_BYTES": (0, 250),
-    "compute.agents.reports.UNREHEARSED_BURST": (0,),
 }
 SHARE_WITH_LOST_DEPOSITS = 0.3
 

@@ -19,9 +19,6 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 # A stack names its innermost function first, and belongs to the first job that matches it.
 JOBS = {
-    "rehearsals": r"Preparer\.",
-    "replay": r"^replay ",
-    "scripts' rest": r"finish_write|finish_report",
     "bodies": r"Homes._bounded",
     "receipts": r"Receipts\.",
     "snapshots, trims": r"Compaction\.",
@@ -44,7 +41,6 @@ JOBS = {
 }
 WORKERS_JOBS = {
     "following": r"Borrower\.",
-    "rehearsals": r"Preparer\.",
     "gzip": r"^compress",
     "pages: mirror": r"Mirror.catch_up",
     "pages: search": r"Searcher\.",

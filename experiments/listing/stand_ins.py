@@ -80,7 +80,7 @@ class OneReplicaStore:
     def serve_write(self, name: str, run, _allow) -> None:
         self._procedures[name] = run
 
-    async def write(self, _group: str, name: str, argument: bytes, _timeout_s, _script) -> bytes:
+    async def write(self, _group: str, name: str, argument: bytes, _timeout_s) -> bytes:
         return await self.write_now(lambda writes: self._procedures[name](writes, None, argument))
 
     def while_leading(self, duty) -> None:

@@ -1,10 +1,12 @@
 # Prepared writes
 
+**Superseded.** 0.9.0 removed them, as they helped only at twenty times the hottest site's rate, and cost a site 9 to 15% more
+CPU at 700 launches a second. `experiments/prepared-writes.patch` puts the code back, on the commit that added that file.
+
 A busy site rehearses launches, deletes and agents' reports on copies of its state. Its leader checks each rehearsal's
 script in C, adds its counters and stamps it. By itself that took 21% off the leader's CPU for a server's life in the
 simulator. Together with other changes, a real leader is now full at about 1,700 launches a second and 570 µs a life. The
 targets of 3,000 and 180 µs are **not met**.
-[The manual](../../docs/internals/prepared-writes.md) says how it works.
 
 ## The problem
 

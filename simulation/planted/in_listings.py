@@ -18,7 +18,6 @@ def go_by_stamps_alone(_floor_at, _news, _site):
     return b"\xff" * 8
 
 
-@plant("compute.steps.books.Books.__init__", "a poller misses nothing")
-def keep_no_record_of_a_deletion(init, books, *arguments):
-    init(books, *arguments)
-    books.append_deletion = lambda *_: None
+@plant("listing.deletions.record", "a poller misses nothing")
+def keep_no_record_of_a_deletion(*_):
+    pass

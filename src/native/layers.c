@@ -7,10 +7,6 @@ of its revision and its value, which is None for a delete. */
 
 static PyTypeObject *layers_type, *draft_type;
 
-Draft *as_draft(PyObject *object) {
-    return (Draft *)(PyType_IsSubtype(object->ob_type, draft_type) ? object : wrong_type("expected a Draft"));
-}
-
 static PyObject *look_up(PyObject *dictionary, PyObject *key) {
     return PyDict_GetItemWithError(dictionary, key);
 }
@@ -109,7 +105,7 @@ static PyObject *scan_newest(Draft *draft, PyObject *const *range, Py_ssize_t co
     return index_scan(layers->index, range, count, layers, layers->in_flight);
 }
 
-PyObject *draft_write(Draft *draft, PyObject *object, PyObject *value) {
+static PyObject *draft_write(Draft *draft, PyObject *object, PyObject *value) {
     Bytes key;
     Layers *layers = draft->layers;
     PyObject *write = read_bytes(object, &key) ? PyTuple_Pack(2, draft->revision, value) : NULL;

@@ -62,16 +62,11 @@ PyObject *newest_value(Values *values, PyObject *in_flight, PyObject *key);
 
 /* `undo` has the writes in flight that it covered. */
 typedef struct { PyObject base, *revision, *writes, *undo; Layers *layers; long long edits; } Draft;
-/* NULL, with an exception, if it is none. */
-Draft *as_draft(PyObject *object);
-/* A value of None deletes the key. Returns None. */
-PyObject *draft_write(Draft *draft, PyObject *key, PyObject *value);
 
 bool add_clock(PyObject *module);
 bool add_index(PyObject *module);
 bool add_keys(PyObject *module);
 bool add_layers(PyObject *module);
 bool add_records(PyObject *module);
-bool add_replay(PyObject *module);
 bool add_shared(PyObject *module);
 bool add_syncer(PyObject *module);

@@ -25,11 +25,6 @@ def record_changes(
     The last list is a running total of the changes' bytes, and must not be empty.
     """
 
-def replay(
-    draft: Draft, script: bytes, release: bytes, restored_at: int, now_ms: int, /
-) -> tuple[bytes, bytes] | None:
-    """Carry out a `store.prepared` script, and return its result and rest. None if in doubt."""
-
 def take_pairs(pairs: Iterator[tuple[bytes, bytes]], size: int, /) -> dict[bytes, bytes]:
     """The next ones, up to the first that brings them to so many bytes."""
 

@@ -23,7 +23,7 @@ from verification.record.faults.grey import GREY, inflict_grey
 from verification.record.faults.profiles import PROFILES, inflict, nemesis
 from verification.record.faults.repairs import remove_strays
 from verification.record.faults.wan import WanLab
-from verification.record.lab import Lab, need, request
+from verification.record.lab import Lab, need
 from verification.record.split_index import is_about_unbuilt, keepers_of_parts, split_index
 from verification.record.workload import HOSTS, host_size, now
 
@@ -71,15 +71,6 @@ async def inflict_all(faults: Faults, settings: Settings) -> None:
         await asyncio.sleep(13)
 
 
-def print_prepared_writes(lab: Lab) -> None:
-    for url in lab.sites[0]["api"]:
-        reply = request(
-            url.rstrip("/") + "/metrics", "GET", None, {"X-Auth-Token": lab.admin.token}
-        )
-        lines = [line for line in str(reply.body).splitlines() if not line.startswith("#")]
-        print(*(line for line in lines if "_prepared_" in line or "_doubted_" in line), sep="; ")
-
-
 async def drive(load: Load, client: ThingClient, settings: Settings) -> None:
     faults, lab = Faults(load, settings.seed), load.lab
     cpu = asyncio.ensure_future(faults.watch_cpu())
@@ -88,8 +79,6 @@ async def drive(load: Load, client: ThingClient, settings: Settings) -> None:
     await asyncio.sleep(6)
     await inflict_all(faults, settings)
     load.stop = True
-    if settings.hot:
-        await asyncio.to_thread(print_prepared_writes, lab)
     await asyncio.wait(load.tasks, timeout=8)
     await asyncio.sleep(2)
     await read_truth(load)

@@ -121,8 +121,6 @@ class Launches:
         self._tokens, self._quota, self._scheduler = tokens, quota, scheduler
         self._site = homes.site
         self._site_number = homes.topology.group(homes.site).number
-
-    def serve(self, homes: Homes) -> None:
         homes.serve_write(LAUNCH, self.launch_once, any_node)
         homes.serve_write(RECALL, self._recall, any_node)
 

@@ -17,7 +17,7 @@ from skerry.compute.idempotency.key_claims import KeyClaims
 from skerry.compute.idempotency.key_life import KeyLife
 from skerry.compute.idempotency.key_passwords import KeyPasswords
 from skerry.compute.kept_room.keeper import RoomKeeper
-from skerry.compute.launch import LAUNCH, Launch, Launches, Recall, recall_at
+from skerry.compute.launch import Launch, Launches, Recall, recall_at
 from skerry.compute.launching import demands
 from skerry.compute.launching.canvass import Question
 from skerry.compute.launching.nearness import SiteRoom, sites_near
@@ -26,9 +26,6 @@ from skerry.compute.launching.resolving import launch_of, named_in_request
 from skerry.compute.launching.siting import MIN_ATTEMPT_S, Siting
 from skerry.compute.limits import check_order
 from skerry.compute.orders import Action, Delete, Launched, LaunchOrder, Rebuild, Resize
-from skerry.compute.prepared.finishing import finish_write
-from skerry.compute.prepared.preparer import Preparer
-from skerry.compute.prepared.reports import Rehearsers
 from skerry.compute.restores.reconcile import Reconciler
 from skerry.compute.serial.switchboard import Switchboard
 from skerry.compute.server_groups.affinity import Affinity
@@ -105,15 +102,10 @@ class Compute:
         books = Books(quota, scheduler)
         gate = AdminGate(homes, tokens)
         launches, on_servers = Launches(homes, tokens, quota, scheduler), Actions(tokens, books)
-        launches.serve(homes)
         on_servers.serve(homes)
         SetChanges(homes, launches, on_servers, books)
         serve_status(homes, tokens, SetKeeper(homes))
-        preparer, finish = Preparer(homes, tokens), partial(finish_write, tokens, books)
-        homes.serve_prepared(LAUNCH, preparer.launch, finish)
-        homes.serve_prepared(actions.ACT, preparer.act, finish)
-        rehearsers = Rehearsers(homes, preparer.report)
-        sessions = Sessions(homes, tokens, books, Reconciler(books), rehearsers)
+        sessions = Sessions(homes, tokens, books, Reconciler(books))
         serve_blueprints(homes, tokens)
         FilterFeed(homes)
         serve_images(homes, gate, books)

@@ -56,18 +56,15 @@ def remains(server: Server, revision: int, at_ms: int) -> Server:
     )
 
 
-def unnumbered(server: Server) -> Deletion:
-    return Deletion(
-        number=0,
+def record(tx: Transaction, server: Server) -> None:
+    latest = tx.last(Deletion)
+    deletion = Deletion(
+        number=latest.number + 1 if latest else 0,
         at_ms=server.updated_at,
         project_id=server.project_id,
         server=encode_record(remains(server, 0, server.updated_at)),
     )
-
-
-def append(tx: Transaction, deletion: Deletion) -> None:
-    latest = tx.last(Deletion)
-    deletion = tx.put(deletion, number=latest.number + 1 if latest else 0)
+    tx.put(deletion)
     tx.delete(replace(deletion, number=deletion.number - MAX_KEPT))
 
 

@@ -18,7 +18,7 @@ from skerry.runtime.errands import TIMEOUT_S, deadline_within, time_left
 from skerry.runtime.errors import Invalid, Unavailable
 from skerry.runtime.pace import Pace
 from skerry.runtime.timing import spent
-from skerry.store.interface import Change, Hold, LocalReplica, Prepare, Store, View, Writes
+from skerry.store.interface import Change, Hold, LocalReplica, Store, View, Writes
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
@@ -64,8 +64,6 @@ class Homes:
         self.pace = Pace(rpc.runtime.clock.monotonic)
         self._store = store
         self._kind = rpc.identity.role
-        # Only a worker's. Whether a node is busy enough to prepare a write is its store's to say.
-        self._preparers: dict[str, Prepare] = {}
 
     def serve_write(
         self,
@@ -78,21 +76,6 @@ class Homes:
             return encode(self._bounded(transaction, tx, _argument(procedure, argument)))
 
         self._store.serve_write(procedure.name, run, allow)
-
-    def serve_prepared(
-        self,
-        procedure: Procedure[Any, Any],
-        prepare: Prepare,
-        finish: Callable[[Transaction, bytes], bytes | None],
-    ) -> None:
-        """Let a busy group rehearse that write away from its leader. See `Store.serve_prepared`."""
-
-        def run(writes: Writes, peer: Identity, script: bytes) -> bytes | None:
-            return finish(Transaction(writes, peer, self._kind), script)
-
-        self._store.serve_prepared(procedure.name, prepare, run)
-        if self.is_worker:
-            self._preparers[procedure.name] = prepare
 
     def hold_results(self, procedure: Procedure[Any, Any], hold: Hold) -> None:
         self._store.hold_results(procedure.name, hold)
@@ -121,11 +104,9 @@ class Homes:
         """
         now = self.runtime.clock.monotonic
         times, began_at = spent.get(), now()
-        name, encoded, script = procedure.name, encode(argument), None
-        if name in self._preparers and group == self.group:
-            script = self._preparers[name](self.rpc.identity, encoded)
+        name, encoded = procedure.name, encode(argument)
         try:
-            result = await self._store.write(group, name, encoded, timeout_s, script)
+            result = await self._store.write(group, name, encoded, timeout_s)
         except Unavailable as refusal:
             if not ("ask_again_at" in refusal.details and self._is_region(group)):
                 raise

@@ -13,7 +13,6 @@ import msgspec
 
 from skerry.mapper.keys import KeyPart, pack
 from skerry.native import Table
-from skerry.store.prepared.blanks import encode_blank, encode_nested_blank
 
 Home = Literal["site", "region", "any"]
 
@@ -28,10 +27,8 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only=Tru
 
 R = TypeVar("R", bound=Record)
 
-_encoder = msgspec.msgpack.Encoder(enc_hook=encode_blank)
-encode_record: Callable[[Record], bytes] = msgspec.msgpack.Encoder(
-    enc_hook=encode_nested_blank
-).encode
+_encoder = msgspec.msgpack.Encoder()
+encode_record: Callable[[Record], bytes] = _encoder.encode
 _decode_fields = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 
 

@@ -19,7 +19,6 @@ from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.charges import ticket
 from skerry.runtime.errors import OutcomeUnknown, Refused, Unavailable
-from skerry.store.interface import Prepare
 from skerry.store.outcomes import Outcome
 from skerry.store.requests import (
     FORWARD,
@@ -49,10 +48,8 @@ class _Waiting(NamedTuple):
 
 
 class Forwarder:
-    def __init__(
-        self, runtime: Runtime, rpc: Rpc, deadlines: Deadlines, preparers: dict[str, Prepare]
-    ) -> None:
-        self._preparers, self._charges = preparers, runtime.charges
+    def __init__(self, runtime: Runtime, rpc: Rpc, deadlines: Deadlines) -> None:
+        self._charges = runtime.charges
         self._rpc, self._deadlines, self._counts = rpc, deadlines, runtime.counts
         self._now, self._loop = runtime.clock.monotonic, asyncio.get_running_loop()
         self._calls: dict[Call[Any], None] = {}
@@ -69,18 +66,12 @@ class Forwarder:
         request: WriteRequest,
         deadline: float,
         is_first: bool,
-        script: bytes | None,
     ) -> Outcome:
         """One attempt. Any Refused means that this attempt did nothing, and never will."""
         is_plain = len(request.argument) <= MAX_BATCHED_BYTES and request.timeout_s >= MIN_BATCHED_S
-        is_busy = is_first and is_plain and (self._gathered or self._is_busy())
-        if not (is_busy or (script and is_first and is_plain and self._now() >= self._alone_until)):
+        if not (is_first and is_plain and (self._gathered or self._is_busy())):
             return await self._answer_to(self._start_alone(leader, caller, request, deadline))
-        if script is None and (prepare := self._preparers.get(request.name)):
-            script = prepare(caller, request.argument)
-        waiting = self._gather(leader, caller, request, deadline, script or b"")
-        if not is_busy:
-            self._send_gathered()
+        waiting = self._gather(leader, caller, request, deadline)
         self._deadlines.add(waiting, deadline)
         try:
             answer = await waiting
@@ -129,7 +120,7 @@ class Forwarder:
             del self._calls[call]
 
     def _gather(
-        self, leader: str, caller: Identity, request: WriteRequest, deadline: float, script: bytes
+        self, leader: str, caller: Identity, request: WriteRequest, deadline: float
     ) -> asyncio.Future[Outcome | Unanswered]:
         if not self._gathered:
             self._leader = leader
@@ -137,9 +128,7 @@ class Forwarder:
             wait_s = self._charges.stretch * PACE_S - TIMER_STEP_S
             self._alarm.set((now := self._now()) + wait_s, now)
         payer = (turn.project_id, turn.is_delete) if (turn := ticket.get()) else None
-        write = Batched(
-            request, None if caller is self._rpc.identity else caller, payer, 0.0, script
-        )
+        write = Batched(request, None if caller is self._rpc.identity else caller, payer, 0.0)
         self._gathered.append(_Waiting(write, deadline, answer := self._loop.create_future()))
         if len(self._gathered) >= MAX_BATCH_WRITES:
             self._send_paced()

@@ -178,10 +178,6 @@ def left_behind(statuses: Iterable[object]) -> list[str]:
 Allow = Callable[[Identity], bool]
 # It calls its argument once, within a bounded time, with any failure.
 Hold = Callable[[Callable[[SkerryError | None], None]], None]
-# From a write's caller and argument to its script, which is empty if it has none.
-Prepare = Callable[[Identity, bytes], bytes]
-# From a script to the write's result, or to None if it is in doubt.
-Finish = Callable[[Writes, Identity, bytes], bytes | None]
 
 
 class LocalReplica(Protocol):
@@ -315,21 +311,14 @@ class Store(Protocol):
         self, name: str, handler: Callable[[View, Identity, bytes], bytes], allow: Allow
     ) -> None: ...
 
-    def serve_prepared(self, name: str, prepare: Prepare, finish: Finish) -> None:
-        """A worker or a busy follower calls `prepare`, and the leader `finish`. On a doubt, what
-        `finish` wrote is dropped and the usual handler runs."""
-
     def hold_results(self, name: str, hold: Hold) -> None:
         """The leader keeps each result or refusal of that write back until `hold` lets it go."""
 
-    async def write(
-        self, group: str, name: str, argument: bytes, timeout_s: float, script: bytes | None = None
-    ) -> bytes:
+    async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         """Run it once at the group's leader, riding out a change of leader.
 
         Any Refused means that nothing was or will be done; OutcomeUnknown means that it may be,
         but never after a write to that group that is sent later. It ends by the errand's deadline.
-        `script` is given if a worker has tried to prepare it.
         """
 
     async def read(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:

@@ -41,8 +41,6 @@ class Batched(msgspec.Struct, array_like=True, gc=False):
     payer: Payer | None
     # Its deadline is this long before the batch's.
     sooner_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
-    # The leader believes it, so it is no part of a request, which anybody may send.
-    script: bytes = b""
 
 
 class Unanswered(IntEnum):

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from contextvars import copy_context
 from functools import partial
-from typing import Generic, NamedTuple, TypeVar, cast
+from typing import Generic, NamedTuple, TypeVar
 
 from skerry.net.link_clock import HOP_MARGIN
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc
@@ -33,7 +33,7 @@ from skerry.runtime.errors import (
 )
 from skerry.runtime.timing import spent
 from skerry.store.forwarding import Forwarder
-from skerry.store.interface import Allow, Finish, Hold, Lagging, Prepare, View, Writes
+from skerry.store.interface import Allow, Hold, Lagging, View, Writes
 from skerry.store.outcomes import Outcome, Receipt, TimedOutcome, Told
 from skerry.store.replica import Replica
 from skerry.store.requests import (
@@ -48,7 +48,6 @@ from skerry.store.requests import (
     ReadRequest,
     WriteRequest,
 )
-from skerry.store.tables import Transaction
 from skerry.store.transactions import Submitted, Transactions
 from skerry.store.waiting import fail
 
@@ -58,6 +57,7 @@ READ_WAITS_AGAIN_S, READ_PAUSE_S = 2.0, 0.005
 LEADER_RETRY_S = 0.05
 
 Handler = TypeVar("Handler")
+WriteHandler = Callable[[Writes, Identity, bytes], bytes]
 
 
 class _Procedure(NamedTuple, Generic[Handler]):
@@ -90,6 +90,10 @@ def _held(committed: asyncio.Future[Outcome], hold: Hold) -> asyncio.Future[Outc
     return held
 
 
+def _run_as(run: WriteHandler, caller: Identity, argument: bytes, tx: Writes) -> bytes:
+    return run(tx, caller, argument)
+
+
 def _receipt_for(request: WriteRequest, caller: Identity) -> Receipt | None:
     asker = request.asker
     return Receipt(request.origin, asker, caller.name, request.name) if asker else None
@@ -99,16 +103,14 @@ class RoutingStore:
     def __init__(self, runtime: Runtime, rpc: Rpc, replica: Replica | None) -> None:
         self._runtime, self._rpc, self.replica = runtime, rpc, replica
         self._clock, self._now = runtime.clock, runtime.clock.monotonic
-        self._writes: dict[str, _Procedure[Callable[[Writes, Identity, bytes], bytes]]] = {}
+        self._writes: dict[str, _Procedure[WriteHandler]] = {}
         self._reads: dict[str, _Procedure[Callable[[View, Identity, bytes], bytes]]] = {}
         self._holds: dict[str, Hold] = {}
-        self._preparers: dict[str, Prepare] = {}
-        self._finishers: dict[str, Finish] = {}
         # Only for homes that have refused a stamp.
         self._told: dict[str, Told] = {}
         self._pauses: dict[asyncio.Future[None], None] = {}
         if replica:
-            self._forwarder = Forwarder(runtime, rpc, replica.deadlines, self._preparers)
+            self._forwarder = Forwarder(runtime, rpc, replica.deadlines)
             replica.on_leader_change.append(self._interrupt)
             # Each procedure has its own rule, which is checked where it runs.
             rpc.serve(READ, self._serve_read, lambda _: True)
@@ -116,9 +118,7 @@ class RoutingStore:
             rpc.serve_promptly(FORWARD, self._serve_forwarded)
             rpc.serve_promptly(FORWARD_BATCH, self._serve_batch)
 
-    def serve_write(
-        self, name: str, handler: Callable[[Writes, Identity, bytes], bytes], allow: Allow
-    ) -> None:
+    def serve_write(self, name: str, handler: WriteHandler, allow: Allow) -> None:
         self._writes[name] = _Procedure(handler, allow)
 
     def serve_read(
@@ -126,15 +126,10 @@ class RoutingStore:
     ) -> None:
         self._reads[name] = _Procedure(handler, allow)
 
-    def serve_prepared(self, name: str, prepare: Prepare, finish: Finish) -> None:
-        self._preparers[name], self._finishers[name] = prepare, finish
-
     def hold_results(self, name: str, hold: Hold) -> None:
         self._holds[name] = hold
 
-    async def write(
-        self, group: str, name: str, argument: bytes, timeout_s: float, script: bytes | None = None
-    ) -> bytes:
+    async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         runtime, rpc, replica, task = self._runtime, self._rpc, self.replica, errand.get()
         deadline = deadline_within(self._clock, min(timeout_s, MAX_TIMEOUT_S))
         for refusals in range(MAX_STAMPS):
@@ -148,9 +143,7 @@ class RoutingStore:
             )
             try:
                 if replica and group == rpc.group and not replica.is_unfit:
-                    outcome = await self._write_here(
-                        replica, rpc.identity, request, deadline, script
-                    )
+                    outcome = await self._write_here(replica, rpc.identity, request, deadline)
                 else:
                     outcome = await rpc.call_group(
                         group, WRITE, request, left_s, HEDGE_AFTER_S, has_effects=True
@@ -304,7 +297,7 @@ class RoutingStore:
     ) -> bytes:
         errand.set(Errand(deadline))
         ticket.set((payer := write.payer) and Ticket(payer[0], payer[1], came_at))
-        return self._finish_or_run(write.request, caller, write.script, tx)
+        return self._writes[write.request.name].run(tx, caller, write.request.argument)
 
     def _as_leader(self) -> Transactions:
         if self.replica and (transactions := self.replica.transactions):
@@ -318,7 +311,6 @@ class RoutingStore:
         caller: Identity,
         request: WriteRequest,
         deadline: float,
-        script: bytes | None = None,
     ) -> Outcome:
         may_land = False
         while (left_s := deadline - self._now()) > 0:
@@ -326,11 +318,11 @@ class RoutingStore:
                 leader = replica.leader
                 if transactions := replica.transactions:
                     replica.refuse_if_held_up()
-                    return await self._run(replica, transactions, caller, request, deadline, script)
+                    return await self._run(replica, transactions, caller, request, deadline)
                 if leader and leader != self._rpc.name:
                     request.timeout_s = left_s
                     return await self._forwarder.forward(
-                        leader, caller, request, deadline, not may_land, script
+                        leader, caller, request, deadline, not may_land
                     )
                 if replica.is_stranded and not may_land:
                     break
@@ -359,9 +351,8 @@ class RoutingStore:
         caller: Identity,
         request: WriteRequest,
         deadline: float,
-        script: bytes | None,
     ) -> Outcome:
-        outcome = self._submit(transactions, caller, request, deadline, script)
+        outcome = self._submit(transactions, caller, request, deadline)
         replica.deadlines.add(outcome, deadline)
         try:
             return await outcome
@@ -376,28 +367,14 @@ class RoutingStore:
         caller: Identity,
         request: WriteRequest,
         deadline: float,
-        script: bytes | None = None,
     ) -> asyncio.Future[Outcome]:
-        self._find(self._writes, request.name, caller)
+        run = self._find(self._writes, request.name, caller)
         # It may run later, from a timer, and is still charged to its own project.
         within: Callable[..., bytes] = copy_context().run
-        body = partial(within, self._finish_or_run, request, caller, script)
+        body = partial(within, _run_as, run, caller, request.argument)
         receipt = _receipt_for(request, caller)
         outcome = transactions.submit(body, deadline, request.id, request.stamp_ms, receipt)
         return _held(outcome, hold) if (hold := self._holds.get(request.name)) else outcome
-
-    def _finish_or_run(
-        self, request: WriteRequest, caller: Identity, script: bytes | None, tx: Writes
-    ) -> bytes:
-        finish = self._finishers.get(request.name) if script else None
-        # A rehearsal takes itself for a first run.
-        if script and finish and not (tx.was_postponed or tx.has_long_turn):
-            if (result := finish(tx, caller, script)) is not None:
-                self._runtime.counts["store_prepared_writes"] += 1
-                return result
-            self._runtime.counts["store_doubted_writes"] += 1
-            cast(Transaction, tx).abort()
-        return self._writes[request.name].run(tx, caller, request.argument)
 
     async def _pause(self, replica: Replica, until: float) -> None:
         """Sleep, but no longer than until the leader changes."""

@@ -12,9 +12,7 @@ from tests.operations.rights.callers import (
 RIGHTS = {
     # Inside one group.
     "compute.advance_route": PEER,
-    "compute.rehearse_reports": PEER,
     # Only from the node's own workers.
-    "compute.next_rehearsal": set(),
     # For a user, within that user's roles.
     "compute.launch": NODES | USER,
     "compute.recall": NODES | USER,

@@ -35,7 +35,6 @@ from skerry.compute.agents.protocol import (
 from skerry.compute.agents.reports import Reports
 from skerry.compute.agents.roll_call import RollCall
 from skerry.compute.agents.session import Session, has_ended
-from skerry.compute.prepared.reports import Rehearsers
 from skerry.compute.restores import keepsakes, kept_outlets, recalled_deletes
 from skerry.compute.restores.reconcile import Pair, Reconciler, put_off, to_compare
 from skerry.compute.site import hosts, silence
@@ -74,7 +73,6 @@ class Sessions:
         tokens: Tokens,
         books: Books,
         reconciler: Reconciler,
-        rehearsers: Rehearsers,
     ) -> None:
         self._tokens, self._acceptance = tokens, tokens.copy.standing.acceptance
         self._homes, self._books, self._reconciler = homes, books, reconciler
@@ -85,7 +83,6 @@ class Sessions:
         self._reports = Reports(
             homes,
             books,
-            rehearsers,
             self._sessions,
             lambda number: self._end([self._sessions[number]]),
         )

@@ -16,7 +16,7 @@ from skerry.compute.launching import drivers
 from skerry.compute.launching.room import Room
 from skerry.compute.server_groups import groups
 from skerry.compute.server_groups.groups import Members
-from skerry.compute.site.standing import NO_HANDICAP, Handicap, Standing
+from skerry.compute.site.standing import Handicap, Standing
 from skerry.mapper import Homes, Reader
 from skerry.mapper.large_tables import resumable
 from skerry.models.hosts import Aggregate, Claim, Host
@@ -156,8 +156,6 @@ class Scheduler:
                 and standing.handicap(host) <= handicap
                 and not standing.is_lost(name)
             ):
-                if handicap != NO_HANDICAP:
-                    standing.note_best(handicap)
                 return host
 
     def choose_for_all(self, reader: Reader, needs: list[Need]) -> Host:

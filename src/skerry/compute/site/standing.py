@@ -18,7 +18,6 @@ ASKS_AGAIN_S = 2.5
 RETURNS_S = 8.0
 # A host with this many boots under way gets more only if the others have as many.
 MOST_BOOTS = 8
-EXCUSED_FOR_S = 0.25
 # A failing host rests before it is given one boot as a trial.
 FIRST_REST_S, LONGEST_REST_S = 15.0, 600.0
 
@@ -43,8 +42,6 @@ class Standing:
         self._not_yet_heard = Contact(math.inf, is_attached=True)
         # For each failing host, when its rest ends and how long that is.
         self._rests: dict[str, tuple[float, float]] = {}
-        # How far past its cap a proposed host may be, while even the best host is past it.
-        self._excused, self._excused_until = 0, -math.inf
         # By host, the servers whose guests it has been told to make or fetch.
         self.booting: dict[str, set[str]] = defaultdict(set)
 
@@ -77,25 +74,9 @@ class Standing:
             if boots or not may_try or self.is_resting(host):
                 return failures, boots
             return NO_HANDICAP
-        return self._crowding(host.name, boots)
-
-    def _crowding(self, name: str, boots: int) -> Handicap:
-        if not self._contacts.get(name, self._not_yet_heard).is_attached:
+        if not self._contacts.get(host.name, self._not_yet_heard).is_attached:
             return 0, boots + 1
         return NO_HANDICAP if boots < MOST_BOOTS else (0, boots + 1 - MOST_BOOTS)
-
-    def note_best(self, handicap: Handicap) -> None:
-        """That of the host which the leader has just chosen for a plain launch."""
-        failures, excess = handicap
-        self._excused = 2 * excess + MOST_BOOTS if excess and not failures else 0
-        self._excused_until = self._now() + EXCUSED_FOR_S
-
-    def is_acceptable(self, name: str) -> bool:
-        """For a host that a rehearsal proposes, which did not fail its last boot."""
-        _, excess = self._crowding(name, len(self.booting.get(name, ())))
-        if excess and (excess > self._excused or self._now() > self._excused_until):
-            return False
-        return not self.is_lost(name)
 
     def note_boot(self, tx: Transaction, host: Host, error: str | None) -> None:
         if error is not None:

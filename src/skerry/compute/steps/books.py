@@ -1,15 +1,12 @@
 """What steps draw on at their site: quota, and room on hosts."""
 
-from collections.abc import Callable
 from contextlib import suppress
 
 from skerry.compute import claims
 from skerry.compute.attachments.ports import ways_out
 from skerry.compute.launching.placement import Need, Scheduler
 from skerry.compute.restores.strays import Strays
-from skerry.listing import deletions
 from skerry.mapper import Transaction
-from skerry.models.deletions import Deletion
 from skerry.models.hosts import Host
 from skerry.models.servers import Server, ServerFlavor, Shape
 from skerry.quota import SiteQuota
@@ -21,13 +18,7 @@ MAX_TRIES, MAX_HOSTS_TRIED = 3, 12
 
 
 class Books:
-    def __init__(
-        self,
-        quota: SiteQuota,
-        scheduler: Scheduler,
-        append_deletion: Callable[[Transaction, Deletion], None] = deletions.append,
-    ) -> None:
-        self.append_deletion = append_deletion
+    def __init__(self, quota: SiteQuota, scheduler: Scheduler) -> None:
         self.quota, self.scheduler, self.strays = quota, scheduler, Strays(quota)
 
     def host_for(self, tx: Transaction, server: Server, need: Need) -> Host:

@@ -49,7 +49,7 @@ def erase_records(tx: Transaction, books: Books, server: Server) -> Server:
     if server.has_setup:
         tx.delete(GuestSetup(server_id=server.id))
     tx.delete(server)
-    books.append_deletion(tx, deletions.unnumbered(server))
+    deletions.record(tx, server)
     return server
 
 

@@ -57,7 +57,6 @@ class Write(Question):
     name: str
     argument: bytes
     asker: Asker | None = None
-    script: bytes = b""
 
 
 class Read(Question):

@@ -81,12 +81,10 @@ class RelayedStore:
     def __init__(self, replica: BorrowedReplica, questions: Questions) -> None:
         self.replica, self._ask = replica, questions.ask
 
-    serve_write = serve_read = serve_prepared = hold_results = _leave_to_the_node
+    serve_write = serve_read = hold_results = _leave_to_the_node
 
-    async def write(
-        self, group: str, name: str, argument: bytes, timeout_s: float, script: bytes | None = None
-    ) -> bytes:
-        details = group, name, argument, errand.get().asker, script or b""
+    async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
+        details = group, name, argument, errand.get().asker
         answer = await self._ask(messages.Write, timeout_s, OutcomeUnknown, *details)
         if times := spent.get():
             times.parked_s += answer.parked_s

@@ -159,9 +159,7 @@ class Seat:
         rpc = self._node.homes.rpc
         reply: Awaitable[msgspec.Raw]
         if isinstance(asked, messages.Write):
-            return await self._node.store.write(
-                asked.group, asked.name, asked.argument, left_s, asked.script
-            )
+            return await self._node.store.write(asked.group, asked.name, asked.argument, left_s)
         if isinstance(asked, messages.Read):
             return await self._node.store.read(asked.group, asked.name, asked.argument, left_s)
         if isinstance(asked, messages.Call):

@@ -1,1 +1,0 @@
-"""A plain launch, delete or report, rehearsed away from a busy leader. See `store/prepared`."""
