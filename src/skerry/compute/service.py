@@ -67,7 +67,6 @@ from skerry.runtime.errors import (
     Conflict,
     Forbidden,
     Invalid,
-    NoCapacity,
     NotFound,
     OutcomeUnknown,
     SkerryError,
@@ -176,15 +175,6 @@ class Compute:
                 return first
             ended = rival.revision  # Nothing can land on a host that has left.
         return await self.launch(caller, here, request_id, claim.fingerprint)
-
-    async def other_site_with_room(self, caller: Caller, order: LaunchOrder) -> str | None:
-        """For one that its site had no room for. None too if its affinity group chooses."""
-        launch = await self._resolve(caller, order, "")
-        if not order.site or (launch.group and launch.group.policy == "affinity"):
-            return None
-        search = self._siting.search(launch, caller.project_id, [order.site])
-        search.rule_out(order.site, NoCapacity(""))
-        return await search.site_with_room(3 * MIN_ATTEMPT_S)
 
     async def sites_near(
         self,
