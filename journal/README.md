@@ -183,7 +183,6 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [A cheaper path for a request](design/request-path.md)
 - [One hot site: 2,000 launches a second on one core](design/hot-site.md). *From before a node had workers, or a leader paced its commits.*
 - [Counted ceilings](design/counted-ceilings.md)
-  CI counts what five jobs cost in the simulator, and fails when a count rises.
 - [Where a node's CPU goes](design/wake-ups.md)
 - [Shortening a cold node's paths](design/cold-paths.md)
 - [What a site's store costs, and how it compares with etcd](design/store-wake-ups.md)

@@ -482,7 +482,7 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [Removing a role twice ended the tokens of the role that was left](repeated-removal-ended-new-tokens.md)
 - [Removing an odd tag deletes a server](removing-an-odd-tag-deletes-a-server.md)
 - [Replacing a site's nodes in turn loses an upload that awaits its second site](re-addressing-loses-a-stored-upload.md)
-- [Replicas with fast disks void the votes of slow ones](fast-voters-void-slow-votes.md)
+- [Replicas with fast disks voided the votes of slow ones](fast-voters-void-slow-votes.md)
 - [Retiring a region can give a tenant 403](retiring-a-region-gives-tenants-403.md)
 - [Retiring a region ends some members' tokens](region-retire-ends-members-tokens.md)
 - [Retiring a region undid a command that ran meanwhile](retirement-undid-another-command.md)

@@ -1,8 +1,8 @@
-"""A group whose disks are all slow keeps its leader, and can elect another."""
+"""A group with slow disks keeps its leader, and can elect another."""
 
 import pytest
 
-from simulation.world import TimedOut, World
+from simulation.world import World
 from tests.store.group import SimulatedGroup
 
 
@@ -52,9 +52,6 @@ def test_a_leader_still_leaves_a_disk_that_alone_is_slow(group):
     assert leaders(group) not in ([], [leader])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimedOut, reason="journal/bugs/fast-voters-void-slow-votes.md"
-)
 @pytest.mark.parametrize(("voters", "sync_s"), [(5, 2), (3, 7)])
 def test_fast_disks_elect_a_leader_with_slow_ones_votes(world, voters, sync_s):
     group = SimulatedGroup(world, voters)
@@ -63,3 +60,17 @@ def test_fast_disks_elect_a_leader_with_slow_ones_votes(world, voters, sync_s):
     world.run_for(30)
     leader.kill()
     world.run_until(lambda: leaders(group), 20 * sync_s, "a leader")
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("death", ["kill", "power_off"])
+def test_slow_votes_cost_a_few_syncs_and_no_terms(seed, death):
+    with World(seed) as world:
+        group = SimulatedGroup(world, 5)
+        leader, *followers = group.roles()
+        slow_down(group, followers[:2], 0.7)
+        world.run_for(10)
+        term = group.status(leader).term
+        getattr(leader, death)()
+        world.run_until(lambda: leaders(group), 5, "a leader")
+        assert group.status(group.leader()).term <= term + 2

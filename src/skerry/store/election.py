@@ -18,7 +18,8 @@ SLOWEST_SYNC_S = 5.0
 
 @dataclass
 class Campaign:
-    is_pre_vote: bool
+    """It lasts as long as its term, as a vote that waits for a slow disk is still good."""
+
     votes: set[str] = field(default_factory=set)
     # Once it has a majority: until when it waits in this term for the witnesses.
     waits_until: float | None = None
@@ -34,12 +35,20 @@ class ElectionTimer:
         self._candidacies = 0
         self._has_lost_leader = False
         self.last_syncs_s = 0.0, 0.0
+        self._vote_tells_by = -math.inf
         # The start of a term whose leader it has yet to hear, and how many syncs to allow for that.
         self._term_at, self._syncs_allowed = -math.inf, 0.0
         self.restart(now)
 
     def note_sync(self, took_s: float) -> None:
         self.last_syncs_s = self.last_syncs_s[1], took_s
+
+    def note_vote_synced(self, now: float) -> None:
+        """Its candidate may have been waiting for it alone, and then is about to lead."""
+        self._vote_tells_by = now + min(self.last_syncs_s[1], self._timing.election_s[0])
+
+    def has_just_voted(self, now: float) -> bool:
+        return now < self._vote_tells_by
 
     def note_term(self, now: float) -> None:
         self._term_at, self._syncs_allowed = now, 0.0
@@ -95,7 +104,7 @@ class ElectionTimer:
         return now >= self.deadline
 
     def _awaits_slow_disks(self, now: float) -> bool:
-        """A new term would void the votes that are still being synced, again and again.
+        """A candidate asks for votes only after a sync, and until then nobody else waits for it.
 
         Its own disk stands for the others', if that was slow twice running.
         """

@@ -87,6 +87,8 @@ class Raft:
         self.leader: str | None = None
         self.leadership: Leadership | None = None
         self.campaign: Campaign | None = None
+        # Who would vote for it in the next term, while it asks that.
+        self.pre_votes: set[str] | None = None
         self.recovery: Recovery | None = None
         self.panel = Panel(self.state, random, secret_bytes)
         self.steward: Steward | None = None
@@ -138,6 +140,10 @@ class Raft:
     @property
     def witnessing(self) -> Witnessing:
         return in_force(self.log.config, self.state)
+
+    @property
+    def is_standing(self) -> bool:
+        return self.campaign is not None or self.pre_votes is not None
 
     def is_held_up(self, now: float) -> bool:
         """Whether it has a majority, but neither all the awaited replicas nor the witnesses."""
@@ -209,6 +215,8 @@ class Raft:
         stable = self.stable
         write, durable = stable.writing, self.log.durable
         self._timer.note_sync(stable.stalled_s(now))
+        if self.leader is None and stable.holds_a_vote():
+            self._timer.note_vote_synced(now)
         stable.written()
         if self.leadership:
             return self.leadership.count_syncs(now)
@@ -292,7 +300,7 @@ class Raft:
             self.steward.review(now)
         elif self.recovery:
             self.recovery.hear_witness(now)
-        elif self.campaign and not self.campaign.is_pre_vote:
+        elif self.campaign:
             self._lead_if_elected(self.campaign, now)
 
     def tell_format(self, member: str) -> None:
@@ -386,9 +394,9 @@ class Raft:
             self._unconfirmed_since, self.old_rival = math.inf, None
 
     def _stand_down(self, now: float) -> None:
-        if self.leadership or self.campaign:
+        if self.leadership or self.is_standing:
             self._timer.restart(now)
-        self.leadership = self.campaign = self.steward = None
+        self.leadership = self.campaign = self.pre_votes = self.steward = None
         if not self.recovery:
             self.panel.close()
         self.detours.close_all()
@@ -447,17 +455,20 @@ class Raft:
             self._stand_down(now)  # The next leader tells the services before it serves.
         elif self.leadership:
             self.leadership.forget(name)
-        elif self.campaign:
-            self.campaign.votes.discard(name)
+        else:
+            if self.campaign:
+                self.campaign.votes.discard(name)
+            if self.pre_votes:
+                self.pre_votes.discard(name)
 
     def _follow(self, leader: str, append: Append, now: float) -> None:
         if self.recovery and not self.recovery.accepts_entries:
             return
         log = self.log
         self._timer.hear_leader(now, self.state.leader == leader)
-        if self.leader != leader or self.campaign:
+        if self.leader != leader or self.campaign or self.pre_votes is not None:
             self._note_leader(leader)
-            self.campaign, self._has_refused_a_worse_log = None, False
+            self.campaign, self.pre_votes, self._has_refused_a_worse_log = None, None, False
             self._set_leader(leader)
         if append.read_ticket:
             self._answer_reads(append.read_ticket, append.commit)
@@ -567,24 +578,34 @@ class Raft:
     def _may_stand(self, is_pre_vote: bool) -> bool:
         """A change of members that some hold and some lack can leave the best log with no voter."""
         has_refused, self._has_refused_a_worse_log = self._has_refused_a_worse_log, False
-        has_won_pre_vote = self.campaign is not None and not is_pre_vote
+        has_won_pre_vote = self.is_standing and not is_pre_vote
         return self.name in self.log.config.voters or has_refused or has_won_pre_vote
 
     def _campaign(self, now: float, is_pre_vote: bool) -> None:
         state = self.state
         is_stalled = self.stable.stalled_s(now) > self.timing.slow_disk_s
-        if self.recovery or is_stalled or not self._may_stand(is_pre_vote):
-            self.campaign = None
+        must_wait = is_stalled or (is_pre_vote and self._is_voting(now))
+        if self.recovery or must_wait or not self._may_stand(is_pre_vote):
+            self.pre_votes = None
             self._timer.restart(now)
             return
-        if not is_pre_vote:
+        if is_pre_vote:
+            self.pre_votes = set()
+        else:
             self._enter_term(state.term + 1, now)
             state.voted_for = self.name
             if self.witnessing.awaited:
                 self.panel.ask(self.witnessing)
-        self.campaign = Campaign(is_pre_vote)
+            self.campaign = Campaign()
         self._timer.await_votes(now, is_pre_vote)
         self._ask_for_votes(is_pre_vote)
+
+    def _is_voting(self, now: float) -> bool:
+        """It then backs no new term, which would void its vote.
+
+        A majority that needs its vote needs its pre-vote too, so only that majority waits for it.
+        """
+        return self.stable.holds_a_vote() or self._timer.has_just_voted(now)
 
     def _ask_for_votes(self, is_pre_vote: bool) -> None:
         state, voters = self.state, self.log.config.voters
@@ -614,13 +635,14 @@ class Raft:
                 self.old_rival = candidate
             return  # It would leave replicas out, and not tell them.
         elif request.is_pre_vote:
-            if not (self.leader and self._timer.heard_leader_lately(now)):
+            is_led = self.leader and self._timer.heard_leader_lately(now)
+            if not (is_led or self._is_voting(now)):
                 self.stable.send(candidate, Vote(state.term, state.incarnations, True))
                 self._make_way(candidate, request.last, now)
                 if request.last > self.log.position and self._timer.is_election_overdue(now):
                     self._offer_to_carry_votes()
         elif state.voted_for in (None, candidate):
-            state.voted_for, self.campaign = candidate, None
+            state.voted_for, self.pre_votes = candidate, None
             first, latest = self._voted_between
             self._voted_between = first if now - latest < self.timing.election_s[1] else now, now
             self.stable.is_dirty = True
@@ -643,42 +665,42 @@ class Raft:
 
         It does so once for each rival until there is a leader, as the rival may hear nothing.
         """
-        is_standing = self.campaign is not None and self.campaign.is_pre_vote
         is_outranked = (last, rival) > (self.log.position, self.name)
-        if is_standing and is_outranked and rival not in self._made_way_for:
+        if self.pre_votes is not None and is_outranked and rival not in self._made_way_for:
             self._made_way_for.add(rival)
-            self.campaign = None
+            self.pre_votes = None
             self._timer.restart(now)
 
     def _count_vote(self, voter: str, vote: Vote, now: float) -> None:
-        campaign = self.campaign
-        if not campaign or campaign.is_pre_vote != vote.is_pre_vote:
-            return
         # A vote for this replica's earlier incarnation judged a log that it may have lost.
         if vote.incarnations.get(self.name) != self.state.incarnations.get(self.name):
             return
-        campaign.votes.add(voter)
-        self._lead_if_elected(campaign, now)
+        if vote.is_pre_vote and self.pre_votes is not None:
+            self.pre_votes.add(voter)
+            if self._is_a_majority(self.pre_votes):
+                self._campaign(now, is_pre_vote=False)
+        elif self.campaign and not vote.is_pre_vote:
+            self.campaign.votes.add(voter)
+            self._lead_if_elected(self.campaign, now)
+
+    def _is_a_majority(self, votes: set[str]) -> bool:
+        config = self.log.config
+        return self.name in votes and len(votes.intersection(config.voters)) >= config.quorum
 
     def _lead_if_elected(self, campaign: Campaign, now: float) -> None:
-        config, witnessing = self.log.config, self.witnessing
-        if (
-            len(campaign.votes.intersection(config.voters)) < config.quorum
-            or self.name not in campaign.votes
-        ):
+        witnessing = self.witnessing
+        if not self._is_a_majority(campaign.votes):
             return
-        if campaign.is_pre_vote:
-            self._campaign(now, is_pre_vote=False)
-        elif witnessing.awaited.keys() - campaign.votes and not self.panel.is_stored(witnessing):
+        if witnessing.awaited.keys() - campaign.votes and not self.panel.is_stored(witnessing):
             self._unconfirmed_since = min(self._unconfirmed_since, now)
             if campaign.waits_until is None:
                 # Slow witnesses would have to start again with each new term, so the wait doubles.
                 wait_s = max(now - self._unconfirmed_since, self.timing.election_s[0])
                 campaign.waits_until = now + min(wait_s, LONGEST_WITNESS_WAIT_S)
-                self._timer.deadline = now + self.timing.heartbeat_s
+                self._timer.deadline, self.pre_votes = now + self.timing.heartbeat_s, None
         else:
             self.panel.close()
-            self.campaign, self._owes_ack = None, False
+            self.campaign, self.pre_votes, self._owes_ack = None, None, False
             self._note_leader(self.name)
             self.leadership = Leadership(self.stable, self.timing, self._answer_reads, now)
             self.steward = Steward(self.stable, self.timing, self.leadership, self.panel, now)

@@ -221,7 +221,7 @@ class Replica:
         roles = {
             "recovering": raft.recovery or raft.has_diverged or self._withdrawn,
             "leader": raft.leadership,
-            "candidate": raft.campaign,
+            "candidate": raft.is_standing,
             "follower": raft.name in config.voters,
             "learner": raft.name in config.learners,
         }

@@ -9,7 +9,7 @@ from collections import deque
 from msgspec.structs import replace
 
 from skerry.store.log import Log
-from skerry.store.messages import Base, HardState, Incarnations, Message, Write
+from skerry.store.messages import Base, HardState, Incarnations, Message, Vote, Write
 
 MAX_HELD_MESSAGES = 64
 
@@ -37,6 +37,13 @@ class Stable:
             self._held.append((to, message))
         else:
             self.send(to, message)
+
+    def holds_a_vote(self) -> bool:
+        """Whether its vote in this term is still waiting for the disk."""
+        for _, message in (*self._held, *self._held_for_this_write):
+            if type(message) is Vote and message.term == self.state.term:
+                return True
+        return False
 
     def learn_incarnations(self, heard: Incarnations) -> list[str]:
         """Merge another replica's vector, and return the names whose count rose."""
