@@ -23,7 +23,7 @@ An admin's token opens other projects' images only while it is good.
 
 - The images that it keeps or stages, was asked to keep, or was admitted to. An admission is never taken back.
 - Every image of a project that has a set there, or of which it has been shown any member's or reader's token, until that user's password, credential or role ends. While it holds a good token of an admin, every image.
-- Images that got their data before the fleet ran 0.8.0, or were ever public or community. Nothing says which sites run them. Upload such an image again to close it.
+- Until 0.9.0, images that got their data before the fleet ran 0.8.0, or were ever public or community. Their region now asks every site whether it has a server of them (`images/closing.py`), eight at a time. A silent site stays a reader until it answers, and one that was stolen by then can lie. The listing index could have answered for all sites, but it lags, and knows nothing of rebuilds or of hosts' staged images.
 - A former copy of an image whose keepers have all been retired, as any site may then become its keeper.
 
 **Cost.** A site's first use of a private image is one change of its record, which every site copies. That launch seals a token and is not prepared by a worker, but waits for nothing. The first block takes up to three more round trips, and up to 3 s more while the region is lost.

@@ -1,5 +1,6 @@
 """A site's keys read only the images that it has a reason to hold, and it keeps those."""
 
+import base64
 from contextlib import suppress
 
 import pytest
@@ -8,7 +9,8 @@ from simulation.fleet import PASSWORD
 from simulation.fleet.images import IMAGES, begin_upload, staging_url
 from simulation.fleet.sets import template
 from skerry.directory import claims
-from skerry.images import readers, settling, transfer, vouchers
+from skerry.identity import image_passes
+from skerry.images import closing, readers, settling, transfer, vouchers
 from skerry.images.protocol import READ_OWN, Range
 from skerry.mapper import replace
 from skerry.models.directory import Image
@@ -82,7 +84,9 @@ def test_a_site_reads_no_image_of_a_project_that_never_used_it(fleet, stranger):
 
 
 def test_an_upload_goes_only_to_the_site_that_is_asked_to_copy_it(fleet, monkeypatch):
-    monkeypatch.setattr(settling, "_store", lambda *_: None)  # As if its end had yet to be heard.
+    monkeypatch.setattr(
+        settling, "store_image", lambda *_: None
+    )  # As if its end had yet to be heard.
     begin_upload(fleet.tenant, image_id := new_image(fleet.tenant), DATA)
     fleet.world.run_until(lambda: len(holding_sites(fleet, image_id)) == 2)
     (site,) = set(fleet.sites) - holding_sites(fleet, image_id)
@@ -127,14 +131,6 @@ def test_an_admins_token_opens_an_image_only_while_it_is_good(fleet, stranger):
 def test_an_operator_admits_a_site_whose_hosts_are_to_keep_the_image(fleet, stranger):
     admission = readers.Admission(stranger.image_id, stranger.site)
     fleet.operator.run(readers.admit(fleet.operator.program, admission))
-    assert stranger.reads()
-
-
-def test_an_image_that_was_ever_public_stays_open(stranger):
-    stranger.set_visibility("private")
-    assert not stranger.reads()
-    stranger.set_visibility("public")
-    stranger.set_visibility("private")
     assert stranger.reads()
 
 
@@ -249,10 +245,117 @@ def test_a_stolen_keeper_gets_no_token_by_refusing(fleet, stranger, monkeypatch,
     assert shown == set()
 
 
-def test_the_only_keeper_in_reach_takes_a_token_if_it_has_not_heard(fleet, stranger, monkeypatch):
+def test_the_only_keeper_in_reach_takes_a_pass_if_it_has_not_heard(fleet, stranger, monkeypatch):
     behind, lost = sorted(holding_sites(fleet, stranger.image_id))
     shown = refuse_at(monkeypatch, behind.__eq__)
     for node in fleet.nodes(lost):
         node.pause()
     assert download(fleet.tenant.at(stranger.site), stranger.image_id).expect(200).body == DATA
-    assert shown == {(behind, fleet.tenant.token)}
+    assert shown == {(behind, image_passes.pass_in(fleet.tenant.token))}
+
+
+def test_what_a_keeper_is_shown_opens_only_its_users_images(fleet, stranger, monkeypatch):
+    foreign = Stranger(fleet, fleet.new_tenant("other"))
+    shown = refuse_at(monkeypatch, lambda _: True)
+    nodes = lose_the_region(fleet)
+    assert download(fleet.tenant.at(stranger.site), stranger.image_id).expect(200).body == DATA
+    (seen,) = {token for _, token in shown}
+    fleet.anonymous.get(IMAGES, {"x-auth-token": seen}).expect(401)
+    own = claims.parse(fleet.tenant.token).claims
+    assert own.proof.signature not in base64.b64decode(seen.removeprefix(image_passes.PREFIX))
+    made = replace(own, signer=(thief := fleet.leader(stranger.site)).name)
+    made = replace(made, proof=replace(own.proof, signature=own.image_pass))
+    fleet.anonymous.get(IMAGES, {"x-auth-token": thief.program.tokens.sign(made)}).expect(401)
+
+    for node in nodes:
+        node.start()
+    fleet.world.run_for(20)
+    assert not foreign.reads(seen)
+    assert not foreign.reads(image_passes.pass_in(fleet.admin.token))
+
+
+def test_a_pass_that_a_site_makes_up_opens_nothing(fleet, stranger):
+    seen = claims.parse(fleet.new_tenant("other").token).claims
+    made = fleet.leader(stranger.site).program.tokens.sign(
+        replace(seen, user_id=fleet.tenant.user_id)
+    )
+    assert not stranger.reads(image_passes.pass_in(made))
+    assert not stranger.reads(image_passes.PREFIX + "not base64")
+
+
+@pytest.mark.parametrize("way", ["exchange", "credential"])
+def test_each_way_to_log_in_gives_a_pass_that_ends_with_its_secret(fleet, way):
+    tenant, local = fleet.tenant, fleet.leader("site-001").program.homes.local
+    user = f"/identity/v3/users/{tenant.user_id}"
+    auth = {"identity": {"methods": ["token"], "token": {"id": tenant.token}}}
+    auth["scope"] = {"project": {"id": tenant.project_id}}
+    if way == "credential":
+        kind = "application_credential"
+        made = tenant.post(f"{user}/{kind}s", {kind: {"name": "job"}}).expect(201).json[kind]
+        secret = {"id": made["id"], "secret": made["secret"]}
+        auth = {"identity": {"methods": [kind], kind: secret}}
+    login = fleet.anonymous.post("/identity/v3/auth/tokens", {"auth": auth}).expect(201)
+    shown = image_passes.pass_in(login.headers["x-subject-token"])
+    fleet.world.run_for(3)
+    assert image_passes.opens(local, shown, tenant.project_id)
+    assert not image_passes.opens(local, shown, fleet.admin.project_id)
+    if way == "credential":
+        tenant.delete(f"{user}/{kind}s/{made['id']}").expect(204)
+    else:
+        fleet.admin.request("PATCH", user, {"user": {"password": "another one"}}).expect(200)
+    fleet.world.run_for(3)
+    assert not image_passes.opens(local, shown, tenant.project_id)
+
+
+def await_closing(fleet):
+    fleet.world.run_for(3 * closing.LOOK_EVERY_S)
+
+
+def as_if_public(stranger):
+    stranger.set_visibility("public")
+
+
+def as_if_older_than_0_8_0(stranger):
+    region = stranger.fleet.leader(stranger.fleet.regions[0])
+    homes = region.program.homes
+
+    def open_it(tx):
+        image = replace(tx.get(Image, stranger.image_id), readers=None)
+        settling.store_image(homes, tx, image.id, image)
+
+    async def write():
+        await homes.write_now(open_it)
+
+    region.run(write())
+    stranger.fleet.world.run_for(3)
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+@pytest.mark.parametrize("open_it", [as_if_public, as_if_older_than_0_8_0])
+def test_an_open_image_is_closed_to_the_sites_that_have_no_server_of_it(
+    fleet, stranger, open_it, is_used
+):
+    open_it(stranger)
+    assert stranger.reads()
+    if is_used:
+        launch(fleet, stranger)
+    stranger.set_visibility("private")
+    await_closing(fleet)
+    assert stranger.reads() == is_used
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_a_silent_site_stays_a_reader_until_it_answers(fleet, stranger, is_used):
+    stranger.set_visibility("public")
+    if is_used:
+        launch(fleet, stranger)
+    fleet.cut(stranger.site)
+    near = next(site for site in fleet.sites if site != stranger.site)
+    fleet.admin = fleet.admin.at(near)
+    stranger.set_visibility("private")
+    await_closing(fleet)
+    image = fleet.leader(near).program.homes.local.get(Image, stranger.image_id)
+    assert image.unasked == (stranger.homes.topology.group(stranger.site).number,)
+    fleet.heal()
+    await_closing(fleet)
+    assert stranger.reads() == is_used

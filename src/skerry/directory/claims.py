@@ -83,6 +83,8 @@ class Claims(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """None if version 0.6.0 signed it, or the token that it was exchanged from."""
     trustee: Trustee | None = None
     """Its credential is then a trust, its user is the trustor, and its proof is the trustee's."""
+    image_pass: Annotated[bytes, msgspec.Meta(max_length=SIGNATURE_BYTES)] = b""
+    """The user's signature for images' keepers (`identity/image_passes.py`)."""
 
     @property
     def login(self) -> "Claims":

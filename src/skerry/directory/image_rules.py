@@ -54,13 +54,14 @@ def check_is_counted(topology: Topology, image: Image) -> None:
 
 
 def as_stored(reader: Reader, topology: Topology, before: Image | None, after: Image) -> Image:
-    """Sites launch a shared image unrecorded, so any may read it from then on."""
+    """Sites launch a shared image unrecorded, so any may read it until it is closed again."""
     _check_edit(reader, topology, before, after)
     require_removable(after.tags, before.tags if before else ())
     if before or not (after.upload and after.upload.server_id):  # A snapshot inherits its base's.
         require_removable(after.properties, before.properties if before else ())
-    is_open = after.visibility in ("public", "community")
-    return replace(after, readers=before.readers if before and not is_open else None)
+    if before is None or after.visibility in ("public", "community"):
+        return replace(after, readers=None, unasked=())
+    return replace(after, readers=before.readers, unasked=before.unasked)
 
 
 def _check_edit(reader: Reader, topology: Topology, before: Image | None, after: Image) -> None:

@@ -25,7 +25,7 @@ from skerry.directory.editor import Editor
 from skerry.directory.placement import home_of
 from skerry.directory.ticks import TOKEN_LIFE_S
 from skerry.directory.unconfirmed import confirmed_state
-from skerry.identity import proofs
+from skerry.identity import image_passes, proofs
 from skerry.identity.passwords import Passwords
 from skerry.identity.tokens import REGIONS_TO_TRY, NotYetCopied, Tokens
 from skerry.identity.trusts import find_trust
@@ -242,7 +242,7 @@ class SignIn:
                 self._store_key(claims.login, stored, key), "store a login key"
             )
         proven = proofs.signed(claims.login, await self._bounds(claims.login), stored, key)
-        return replace(claims, proof=proven.proof)
+        return image_passes.signed(replace(claims, proof=proven.proof), key)
 
     async def _bounds(self, claims: Claims) -> Proof:
         topology, local = self._homes.topology, self._homes.local
@@ -331,6 +331,7 @@ class SignIn:
             audit_ids=(claims.audit_ids[0], parent.audit_ids[-1]),
             between=between,
             proof=parent.proof,
+            image_pass=parent.image_pass,
         )
         return _Proven(claims)
 

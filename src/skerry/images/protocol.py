@@ -17,6 +17,7 @@ PIECE_BYTES = PIECE_BLOCKS * BLOCK_BYTES
 CALL_TIMEOUT_S = 10.0
 # A call that waits for a copy says after so long that it is not ready yet.
 POLL_S = 2.0
+MOST_ASKED_ABOUT = 200
 
 Block = Annotated[int, Meta(ge=0, lt=MAX_IMAGE_BYTES // BLOCK_BYTES)]
 
@@ -33,7 +34,7 @@ class Range(Struct, frozen=True, array_like=True):
     file: ImageFile
     first: Block
     count: Annotated[int, Meta(ge=1, le=PIECE_BLOCKS)] = 1
-    # Why the caller's site may read it, for a node that does not know (`readers.py`).
+    # Why the caller's site may read it (`readers.py`). To another site, only the token's pass.
     token: str = ""
 
 
@@ -66,6 +67,10 @@ FIND_SPARE = Method[ImageFile, Spare | None]("images.find_spare", ImageFile, Spa
 IS_SPARE = Method[tuple[FileName, str], bool]("images.is_spare", tuple[FileName, str], bool)
 # From wherever the fleet has it, for the node's own site. It gives at least one block.
 READ = Method[Range, bytes]("images.read", Range, bytes)
+# From a region. Takes images' ids, each with the sequence of its record. Gives whether the site
+# needs each one of which it has that very record.
+_Sequences = Annotated[dict[str, int], Meta(max_length=MOST_ASKED_ABOUT)]
+IN_USE = Method[dict[str, int], dict[str, bool]]("images.in_use", _Sequences, dict[str, bool])
 
 
 def site_nodes(peer: Identity) -> bool:

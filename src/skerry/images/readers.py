@@ -2,7 +2,8 @@
 
 A site that neither keeps nor stages a private image must show that its project uses the site. The
 image's region then admits it for good, as an evacuation needs the data long after any token. While
-that region is out of reach, a node that has the file takes the same evidence itself.
+that region is out of reach, a node that has the file takes the evidence itself. It may be stolen
+too, so it is shown only the pass that a token carries.
 """
 
 import asyncio
@@ -15,12 +16,12 @@ from skerry.directory import log
 from skerry.directory.catalog import is_shared
 from skerry.directory.home import require_restored
 from skerry.directory.placement import home_of
-from skerry.identity import Tokens
+from skerry.identity import Tokens, image_passes
 from skerry.identity.tokens import InDoubt
+from skerry.images.closing import keep_closing
 from skerry.images.protocol import CALL_TIMEOUT_S, IS_SPARE
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.models.directory import Image
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.images import image_id_of
 from skerry.models.server_sets import ServerSet
 from skerry.net.rpc import operators
@@ -57,6 +58,7 @@ def serve_admissions(homes: Homes, tokens: Tokens) -> None:
         return peer.role == "site" or operators(peer)
 
     homes.serve_write(_ADMIT, partial(_admit, homes, tokens), may_ask)
+    keep_closing(homes)
 
 
 class Gate:
@@ -91,8 +93,8 @@ class Gate:
             return False
         if is_admitted(image, group.number) or is_shared(image) or site in image.sites:
             return True
-        if image.file is None and not fleet_uses(local, V0_8):
-            return True  # An older site has no token to show.
+        if image.unasked is None or group.number in image.unasked:
+            return True
         with suppress(Unavailable):
             if _has_reason(local, self._tokens, image, site, token):
                 self._remember(site, image_id)
@@ -129,6 +131,8 @@ def _has_reason(reader: Reader, tokens: Tokens, image: Image, site: str, token: 
     """
     if any(site in each.sites for each in reader.query(ServerSet).where(project_id=image.owner)):
         return True
+    if token.startswith(image_passes.PREFIX):
+        return image_passes.opens(reader, token, image.owner)
     doubt = None
     try:
         if tokens.check(token).has("reader", image.owner):

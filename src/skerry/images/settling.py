@@ -19,7 +19,6 @@ from skerry.images.protocol import site_nodes
 from skerry.mapper import Homes, Procedure, Transaction, replace
 from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import Image
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.images import ImageFile, Ticket, stem_of
 from skerry.net.rpc import operators
 from skerry.net.topology import Topology
@@ -112,14 +111,14 @@ async def _end_retired_sites_uploads(homes: Homes, uploads: LocalIndex[Image]) -
 
 
 def _abandon(homes: Homes, image_id: str, tx: Transaction) -> None:
-    image = _own(homes, tx, image_id)
+    image = own_image(homes, tx, image_id)
     if image and image.upload and _is_retired(homes.topology, image.upload.site):
         ended = replace(image, upload=None, updated_at=tx.now_ms)
-        _store(homes, tx, image.id, None if image.upload.server_id else ended)
+        store_image(homes, tx, image.id, None if image.upload.server_id else ended)
 
 
 def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
-    image, file, refusal = _own(homes, tx, ending.image_id), ending.file, None
+    image, file, refusal = own_image(homes, tx, ending.image_id), ending.file, None
     upload = image.upload if image else None
     if not (image and upload and (upload.ticket, upload.site) == (ending.ticket, tx.peer.site)):
         if (
@@ -146,35 +145,35 @@ def _end(homes: Homes, tx: Transaction, ending: Ending) -> PackedError | None:
         else:
             if not (spares or (ending.spare == "" and may_keep_alone(homes.topology, upload.site))):
                 raise Unavailable("No second site has the data yet.")
-            readers = () if fleet_uses(tx, V0_8) and not is_shared(image) else None
+            readers = None if is_shared(image) else ()
             ended = replace(stored, keepers=keepers_for(homes.topology, stored), readers=readers)
-    _store(homes, tx, image.id, None if upload.server_id and not ended.file else ended)
+    store_image(homes, tx, image.id, None if upload.server_id and not ended.file else ended)
     return refusal
 
 
 def _keep(homes: Homes, tx: Transaction, image_id: str) -> None:
-    if (image := _own(homes, tx, image_id)) is None:
+    if (image := own_image(homes, tx, image_id)) is None:
         return
     # A restore can take the record back to keepers that have since handed the file to this site.
     is_orphan = image.file is not None and not living_sites(homes.topology, image)
     held = replace(image, keepers=(tx.peer.site,)) if is_orphan else image
     if (keepers := keepers_for(homes.topology, held)) != image.keepers:
-        _store(homes, tx, image.id, replace(image, keepers=keepers))
+        store_image(homes, tx, image.id, replace(image, keepers=keepers))
 
 
 def _add_keepers(homes: Homes, tx: Transaction, order: tuple[str, list[str]]) -> None:
     image_id, sites = order
-    image = _own(homes, tx, image_id)
+    image = own_image(homes, tx, image_id)
     if image and image.file and not {*sites}.issubset(image.keepers):
         keepers = tuple(dict.fromkeys((*image.keepers, *sites)))
-        _store(homes, tx, image.id, replace(image, keepers=keepers))
+        store_image(homes, tx, image.id, replace(image, keepers=keepers))
 
 
-def _own(homes: Homes, tx: Transaction, image_id: str) -> Image | None:
+def own_image(homes: Homes, tx: Transaction, image_id: str) -> Image | None:
     require_restored(tx)
     tenure.require_home(homes, tx, image_id)
     return tx.get(Image, image_id)
 
 
-def _store(homes: Homes, tx: Transaction, image_id: str, image: Image | None) -> None:
+def store_image(homes: Homes, tx: Transaction, image_id: str, image: Image | None) -> None:
     log.append(tx, homes.topology.group(homes.group).number, Image, (image_id,), image)

@@ -8,7 +8,7 @@ from functools import partial
 
 from skerry.directory.editor import not_found
 from skerry.directory.nearby import NEXT_AFTER_S, first_answer
-from skerry.identity import Tokens
+from skerry.identity import Tokens, image_passes
 from skerry.images.protocol import (
     CALL_TIMEOUT_S,
     HAS_BLOCK,
@@ -28,7 +28,7 @@ from skerry.mapper.ages import some_of
 from skerry.models.directory import Image
 from skerry.models.images import image_id_of
 from skerry.net.topology import Identity, group_of
-from skerry.runtime.errors import Conflict, Forbidden, SkerryError, Unavailable
+from skerry.runtime.errors import Conflict, Forbidden, SkerryError, Unauthenticated, Unavailable
 
 # They are asked even before the image's keepers.
 NEAREST_FIRST = 2
@@ -88,7 +88,7 @@ class Sources:
         return data
 
     async def _search(self, wanted: Range, sites: Sequence[str]) -> tuple[str, bytes]:
-        """A stolen site would refuse just to be shown a token, so every other is tried first."""
+        """A stolen site would refuse just to be shown a pass, so every other is tried first."""
         unaware, failure = list[str](), None
         while sites or not failure:
             try:
@@ -104,7 +104,7 @@ class Sources:
                 sites = [site for site in sites if site != group_of(node)]
         for node in unaware:
             with suppress(Forbidden):
-                return node, await self._fetch_with_token(node, wanted, Forbidden(failure.message))
+                return node, await self._fetch_with_pass(node, wanted, Forbidden(failure.message))
         raise failure
 
     async def _find(self, wanted: Range, sites: Sequence[str]) -> str:
@@ -133,7 +133,7 @@ class Sources:
         )
 
     async def _fetch_with_reason(self, node: str, wanted: Range) -> bytes:
-        """It shows that node a token only if the image's region has not admitted this site."""
+        """It shows that node a pass only if the image's region has not admitted this site."""
         homes, plain = self._homes, replace(wanted, token="")
         try:
             return await self._fetch_from(node, plain)
@@ -147,15 +147,16 @@ class Sources:
         try:
             await admit(homes, Admission(image_id, homes.site, tokens[0]))
         except SkerryError:
-            return await self._fetch_with_token(node, wanted, refusal)
+            return await self._fetch_with_pass(node, wanted, refusal)
         with suppress(Forbidden):
             return await self._fetch_from(node, plain)
         raise _Unaware(refusal.message)
 
-    async def _fetch_with_token(self, node: str, wanted: Range, refusal: Forbidden) -> bytes:
+    async def _fetch_with_pass(self, node: str, wanted: Range, refusal: Forbidden) -> bytes:
         for token in self._tokens_for(wanted):
-            with suppress(Forbidden):
-                return await self._fetch_from(node, replace(wanted, token=token))
+            with suppress(Forbidden, Unauthenticated):
+                shown = image_passes.pass_in(token)
+                return await self._fetch_from(node, replace(wanted, token=shown))
         raise refusal
 
     def _tokens_for(self, wanted: Range) -> list[str]:

@@ -13,7 +13,6 @@ from skerry.images.protocol import CALL_TIMEOUT_S
 from skerry.images.readers import Admission, admit, is_admitted
 from skerry.mapper import Homes, Transaction
 from skerry.models.directory import Image
-from skerry.models.formats import V0_8, group_uses
 from skerry.models.images import ImageVoucher
 from skerry.models.servers import Server, site_number_of
 from skerry.runtime.errors import Forbidden, SkerryError
@@ -26,7 +25,7 @@ KEPT_FOR_S = 120.0
 def note(tx: Transaction, tokens: Tokens, server: Server, user_id: str, token: str) -> None:
     """For a server that is to be built from stored data. A set's launch has no token."""
     image = tx.get(Image, server.image_id)
-    if not (image and is_admitted(image, site_number_of(server.id))) and group_uses(tx, V0_8):
+    if not (image and is_admitted(image, site_number_of(server.id))):
         sealed, user_id = (tokens.seal(token), user_id) if token else ({}, "")
         tx.put(ImageVoucher(image_id=server.image_id, user_id=user_id, sealed_token=sealed))
 

@@ -255,6 +255,8 @@ class Image(DirectoryRecord, kw_only=True, frozen=True):
     """The numbers of the other sites that may read its file. None for any (`images/readers.py`)."""
     made_through: Text = ""
     """The node whose client made it and was about to upload. See `images/unheard_tries.py`."""
+    unasked: tuple[int, ...] | None = ()
+    """The sites that may read it only until they have said whether they need it. None for all."""
 
     @property
     def shown_status(self) -> str:

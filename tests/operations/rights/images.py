@@ -1,4 +1,4 @@
-from tests.operations.rights.callers import OPERATOR, OWN_AGENT, PEER, SITES
+from tests.operations.rights.callers import OPERATOR, OWN_AGENT, PEER, REGIONS, SITES
 
 RIGHTS = {
     # Inside one site. The caller must know a name that the directory holds.
@@ -19,6 +19,7 @@ RIGHTS = {
     "images.offer_room": PEER | SITES,
     "images.hold": PEER | SITES,
     "images.is_whole": PEER | SITES,
+    "images.in_use": REGIONS,
     # A site ends only an upload that its image's record places there.
     "images.end_upload": SITES,
     "images.can_end_uploads": SITES,

@@ -14,13 +14,15 @@ from skerry.compute.agents.protocol import STOCK, ImageSource, Neighbour, StageO
 from skerry.compute.agents.sessions import is_agent_of, require_hosts, require_leader
 from skerry.compute.servers.lifecycle import AWAITING_IMAGE, STEPS
 from skerry.compute.site.admin_calls import AdminGate, Signed, admin_procedure
+from skerry.compute.site.settings import require_all_known
 from skerry.compute.steps import engine
 from skerry.compute.steps.books import Books
+from skerry.images.protocol import IN_USE
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
 from skerry.mapper.large_tables import LocalIndex
 from skerry.models.directory import Image
 from skerry.models.hosts import Host, HostImages, StagedImage
-from skerry.models.servers import Server
+from skerry.models.servers import BeforeRebuild, Server
 from skerry.net.topology import Identity
 from skerry.runtime.errors import Conflict, Invalid, NotFound
 
@@ -56,11 +58,26 @@ def serve_images(homes: Homes, gate: AdminGate, books: Books) -> None:
             await homes.write_now(partial(_record, books, stock))
         return _orders(homes.local, {report.host for report in stock.hosts})
 
+    async def in_use(_: Identity, asked: dict[str, int]) -> dict[str, bool]:
+        await homes.sync()
+        reader = Reader(homes.replica.view.frozen(), homes.rpc.identity)
+        require_all_known(reader, homes.site)
+        used = set(await homes.runtime.long_work.collect(IN_USE.name, _needed(reader)))
+        copied = filter(None, (reader.get(Image, each) for each in asked))
+        return {each.id: each.id in used for each in copied if each.sequence == asked[each.id]}
+
+    homes.rpc.serve(IN_USE, in_use, lambda peer: peer.role == "region")
     homes.rpc.serve(STOCK, take_stock, is_agent_of(homes.site))
     by_name, by_data = LocalIndex(homes, Image, lambda image: image.name), index_by_data(homes)
     gate.write(STAGE, partial(_stage, by_name))
     gate.write(UNSTAGE, partial(_unstage, by_name))
     gate.read(AT_SITE, lambda reader, _: at_site(reader, by_data))
+
+
+def _needed(reader: Reader) -> Iterator[str]:
+    yield from (server.image_id for server in reader.query(Server))
+    yield from (before.image_id for before in reader.query(BeforeRebuild))
+    yield from (staged.image_id for staged in reader.query(StagedImage))
 
 
 def index_by_data(homes: Homes) -> LocalIndex[Image]:
