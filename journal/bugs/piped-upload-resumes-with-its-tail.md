@@ -2,6 +2,11 @@
 
 A model found it with the stock client on real processes, while testing [the 403 for ended uploads](ended-upload-resumed-with-its-tail.md). 0.7.0 has it too.
 
+**0.9.0 refuses every `raw` upload that may be a tail,** and lets an empty one activate nothing. A `qcow2` tail fails its header's check. That closes what is called left below,
+and both memories of a first try are deleted, with their three calls, a site's record and two writes for each pipe. They guessed, and no node can see a try that a proxy lost.
+The cost is a step for users: raw pipes need `--size`, and openstacksdk 4.13 can send only `qcow2`. An empty repeat still gets 204, as a script's `openstack image create` with no file sends the same bytes, but its image stays `queued`.
+The rest of this entry describes 0.8.0.
+
 A member piped 24 MiB into `openstack image create`, which exited with 0 in both cases:
 
 - The token ended after the request had begun, but before the pipe gave any data. The image became active with no data.
@@ -39,4 +44,4 @@ Two remedies would refuse honest uploads. Taking a pipe only on the connection t
 leaves Ansible with openstacksdk 4.13 no way to upload one. Refusing only a stock client's `raw` pipes would spare Ansible's files, which have a length,
 but every such pipe would then need `--size`.
 
-**Tests.** `tests/images/test_repeated_pipes.py`, where the proxy's case is expected to fail.
+**Tests.** `tests/images/test_repeated_pipes.py`.

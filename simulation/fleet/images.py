@@ -12,7 +12,7 @@ def begin_new_image(client: Client, disk_format: str = "raw") -> Pending[Reply]:
 
 
 def begin_upload(client: Client, image_id: str, data: bytes) -> Pending[Reply]:
-    headers = {"content-type": "application/octet-stream"}
+    headers = {"content-type": "application/octet-stream", "content-length": str(len(data))}
     return client.begin("PUT", f"{IMAGES}/{image_id}/file", data, headers)
 
 

@@ -48,6 +48,7 @@ each_ending = pytest.mark.parametrize("end", [delete_the_user, revoke_the_token,
 
 def begin(fleet, method, image_id, inflow=None, process=None):
     replies, headers, process = [], {"x-auth-token": fleet.tenant.token}, process or fleet[NODE]
+    headers |= {"content-length": str(MB)} if inflow else {}
 
     async def handle():
         request = Request(method, f"{IMAGES}/{image_id}/file", "", headers, inflow=inflow)

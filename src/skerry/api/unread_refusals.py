@@ -33,7 +33,8 @@ _UPLOAD_AGAIN = "Nothing was stored. Upload the whole file with a new token."
 
 def made_plain(request: Request, refusal: Response) -> Response:
     """A 401 stays, as the client then logs in again, unless it would send only a file's rest."""
-    if refusal.status == 401 and request.may_be_a_tail and request.headers.get("x-auth-token"):
+    sends_the_rest = request.may_be_a_tail and request.never_rewinds
+    if refusal.status == 401 and sends_the_rest and request.headers.get("x-auth-token"):
         ended = fault_response(403, f"{_message_of(refusal)} {_UPLOAD_AGAIN}", request.path)
         refusal = Response(403, ended.body, refusal.headers)
     call, status = f"{request.method} {request.path}", refusal.status

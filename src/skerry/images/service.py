@@ -14,22 +14,21 @@ from skerry.directory.editor import Editor
 from skerry.directory.placement import home_of
 from skerry.directory.unconfirmed import showing
 from skerry.identity import Tokens
-from skerry.images import formats, repeats, transfer
+from skerry.images import formats, transfer
 from skerry.images.intake import Intake
 from skerry.images.keeper import Keeper
 from skerry.images.protocol import IS_WHOLE
-from skerry.images.settling import end_upload, require_upgraded
+from skerry.images.settling import end_upload
 from skerry.images.shelf import Shelf
 from skerry.images.sources import Sources
 from skerry.images.spares import await_spare
 from skerry.images.stock import serve_stock
-from skerry.images.unheard_tries import serve_tries
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.images import MAX_IMAGE_BYTES, MAX_STAGED_SITES, ImageFile, Upload
 from skerry.runtime.errors import (
     Conflict,
+    Invalid,
     NotFound,
     OutcomeUnknown,
     Overloaded,
@@ -43,6 +42,11 @@ from skerry.runtime.errors import (
 # Uploads and downloads at once in one process. Each holds a few megabytes.
 MAX_TRANSFERS, MAX_TRANSFERS_A_PROJECT = 64, 8
 LOOK_TIMEOUT_S = 3.0
+_NEEDS_ITS_SIZE = (
+    "Nothing shows that this is a whole raw file, and not the rest of one that a client sends "
+    "again. Nothing was stored. State its size in X-OpenStack-Image-Size, as --size and --file do, "
+    "or upload it as qcow2."
+)
 
 
 class Holding(msgspec.Struct, frozen=True):
@@ -68,7 +72,6 @@ class ImageData:
             Intake(homes, tokens.copy, shelf)
             keeper = Keeper(homes, tokens.copy, shelf, Sources(homes, tokens, shelf))
             serve_stock(homes, shelf, keeper.stuck)
-            serve_tries(homes)
 
     async def current(self, caller: Caller, image_id: str) -> Image:
         return await current_image(self._homes, self._copy, self._directory, caller, image_id)
@@ -94,15 +97,6 @@ class ImageData:
         if size > image_rules.free_bytes(self._homes.local, project_id):
             raise image_rules.over_quota(self._homes.local, project_id)
 
-    async def claim_only_try(self, caller: Caller, image_id: str) -> None:
-        """No other upload that may be a tail has come before this one, or may follow it."""
-
-        def claim(image: Image) -> Image:
-            _require_no_data(caller, image)
-            return self._tried(image, b"")
-
-        await self._images.update(caller, image_id, claim)
-
     async def upload(
         self,
         caller: Caller,
@@ -120,10 +114,12 @@ class ImageData:
             self.check_room(image.owner, least_size)
             if image.disk_format in image_rules.DISK_FORMATS:
                 formats.check_head(head, image.disk_format)
-            return replace(self._tried(image, head) if may_be_a_tail else image, upload=upload)
+            # A qcow2 file's header shows where it begins, and its tables where it ends.
+            if may_be_a_tail and image.disk_format == "raw":
+                raise Invalid(_NEEDS_ITS_SIZE)
+            return replace(image, upload=upload)
 
         with self._transfer(caller):
-            await require_upgraded(homes, image_id)
             image = await self._images.update(caller, image_id, begin)
             try:
                 file = await transfer.send(homes.rpc, image.upload_stem, parts)
@@ -141,18 +137,23 @@ class ImageData:
             ) from None
 
     async def upload_nothing(self, caller: Caller, image_id: str, may_be_a_tail: bool) -> None:
-        """Without a terminal, `openstack image create` uploads its empty standard input."""
+        """Without a terminal, `openstack image create` uploads its empty standard input.
+
+        So does its repeat of an upload that had read all of a pipe, which must activate nothing.
+        """
 
         def activate(image: Image) -> Image:
             _require_no_data(caller, image)
-            if may_be_a_tail:
-                self._tried(image, b"")
-            return replace(image, awaits_data=False, first_try="")
+            return replace(image, awaits_data=False)
 
         latest = await self._images.get(caller, image_id)
+        if may_be_a_tail:
+            if latest.file or latest.upload:
+                raise Conflict("The image has its data, or is getting it. Nothing was stored.")
+            return
         with showing():  # An earlier try may have got 504, and a restore may yet undo it.
             confirmed = await self._images.get(caller, image_id)
-        if latest.awaits_data or latest.file or latest.first_try or confirmed.awaits_data:
+        if latest.awaits_data or latest.file or confirmed.awaits_data:
             await self._images.update(caller, image_id, activate)
 
     async def download(self, caller: Caller, file: ImageFile) -> AsyncGenerator[bytes, None]:
@@ -201,9 +202,6 @@ class ImageData:
         answers = await asyncio.gather(*map(ask, self._homes.topology.names_in(site)))
         copies = answers.count(True) if answers.count(None) < len(answers) else None
         return Holding(site, site in image.keepers, site in image.staged_at, copies)
-
-    def _tried(self, image: Image, head: bytes) -> Image:
-        return repeats.tried(image, head) if fleet_uses(self._homes.local, V0_8) else image
 
     async def _end(self, image: Image, file: ImageFile | None, spare: str | None) -> None:
         confirm = self._editor.before_change(Image, (image.id,))

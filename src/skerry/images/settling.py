@@ -47,12 +47,8 @@ _KEEP = Procedure[str, None]("images.choose_keepers", str, None)
 ADD_KEEPERS = Procedure[tuple[str, list[str]], None](
     "images.add_keepers", tuple[str, list[str]], None
 )
+# A node of 0.8.0 asks this before each upload.
 _CAN_END = Procedure[None, None]("images.can_end_uploads", None, None)
-
-
-async def require_upgraded(homes: Homes, image_or_project_id: str) -> None:
-    """A region of 0.6.0 would drop an upload from its image's record."""
-    await homes.read(home_of(homes.topology, image_or_project_id).name, _CAN_END, None)
 
 
 async def end_upload(homes: Homes, image: Image, file: ImageFile | None, spare: str | None) -> None:

@@ -250,11 +250,11 @@ class Image(DirectoryRecord, kw_only=True, frozen=True):
     """The sites that keep its file for as long as it exists."""
     staged_at: Annotated[tuple[Name, ...], Meta(max_length=MAX_STAGED_SITES)] = ()
     first_try: Text = ""
-    """How an unfinished upload of no stated size began. See `images/repeats.py`."""
+    """Nothing reads this. It keeps its place, as 0.8.0 stored it."""
     readers: tuple[int, ...] | None = None
     """The numbers of the other sites that may read its file. None for any (`images/readers.py`)."""
     made_through: Text = ""
-    """The node whose client made it and was about to upload. See `images/unheard_tries.py`."""
+    """Nothing reads this. It keeps its place, as 0.8.0 stored it."""
     unasked: tuple[int, ...] | None = ()
     """The sites that may read it only until they have said whether they need it. None for all."""
 

@@ -38,14 +38,6 @@ class ImageFile(Struct, frozen=True, array_like=True):
     virtual_size: Annotated[int, Meta(ge=0)] = 0
 
 
-@model("unheard_try", home="site", key=("owner", "image_id"))
-class UnheardTry(Record, kw_only=True, frozen=True):
-    """An upload of no stated size was begun through this site. See `images/unheard_tries.py`."""
-
-    owner: str
-    image_id: str
-
-
 @model("image_voucher", home="site", key=("image_id", "user_id"))
 class ImageVoucher(Record, kw_only=True, frozen=True):
     """That user launched a private image here. See `images/vouchers.py`."""

@@ -36,7 +36,6 @@ from skerry.images.service import ImageData
 from skerry.images.settling import serve_settling
 from skerry.images.shelf import Shelf
 from skerry.images.stock import serve_catalog
-from skerry.images.unheard_tries import Breaks
 from skerry.listing import RegionListing, SiteListing, TenantFile
 from skerry.listing.indexing.second_opinions import serve_second_opinions
 from skerry.listing.polling.notices import NoticeBoard
@@ -75,7 +74,6 @@ class SiteNode(Node):
     compute: Compute
     api: Gateway
     shelf: Shelf
-    breaks: Breaks
 
 
 @dataclass(frozen=True)
@@ -150,8 +148,8 @@ async def start_node(
         serve_as_trustee(homes)
         shelf = shelf or Shelf(disk)
         site = _site_services(homes, tokens, directory, identity, monitoring, disk, shelf)
-        api, breaks = _gateway(site), Breaks(homes)
-        node = SiteNode(*shared, site.quota, site.listing, site.compute, api, shelf, breaks)
+        api = _gateway(site)
+        node = SiteNode(*shared, site.quota, site.listing, site.compute, api, shelf)
     await rpc.listen(listen or member.lan)
     return node
 

@@ -8,9 +8,6 @@ RIGHTS = {
     "images.progress": PEER,
     "images.find_spare": PEER,
     "images.is_spare": PEER,
-    "images.note_try": PEER,
-    "images.forget_try": PEER,
-    "images.saw_no_try": PEER | SITES,
     # Only for a site with a reason to hold the image (`tests/images/test_stolen_site.py`).
     "images.admit": SITES | OPERATOR,
     "images.read_own": PEER | SITES,

@@ -23,6 +23,8 @@ HARMLESS_FROM_NEW = set()
 # A node and its own workers are always of one release.
 WITHIN_A_NODE = {"listing.kept", "listing.note_contact", "listing.is_crowded", "store.Piece"}
 NO_LONGER_SERVED = {
+    # The caller refuses its upload of no stated size, and stores nothing.
+    *("images.note_try", "images.forget_try", "images.saw_no_try"),
     # Only a node that runs beside 0.7.0 or older asks these.
     *("directory.signs_logins", "listing.wall", "listing.witness"),
 }

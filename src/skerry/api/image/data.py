@@ -16,9 +16,7 @@ from skerry.api.services import Services
 from skerry.api.streams import Outflow, Unhurried
 from skerry.directory import image_rules
 from skerry.directory.rules import MAX_IMAGES_PER_PROJECT
-from skerry.images import unheard_tries
 from skerry.images.formats import HEAD_BYTES
-from skerry.images.settling import require_upgraded
 from skerry.mapper import replace
 from skerry.models.directory import Image, Project
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, NotFound
@@ -74,29 +72,14 @@ class DataRoutes:
 
     async def _upload(self, request: Request) -> Response:
         request.take_only()
-        image, take = await self._images.get(request.caller, request.params["id"]), self._take_data
+        image = await self._images.get(request.caller, request.params["id"])
         request.is_status_read = MADE_BY_CREATE_IMAGE in image.properties
         request.caller.require("member", image.owner)
-        # Before anything that needs the region.
-        if request.may_be_a_tail and request.never_rewinds and not (image.file or image.location):
-            await unheard_tries.note(self._homes, image)
-            take = self._take_noted_data
-        return Unhurried(204, finish=partial(take, request, await self._fetch(request)))
-
-    async def _take_noted_data(self, request: Request, image: Image) -> Response:
-        async with unheard_tries.noted(self._homes, image):
-            return await self._take_data(request, image)
+        return Unhurried(204, finish=partial(self._take_data, request, await self._fetch(request)))
 
     async def _take_data(self, request: Request, image: Image) -> Response:
-        caller, image_id, head = request.caller, request.params["id"], request.body
+        caller, head = request.caller, request.body
         inflow, stated = request.inflow, _stated_size(request)
-        may_be_a_tail = request.may_be_a_tail
-        is_pipe = request.never_rewinds and "content-length" not in request.headers
-        # An image with a location refuses any data, but takes a script's empty standard input.
-        if may_be_a_tail and is_pipe and not image.location:
-            # At once, as its connection may break while its pipe has yet to give any data.
-            await self._data.claim_only_try(caller, image_id)
-            may_be_a_tail = False
         while inflow and len(head) < HEAD_BYTES and (part := await anext(inflow, b"")):
             head += part
 
@@ -113,13 +96,15 @@ class DataRoutes:
 
         if not head:
             _require_size(stated, 0)
-            await self._data.upload_nothing(caller, image_id, may_be_a_tail)
+            await self._data.upload_nothing(caller, image.id, request.may_be_a_tail)
         elif request.headers.get("content-type", BYTES).partition(";")[0].lower() != BYTES:
             raise HttpRefusal(415, f"An image's data needs the Content-Type {BYTES}.")
         else:
             least_size = int(request.headers.get("content-length", stated or len(head)))
             _require_size(stated, least_size)
-            await self._data.upload(caller, image_id, head, parts(), least_size, may_be_a_tail)
+            await self._data.upload(
+                caller, image.id, head, parts(), least_size, request.may_be_a_tail
+            )
         return Response(204)
 
     async def _list_sites(self, request: Request) -> Response:
@@ -164,7 +149,6 @@ class DataRoutes:
 
     async def _set_quota(self, request: Request) -> Response:
         project_id, limit_mb = request.params["project_id"], request.json(_Quota).images.limit_mb
-        await require_upgraded(self._homes, project_id)
         await self._accounts.update(
             request.caller, Project, project_id, lambda old: replace(old, image_limit_mb=limit_mb)
         )

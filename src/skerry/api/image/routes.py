@@ -15,7 +15,6 @@ from skerry.directory.catalog import Images
 from skerry.directory.placement import UUID_ID
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Image
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.quota.lookout import Lookout
 from skerry.quota.warnings import Sign
 from skerry.runtime.errors import Forbidden, Invalid, NotFound
@@ -82,8 +81,6 @@ class ImageRoutes:
         draft, headers = replace(draft, awaits_data=awaits_data), {}
         if request.never_rewinds and MADE_BY_CREATE_IMAGE in draft.properties:
             headers = _TRY_TO_IMPORT
-            if fleet_uses(self._homes.local, V0_8):
-                draft = replace(draft, made_through=self._homes.rpc.name)
         image = await self._images.create(request.caller, draft)
         location = {"Location": f"{request.base_url}{IMAGES}/{image.id}"}
         return json_response(document.view(image), 201, headers | location)

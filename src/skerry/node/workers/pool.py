@@ -267,7 +267,6 @@ class Pool:
         if not seat.is_leaving:
             log.warning("an API worker has ended; its clients must connect again")
             self._runtime.counts["api_workers_lost"] += 1
-            self._node.breaks.note()
             if seat.is_ready:
                 self._pause_s = 0.0
             else:
