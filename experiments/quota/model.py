@@ -1,7 +1,7 @@
 """An event model of one tenant on the whole fleet, around the real ledger, holders and centre.
 
-Each project runs on its own, so a launch queues at its leader only behind its own project's. Stores
-are dictionaries, and `fleet.py` says how long their commits and their notes take.
+Stores are dictionaries, and `fleet.py` says how long their commits and their notes take. Here a step
+takes no time, and a project runs on its own. `leaders.py` puts many on leaders that take time.
 """
 
 import heapq
@@ -171,16 +171,39 @@ class Herald:
             run.later(run.fleet.costs.map_delay_s, partial(run.idle_map.hear, bulletin))
 
 
+class Clock:
+    def __init__(self) -> None:
+        self.now, self._events, self._order = 0.0, [], itertools.count()
+
+    def later(self, delay_s: float, action) -> None:
+        heapq.heappush(self._events, (self.now + delay_s, next(self._order), action))
+
+    def run_until(self, at: float) -> None:
+        while self._events and self._events[0][0] <= at:
+            self.now, _, action = heapq.heappop(self._events)
+            action()
+        self.now = at
+
+
 class Run:
-    def __init__(self, fleet: Fleet, policy: Policy, trace: Trace, seed: int, seconds: float):
+    def __init__(
+        self,
+        fleet: Fleet,
+        policy: Policy,
+        trace: Trace,
+        seed: int,
+        seconds: float,
+        clock: Clock | None = None,
+    ):
         self.fleet, self.policy, self._trace, self.seconds = fleet, policy, trace, seconds
         self.project = f"project-{trace.number}"
         self._random = Random(f"{seed} {trace.number}")
         self._ledger = self._random.choice(fleet.regions)
         self.atlas = fleet.atlas_of(self._ledger)
-        self._events, self._order = [], itertools.count()
+        self._clock = clock = clock or Clock()
+        self.later, self._run_until = clock.later, clock.run_until
         self.parties, self._stores, self._timers = {}, {}, {}
-        self.now, self.used, self.limit, self.tally = 0.0, Size(), Size(*trace.limits), Tally()
+        self.used, self.limit, self.tally = Size(), Size(*trace.limits), Tally()
         self.counts, self.launched_at, self.explain = Counter(), {}, None
         self.idle_map = IdleMap()
         self._leader_free_at = defaultdict(float)
@@ -191,6 +214,10 @@ class Run:
             report_bug=_fail,
             strain=Strain(),
         )
+
+    @property
+    def now(self) -> float:
+        return self._clock.now
 
     def measure(self, warm_up_s: float) -> Tally:
         trace, limit = self._trace, self.limit
@@ -262,15 +289,6 @@ class Run:
     def memory(self, site: str):
         return self.party(site)._memory_of(self.project)
 
-    def later(self, delay_s: float, action) -> None:
-        heapq.heappush(self._events, (self.now + delay_s, next(self._order), action))
-
-    def _run_until(self, at: float) -> None:
-        while self._events and self._events[0][0] <= at:
-            self.now, _, action = heapq.heappop(self._events)
-            action()
-        self.now = at
-
     def _wake_by(self, name: str, at: float) -> None:
         if at < self._timers.get(name, math.inf):
             self._timers[name] = at
@@ -286,16 +304,14 @@ class Run:
     def _wake(self, name: str) -> None:
         self._step(name, lambda step: self.party(name).wake(step, self.project))
 
-    def _receive(self, name: str, sender: str, envelope) -> None:
+    def _receive(self, name: str, sender: str, envelope, is_urgent: bool) -> None:
         self._step(name, lambda step: self.party(name).receive(step, sender, envelope))
 
     def _step(self, name: str, work) -> None:
         store = self.store(name)
         store.revision, store.has_written = store.revision + 1, False
         step = Step(store, self.now)
-        began = time.thread_time()
-        work(step)
-        self.tally.longest_step_s = max(self.tally.longest_step_s, time.thread_time() - began)
+        took_s = self._work(name, work, step)
         is_committed = store.has_written or step.must_commit
         self.counts["steps"] += 1
         self.counts["commits"] += is_committed
@@ -303,13 +319,20 @@ class Run:
             if at != self._timers.get(name):
                 self._timers.pop(name, None)
                 self._wake_by(name, math.inf if at is None else at)
-        commit_s = self.fleet.commit_s.get(name, SITE_COMMIT_S) * is_committed
+        commit_s = took_s + self.fleet.commit_s.get(name, SITE_COMMIT_S) * is_committed
         commit_s += self.fleet.deposit_s.get(name, 0.0) * store.has_written
         for receiver, envelope, is_urgent in step.mail:
             self._send(name, receiver, envelope, is_urgent, commit_s)
         for idle in step.resumes.values():
             self.party(name).resume(self.project, idle)
-            self._wake(name)
+            Run._wake(self, name)
+
+    def _work(self, name: str, work, step: Step) -> float:
+        """Returns how long it took the leader."""
+        began = time.thread_time()
+        work(step)
+        self.tally.longest_step_s = max(self.tally.longest_step_s, time.thread_time() - began)
+        return 0.0
 
     def _send(self, sender: str, receiver: str, envelope, is_urgent: bool, delay_s: float) -> None:
         way = self.fleet.way(sender, receiver)
@@ -322,7 +345,7 @@ class Run:
         self.counts[
             "notes " + "+".join(dict.fromkeys(type(n).__name__ for n in envelope.notes))
         ] += 1
-        self.later(delay_s, partial(self._receive, receiver, sender, envelope))
+        self.later(delay_s, partial(self._receive, receiver, sender, envelope, is_urgent))
 
 
 def _fail(error: BaseException, _doing: str) -> None:

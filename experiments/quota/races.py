@@ -31,9 +31,9 @@ class Race(Run):
         super().__init__(fleet, Policy(), trace, seed, math.inf)
         self._note_s, self._busy_until = note_s, Counter()
 
-    def _receive(self, name, sender, envelope) -> None:
+    def _receive(self, name, *note) -> None:
         self._busy_until[name] = done_at = max(self.now, self._busy_until[name]) + self._note_s
-        self.later(done_at - self.now, partial(super()._receive, name, sender, envelope))
+        self.later(done_at - self.now, partial(super()._receive, name, *note))
 
     def run(self, spread_s: float) -> tuple[float, int]:
         """How long it took until all were answered, and how many notes."""
