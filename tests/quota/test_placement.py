@@ -47,7 +47,7 @@ def report(name, spare=NOTHING, servers=1):
 
 def test_no_site_is_the_hub_for_most_of_a_regions_projects(site):
     region = site.atlas.region_of("site-70")
-    hubs = Counter(site.atlas.hub_of(region, f"project-{n}") for n in range(1000))
+    hubs = Counter(site.atlas.depot_of(region, f"project-{n}") for n in range(1000))
     assert max(hubs.values()) < 3 * 1000 / len(site.atlas.regions[region])
 
 
@@ -112,7 +112,7 @@ def test_ask_is_not_routed_to_rights_that_are_still_on_their_way(site):
 def test_what_others_have_no_use_for_does_not_go_to_an_only_site_that_is_also_a_hub(site):
     atlas = Atlas(Topology(Layout(sites=10, regions=2).groups()), lambda _: "region-01")
     picture = Picture(replace(site, name="site-001", atlas=atlas), "central")
-    hub = picture.hub_of("region-02")
+    hub = picture.depot_of("region-02")
     picture.hear(report(hub), 0.0)
     list(placement.deal(picture, SMALL * 200, 0.0))
     assert picture.entry(hub).target.instances <= 120

@@ -243,7 +243,7 @@ def test_a_step_of_a_ledger_with_a_reserve_at_every_site_reads_each_account_a_fe
 
 def test_region_whose_sites_are_all_retired_has_the_centre_for_its_hub():
     atlas = stage.atlas_of(stage.topology_of("abcd", retired="d"))
-    assert atlas.hub_of(atlas.region_of("d"), "a") == "a"
+    assert atlas.depot_of(atlas.region_of("d"), "a") == "a"
 
 
 def test_every_rule_that_the_search_takes_away_is_still_in_the_code():

@@ -291,7 +291,7 @@ def borrower(make_fleet):
     tenant = fleet.new_tenant("borrower", instances=16, cores=32, ram=-1)
     fleet.world.run_for(200)
     atlas = Atlas(fleet.operator.program.topology, str)
-    hub = atlas.hub_of("region-01", tenant.project_id)
+    hub = atlas.depot_of("region-01", tenant.project_id)
     site = atlas.regions["region-01"][-1]
     return tenant.at(fleet.leader(site)), site, hub
 
@@ -307,7 +307,7 @@ def test_ask_of_the_hub_passes_a_stalled_connection(borrower):
 def test_a_hub_that_is_known_to_be_cut_off_costs_no_launch_a_timeout(fleet):
     atlas = Atlas(fleet.operator.program.topology, str)
     tenants = [fleet.new_tenant(f"web-{n}", cores=8) for n in range(7)]
-    hubs = [atlas.hub_of("region-02", tenant.project_id) for tenant in tenants]
+    hubs = [atlas.depot_of("region-02", tenant.project_id) for tenant in tenants]
     hub = max(sorted(hubs), key=hubs.count)
     site = atlas.regions["region-02"][-1]
     first, *others = (tenant for tenant, own in zip(tenants, hubs, strict=True) if own == hub)

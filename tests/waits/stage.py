@@ -140,7 +140,7 @@ class Stage:
             for region in topology.nearest(trial.entry, regions)
         ]
         project = trial.project or fleet.tenant.project_id
-        holders = [Atlas(topology, str).hub_of(region, project) for region in fleet.regions]
+        holders = [Atlas(topology, str).depot_of(region, project) for region in fleet.regions]
         for site in fleet.sites if who == "holders" else ():
             holders += [site] * bool(fleet.leader(site).program.homes.local.get(Rights, project))
         yield from {

@@ -13,7 +13,7 @@ MOST_QUIET_S = 0.1
 
 
 class Stage(Enum):
-    NEARBY = "It asks the nearest holders, or its hub."
+    NEARBY = "It asks the nearest holders, or its depot."
     CENSUS = "That came to nothing, so it asks the centre to gather rights or refuse."
     DOUBT = "It asks the centre again, and has not heard from it since an ask failed."
     DESERTED = "It also asks the ledger to make this site the centre."

@@ -8,7 +8,7 @@ from zlib import crc32
 from skerry.models.size import Size
 from skerry.net.topology import Group, Topology
 
-# In a fleet with more, neighbours count as one, so that a project's hubs and deals stay few.
+# In a fleet with more, neighbours count as one, so that a project's depots and deals stay few.
 MOST_REGIONS = 20
 TRIPS_KEPT = 4096
 
@@ -82,13 +82,13 @@ class Atlas:
         region = self._topology.group(name).region
         return region if region in self.regions else self._counted_as.get(region, region)
 
-    def hub_of(self, region: str, project_id: str) -> str:
+    def depot_of(self, region: str, project_id: str) -> str:
         """Where a site asks when it knows of no holder. Projects differ, to spread the work."""
         sites = self.regions.get(region) or self.sites()
-        hub = pick(sites[: (len(sites) + 1) // 2], project_id + region)
-        if self.is_out_of_reach(hub):
-            return next((site for site in sites if not self.is_out_of_reach(site)), hub)
-        return hub
+        depot = pick(sites[: (len(sites) + 1) // 2], project_id + region)
+        if self.is_out_of_reach(depot):
+            return next((site for site in sites if not self.is_out_of_reach(site)), depot)
+        return depot
 
     def regions_near(self, region: str) -> dict[str, float]:
         """The round trip to every region, nearest first. None from one with no serving site."""

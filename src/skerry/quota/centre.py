@@ -189,9 +189,12 @@ class Centre:
         draws = sorted(picture.draws, key=lambda draw: draw.share_of(spare))
         usual = draws[: math.ceil(self._policy.foreseen * len(draws))]
         self.usual_draw = reduce(Size.at_least, usual, NOTHING)
-        hubs = list(map(picture.hub_of, self._atlas.regions))
+        depots = list(map(picture.depot_of, self._atlas.regions))
         holders = (e.name for e in picture.entries.values() if e.share and not e.is_known)
-        self._to_greet = [*holders, *(hub for hub in hubs if not picture.entry(hub).is_known)]
+        self._to_greet = [
+            *holders,
+            *(depot for depot in depots if not picture.entry(depot).is_known),
+        ]
         yield len(picture.entries)
 
     def _rebalance(self, now: float, send: Send) -> None:

@@ -72,11 +72,11 @@ class Exposure:
         for name, target in targets.items():
             if excess := target.beyond(self.most_at(picture.entry(name))):
                 targets[name], unwanted = target - excess, unwanted + excess
-        # A hub can be found with no centre and no ledger, should both be lost with the servers.
-        for hub in map(picture.hub_of, picture.atlas.regions if unwanted else ()):
-            if hub in targets and not picture.entry(hub).used:
-                more = unwanted.at_most(self.most_at(picture.entry(hub)) - targets[hub])
-                targets[hub], unwanted = targets[hub] + more, unwanted - more
+        # A depot can be found with no centre and no ledger, should both be lost with the servers.
+        for depot in map(picture.depot_of, picture.atlas.regions if unwanted else ()):
+            if depot in targets and not picture.entry(depot).used:
+                more = unwanted.at_most(self.most_at(picture.entry(depot)) - targets[depot])
+                targets[depot], unwanted = targets[depot] + more, unwanted - more
         return unwanted
 
     def spread(self, targets: dict[str, Size]) -> None:

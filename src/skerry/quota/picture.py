@@ -76,8 +76,8 @@ class Picture:
     def entry(self, name: str) -> Entry:
         return self.entries.get(name) or self.entries.setdefault(name, Entry(name))
 
-    def hub_of(self, region: str) -> str:
-        return self.atlas.hub_of(region, self.project_id)
+    def depot_of(self, region: str) -> str:
+        return self.atlas.depot_of(region, self.project_id)
 
     def hear(self, report: Report, now: float) -> Entry:
         entry = self.entry(report.site)

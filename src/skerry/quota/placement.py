@@ -1,7 +1,7 @@
 """Where a project's spare rights should rest, learned from the project alone. It is only advice.
 
 Demand says how often each site launches. The spare is auctioned first among the regions, each of
-which also serves those near it, and then among a region's sites and its hub. Amounts are shares of
+which also serves those near it, and then among a region's sites and its depot. Amounts are shares of
 the spare until they become targets. Long work yields its cost, so that it can be paused.
 """
 
@@ -63,13 +63,13 @@ def deal(picture: Picture, spare: Size, now: float) -> Generator[int, None, Size
     pools = _pools(picture, known, strays)
     parts = yield from auction(1 - sum(shares.values()), MOST_LOTS, pools, had, cover, policy)
     for region, part in parts.items():
-        hub, near = picture.hub_of(region), sites[region]
+        depot, near = picture.depot_of(region), sites[region]
         if only and only.name in near:
             others = (site for site in regions[region] if site != only.name)
-            near = {min(others, key=partial(atlas.round_trip_ms, only.name), default=hub): 1.0}
+            near = {min(others, key=partial(atlas.round_trip_ms, only.name), default=depot): 1.0}
         else:
-            # Anybody in the region can find what the hub holds, but must wait for it.
-            near[hub] = near.get(hub, 0.0) + policy.stray_pull * strays[region]
+            # Anybody in the region can find what the depot holds, but must wait for it.
+            near[depot] = near.get(depot, 0.0) + policy.stray_pull * strays[region]
         bids: Pools = {(name,): weight for name, weight in near.items()}
         before = {name: picture.entry(name).share for name in near}
         won = yield from auction(part, LOTS_A_SITE * len(near), bids, before, cover, policy)
@@ -194,7 +194,7 @@ def better_centre(picture: Picture, now: float) -> str | None:
     """A site that is much nearer the middle of the project's demand, if there is one."""
     atlas, policy = picture.atlas, picture.policy
     weights = dict.fromkeys(atlas.regions, 1 / len(atlas.regions))
-    hubs, own = {region: picture.hub_of(region) for region in weights}, []
+    depots, own = {region: picture.depot_of(region) for region in weights}, []
     for entry in picture.known():
         weights[atlas.region_of(entry.name)] += _weight(entry, now, policy)
         own += [entry.name] * bool(entry.used)
@@ -207,4 +207,4 @@ def better_centre(picture: Picture, now: float) -> str | None:
         return None
     good = [region for region, cost in costs.items() if cost <= best * policy.centre_slack]
     sites = sorted(site for site in own if atlas.region_of(site) in good)
-    return pick(sites or [hubs[region] for region in good], picture.project_id)
+    return pick(sites or [depots[region] for region in good], picture.project_id)

@@ -33,8 +33,8 @@ class Policy:
     hope: float = 0.45
     # A holder that is rich pays more than it is asked: this part of its spare, up to a multiple.
     generosity: float = 0.45
-    # A site whose map shows no holder also asks the hubs of other regions that are this near.
-    hubs_within_ms: float = 65.0
+    # A site whose map shows no holder also asks the depots of other regions that are this near.
+    depots_within_ms: float = 65.0
     # A site corrects the map of idle rights when that is wrong by this factor.
     map_step: float = 3.0
     # On a warning, a site fetches enough for this share of the project's launches.
@@ -52,7 +52,7 @@ class Policy:
     near_worth: float = 1.5
     far_ms: float = 95.0
     far_worth: float = 1.6
-    # What a hub's bid is worth for the sites that the project has not used.
+    # What a depot's bid is worth for the sites that the project has not used.
     stray_pull: float = 1.0
     incumbency: float = 0.3
     # A site is good enough as the centre if its distances cost at most this many times the best.

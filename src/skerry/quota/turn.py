@@ -34,7 +34,7 @@ from skerry.quota.warnings import Sign, draw_name
 
 # For a reserve that the ledger has yet to fill, and inherited use that it has yet to count.
 SLOW_RETRY_S = 3.0
-MAX_HOPS, MOST_OTHER_HUBS = 8, 3
+MAX_HOPS, MOST_OTHER_DEPOTS = 8, 3
 MAX_WANTS = 256
 
 
@@ -379,7 +379,7 @@ class Turn:
         site, habits, need = self._site, self._memory.habits, ask.need
         habits.look_up_holders(site, self._project_id, self._step.now)
         if not habits.holders:
-            return self._ask_hubs(ask)
+            return self._ask_depots(ask)
         habits.learn(site.policy)
         # A burst is likely to go on for as long as it has.
         surplus = Size(*map(round, habits.draw)).at_least(need).part(site.policy.surplus)
@@ -390,17 +390,17 @@ class Turn:
             need -= part.need
         return replace(ask, amount=need, need=need)
 
-    def _ask_hubs(self, ask: Ask) -> Ask:
+    def _ask_depots(self, ask: Ask) -> Ask:
         """Only its own passes the ask on. Returns what must be asked of the centre as well."""
         site, atlas, centre = self._site, self._atlas, self._centre_name
         region = atlas.region_of(site.name)
-        for neighbour in islice(atlas.regions_near(region), 1, 1 + MOST_OTHER_HUBS):
-            hub = atlas.hub_of(neighbour, self._project_id)
-            if atlas.round_trip_ms(site.name, hub) < site.policy.hubs_within_ms:
-                self._send(hub, replace(ask, need=NOTHING), is_urgent=True)
-        if (hub := atlas.hub_of(region, self._project_id)) in (site.name, centre):
+        for neighbour in islice(atlas.regions_near(region), 1, 1 + MOST_OTHER_DEPOTS):
+            depot = atlas.depot_of(neighbour, self._project_id)
+            if atlas.round_trip_ms(site.name, depot) < site.policy.depots_within_ms:
+                self._send(depot, replace(ask, need=NOTHING), is_urgent=True)
+        if (depot := atlas.depot_of(region, self._project_id)) in (site.name, centre):
             return ask
-        # The ledger is slow, and the hub may know the centre.
+        # The ledger is slow, and the depot may know the centre.
         is_hedged = centre != self._ledger
-        self._send(hub, replace(ask, is_hedged=is_hedged), is_urgent=True)
+        self._send(depot, replace(ask, is_hedged=is_hedged), is_urgent=True)
         return ask if is_hedged else replace(ask, need=NOTHING)
