@@ -4,8 +4,9 @@ Exits 1 if it collapses: in some span of 5 s over 5% of its launches wait for ov
 a launch is refused although there is room. A giant at its limit may wait, but must get no 503.
 
 A row is a span. Times are waits for rights, in ms, and `median` is of the launches that waited.
-`notes` and `commits` are for each launch. `spare%` is of the cores, and `flight%` is the part of that
-which was paid and not yet read. `busy%` is the busiest leader's work, and `unread` the longest queue.
+`notes` and `commits` are for each launch. `spare%` is of the cores, and `flight%` is the part of
+that which was paid and not yet read. `busy%` is the busiest leader's work, and `unread` the longest
+queue of notes.
 """
 
 import argparse
@@ -51,7 +52,7 @@ def sample(giant: TimedRun, span_s: float) -> tuple[Counter, dict[str, float]]:
         "flight%": 100 * (spare - idle - (giant.limit - ledger.out).cores) / spare,
         "busy%": 100 * max(leader.busy_s for leader in leaders) / span_s,
         "unread": max(leader.unread for leader in leaders),
-        "pooled": getattr(ledger.centre, "is_pooled", False),
+        "pooled": ledger.centre.is_pooled,
     }
     giant.counts.clear()
     for leader in leaders:

@@ -1,4 +1,4 @@
-"""Tenants side by side in the event model, on leaders that take time for each step and may stall."""
+"""Tenants side by side in the event model, on leaders that take time and may stall."""
 
 import math
 import sys

@@ -1,7 +1,7 @@
 """An event model of one tenant on the whole fleet, around the real ledger, holders and centre.
 
-Stores are dictionaries, and `fleet.py` says how long their commits and their notes take. Here a step
-takes no time, and a project runs on its own. `leaders.py` puts many on leaders that take time.
+Stores are dictionaries, and `fleet.py` says how long their commits and their notes take. Here a
+step takes no time, and a project runs on its own. `leaders.py` puts many on leaders that take time.
 """
 
 import heapq

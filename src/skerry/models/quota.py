@@ -46,6 +46,8 @@ class Appointment(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     stamp: int = 0
     site: str = ""
+    is_pooled: bool = False
+    """The spare rights rest in a pool for each region, and the centre only levels those."""
 
 
 @model("rights", home="site", key=("project_id",), is_cached=True)

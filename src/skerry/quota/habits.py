@@ -88,6 +88,11 @@ class Habits:
                 self.wariness.note_launch(at_ms)
         self.draw, self.changes_dropped = (instances, cores, ram_mb), 0
 
+    def surplus(self, need: Size, policy: Policy) -> Size:
+        """What to ask for besides. A burst is likely to go on for as long as it has."""
+        self.learn(policy)
+        return Size(*map(round, self.draw)).at_least(need).part(policy.surplus)
+
     def demand_at(self, now_ms: int, policy: Policy) -> float:
         age_s = max(0, now_ms - self.launched_at_ms) / 1000
         return self.demand * math.exp2(-age_s / policy.demand_half_life_s)

@@ -37,6 +37,7 @@ from skerry.quota.notes import (
     Greeting,
     Note,
     Notice,
+    Pool,
     Recount,
     Standing,
     Statement,
@@ -261,6 +262,11 @@ class Books:
                 self._notify(sender)
                 if envelope.centre.stamp >= self.ledger.centre.stamp:
                     self._appoint(note.site)
+            case Pool():
+                self._notify(sender)
+                # A centre that is swamped may not have read that it was replaced.
+                if note.is_pooled or envelope.centre.stamp >= self.ledger.centre.stamp:
+                    self._pool(note.is_pooled)
 
     def set_limit(self, limit: Size) -> None:
         before, self.ledger = self.ledger, replace(self.ledger, limit=limit)
@@ -505,10 +511,15 @@ class Books:
     def _appoint(self, site: str) -> None:
         former = self.ledger.centre
         stamp = max(former.stamp + 1, self._tx.revision)
-        self.ledger = replace(self.ledger, centre=Appointment(stamp, site))
+        self.ledger = replace(self.ledger, centre=Appointment(stamp, site, former.is_pooled))
         self._census.setdefault(site, 0)
         if former.site:
             self._notify(former.site)
+
+    def _pool(self, is_pooled: bool) -> None:
+        if (centre := self.ledger.centre).site and centre.is_pooled != is_pooled:
+            self.ledger = replace(self.ledger, centre=replace(centre, is_pooled=is_pooled))
+            self._appoint(centre.site)
 
     def _is_lost(self, site: str) -> bool:
         """This recount writes it off: it cannot enter the era, and whomever it paid is asked."""

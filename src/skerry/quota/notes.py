@@ -172,6 +172,12 @@ class Appoint(_Note):
     site: str
 
 
+class Pool(_Note):
+    """Begin to keep the project's spare rights in pools, or stop."""
+
+    is_pooled: bool
+
+
 Note = (
     Ask
     | Pay
@@ -185,6 +191,7 @@ Note = (
     | Statement
     | Recount
     | Appoint
+    | Pool
 )
 BINDING = (Pay, Counted, Standing, Verdict, Notice, Statement)
 

@@ -1,8 +1,8 @@
 """Where a project's spare rights should rest, learned from the project alone. It is only advice.
 
 Demand says how often each site launches. The spare is auctioned first among the regions, each of
-which also serves those near it, and then among a region's sites and its depot. Amounts are shares of
-the spare until they become targets. Long work yields its cost, so that it can be paused.
+which also serves those near it, and then among a region's sites and its depot. Amounts are shares
+of the spare until they become targets. Long work yields its cost, so that it can be paused.
 """
 
 import heapq
