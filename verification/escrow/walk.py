@@ -15,7 +15,7 @@ from random import Random
 from msgspec.structs import astuple
 
 from skerry.mapper import Postponed, replace
-from skerry.models.quota import NOTHING, Ledger
+from skerry.models.quota import NOTHING, Ledger, RetiredSites
 from skerry.models.size import Size
 from skerry.quota.holder import Holder
 from skerry.quota.ledger import Books, Ledgers, read_ledger
@@ -276,8 +276,10 @@ class Walk:
                 self._delete(node)
         self._run_for(CALM_S)
         for node in (self.nodes[LEDGER], *self._live()):
-            if node.store.rows() or self._events:
-                raise Broken("a deleted project leaves nothing", node.name, node.store.rows())
+            # The list of retired sites is one for all projects.
+            rows = [row for row in node.store.rows() if type(row) is not RetiredSites]
+            if rows or self._events:
+                raise Broken("a deleted project leaves nothing", node.name, rows)
 
     # What tenants and operators do.
 
