@@ -37,7 +37,6 @@ from skerry.quota.notes import (
     Greeting,
     Note,
     Notice,
-    Pool,
     Recount,
     Standing,
     Statement,
@@ -260,13 +259,12 @@ class Books:
                 self._begin_era()
             case Appoint() if self._atlas.is_site(note.site):
                 self._notify(sender)
-                if envelope.centre.stamp >= self.ledger.centre.stamp:
+                is_current = envelope.centre.stamp >= self.ledger.centre.stamp
+                if note.is_pooled is None and is_current:
                     self._appoint(note.site)
-            case Pool():
-                self._notify(sender)
-                # A centre that is swamped may not have read that it was replaced.
-                if note.is_pooled or envelope.centre.stamp >= self.ledger.centre.stamp:
-                    self._pool(note.is_pooled)
+                elif note.is_pooled or is_current:
+                    # A centre that is swamped may not have read that it was replaced.
+                    self._pool(bool(note.is_pooled))
 
     def set_limit(self, limit: Size) -> None:
         before, self.ledger = self.ledger, replace(self.ledger, limit=limit)

@@ -170,12 +170,8 @@ class Appoint(_Note):
     """Make this site the centre, in place of the one on the envelope."""
 
     site: str
-
-
-class Pool(_Note):
-    """Begin to keep the project's spare rights in pools, or stop."""
-
-    is_pooled: bool
+    is_pooled: bool | None = None
+    """If given, the centre stays, and the project begins or ceases to pool its spare rights."""
 
 
 Note = (
@@ -191,7 +187,6 @@ Note = (
     | Statement
     | Recount
     | Appoint
-    | Pool
 )
 BINDING = (Pay, Counted, Standing, Verdict, Notice, Statement)
 
