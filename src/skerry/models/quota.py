@@ -158,6 +158,8 @@ class Ledger(Record, kw_only=True, frozen=True):
     """Since then, it has yet to take its limit and reserves from the project's record."""
     stamp_lead: int = 0
     """Added to this store's revisions, so that its notices follow those of its former homes."""
+    former_holders: tuple[str, ...] = ()
+    """Sites that recounts found to have been paid, or wrote off. They may have had servers."""
 
 
 @model("ledger_account", home="region", key=("project_id", "site"))

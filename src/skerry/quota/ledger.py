@@ -404,6 +404,7 @@ class Books:
             self._tx.put(account)
         for payee, incarnation in statement.payees if is_counted else ():
             self._open_accounts([payee])
+            self._remember(payee)
             # The payee may have been counted, then restored into the old era, and then paid.
             self._meet(payee, incarnation)
         may_own_its_use = statement.has_declared and not ledger.is_counting
@@ -443,6 +444,10 @@ class Books:
             self._notify(self._tx.put(self._account(site)).site)
         return bool(new)
 
+    def _remember(self, holder: str) -> None:
+        if holder not in (known := self.ledger.former_holders):
+            self.ledger = replace(self.ledger, former_holders=(*known, holder))
+
     def _try_to_end_recount(self) -> None:
         ledger = self.ledger
         era, accounts = ledger.era, self._tx.query(Account).where(project_id=ledger.project_id)
@@ -466,8 +471,10 @@ class Books:
             is_needed = account.incarnation or account.site in ledger.reserves
             if account.site in era.retired or (is_blank and not is_needed):
                 self._tx.delete(account)
+                if is_needed or not is_blank:
+                    self._remember(account.site)
         self.ledger = replace(
-            ledger,
+            self.ledger,
             out=out,
             # A restore may have brought back use that the limit has no room for.
             enforced=ledger.enforced.at_least(out),
