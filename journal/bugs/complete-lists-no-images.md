@@ -12,3 +12,6 @@ word as a filter on a property, and the others refuse it.
 **Fix.** `DatedReads` sets both words aside before any handler sees the query, and puts the ages in the body for `freshness=true`.
 
 **Test.** `tests/directory/test_age_parameters.py`.
+
+**That fix ignored a real filter.** A pipeline that marked its builds with `complete=true` got every image, with no error. In 0.9.0 no image can be given a property of either name, and a list with that parameter gets 400 while its caller can see an older image that has one.
+Renaming Skerry's parameters on this route would have brought the empty list back for programs that follow the manual. Deciding by whether any image has the property would give a pipeline with no builds yet every image. No other route filters by a name that users choose.

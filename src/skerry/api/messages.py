@@ -8,6 +8,7 @@ from urllib.parse import parse_qsl
 import msgspec
 
 from skerry.directory import Caller
+from skerry.models.labels import AGE_PARAMETERS
 from skerry.runtime.errands import Asker
 from skerry.runtime.errors import Invalid
 
@@ -18,7 +19,6 @@ MAX_QUERY_FIELDS = 200
 JSON = "application/json"
 
 _encode_json = msgspec.json.Encoder().encode
-AGE_PARAMETERS = ("freshness", "complete")
 
 
 class Request(msgspec.Struct, dict=True):

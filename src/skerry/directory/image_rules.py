@@ -4,7 +4,7 @@ from skerry.directory.placement import home_of
 from skerry.mapper import Reader, replace
 from skerry.models.directory import Image, Project
 from skerry.models.images import DEFAULT_LIMIT_MB
-from skerry.models.labels import require_removable
+from skerry.models.labels import require_filterable, require_removable
 from skerry.net.topology import Topology
 from skerry.runtime.errors import Conflict, Forbidden, Invalid, TooLarge
 
@@ -59,6 +59,7 @@ def as_stored(reader: Reader, topology: Topology, before: Image | None, after: I
     require_removable(after.tags, before.tags if before else ())
     if before or not (after.upload and after.upload.server_id):  # A snapshot inherits its base's.
         require_removable(after.properties, before.properties if before else ())
+        require_filterable(after.properties, before.properties if before else ())
     if before is None or after.visibility in ("public", "community"):
         return replace(after, readers=None, unasked=())
     return replace(after, readers=before.readers, unasked=before.unasked)

@@ -7,6 +7,9 @@ from urllib.parse import unquote
 
 from skerry.runtime.errors import Invalid
 
+# Skerry's own query parameters. A list of images takes any other name for a property's.
+AGE_PARAMETERS = ("freshness", "complete")
+
 
 def as_sent(label: str) -> tuple[str, str]:
     """Some clients also drop the slashes at its ends, and steps such as `./`."""
@@ -26,4 +29,13 @@ def require_removable(labels: Iterable[str], stored: Container[str] = ()) -> Non
             raise Invalid(
                 f"A tag or key cannot lead out of its path with '../', as {label!r} does: a stock "
                 "client's removal of it would delete something else. Nothing was done."
+            )
+
+
+def require_filterable(properties: Container[str], stored: Container[str] = ()) -> None:
+    for name in AGE_PARAMETERS:
+        if name in properties and name not in stored:
+            raise Invalid(
+                f"An image cannot have a property named {name}, as a list takes that name for "
+                "Skerry's own parameter. Nothing was done. Give the property another name."
             )

@@ -6,7 +6,7 @@ from skerry.api.compute.ages import SILENT_REGIONS, age_headers, sites_housing
 from skerry.api.compute.calls import Call, ComputeRoutes
 from skerry.api.compute.fields import Fields, Numeral, Text, flag, number, query, unsupported
 from skerry.api.compute.quota_use import KnownUse, known_use, last_known_limits, use_response
-from skerry.api.messages import AGE_PARAMETERS, Response, json_response
+from skerry.api.messages import Response, json_response
 from skerry.api.routing import Access
 from skerry.compute.limits import MAX_METADATA_ITEMS
 from skerry.directory import project_region
@@ -14,6 +14,7 @@ from skerry.directory.quota_class import NAME, DefaultLimit
 from skerry.directory.rules import MAX_KEY_PAIRS_PER_USER, MAX_SERVER_GROUPS_PER_PROJECT
 from skerry.mapper.ages import Freshness
 from skerry.models.directory import MAX_PROPERTIES
+from skerry.models.labels import AGE_PARAMETERS
 from skerry.models.quota import DEFAULT_LIMIT
 from skerry.models.size import Size
 from skerry.monitoring.quota_survey import survey

@@ -15,7 +15,7 @@ from skerry.compute.servers.image_properties import inherited_from
 from skerry.compute.servers.lifecycle import allowed_step
 from skerry.directory.catalog import is_image_for
 from skerry.models.directory import Image
-from skerry.models.labels import require_removable
+from skerry.models.labels import require_filterable, require_removable
 from skerry.runtime.errors import Refused, SkerryError
 
 
@@ -28,6 +28,7 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
     services, caller = call.services, call.request.caller
     server_id = call.request.params["id"]
     require_removable(sent.metadata)
+    require_filterable(sent.metadata)
     server, kept = await asyncio.gather(
         services.compute.show(caller, server_id), _kept_by(call, server_id)
     )

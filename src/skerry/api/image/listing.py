@@ -41,8 +41,12 @@ class Descending(str):
     __lt__, __gt__ = str.__gt__, str.__lt__
 
 
-async def page(images: Images, long_work: LongWork, caller: Caller, query: Pairs) -> Json:
-    args, terms, filters = dict(query), _sort_terms(query), []
+async def page(
+    images: Images, long_work: LongWork, caller: Caller, query: Pairs, own: Pairs
+) -> Json:
+    """`own` has Skerry's own parameters, which `query` lacks."""
+    args, terms = dict(query), _sort_terms(query)
+    filters = [_unambiguous(name) for name, _ in own]
     for name in _CHOICES.keys() & args.keys():
         args[name] = args[name].lower()
     # As in Glance, only tags add up. Of any other filter that is repeated, the last counts.
@@ -67,7 +71,7 @@ async def page(images: Images, long_work: LongWork, caller: Caller, query: Pairs
     rows = await long_work.collect(caller.project_id, page_rows(map(view, found[:limit])))
     body = {"images": rows, "first": _link(first), "schema": "/v2/schemas/images"}
     if len(found) > len(rows) > 0:
-        body["next"] = _link([*first, ("marker", found[len(rows) - 1].id)])
+        body["next"] = _link([*first, ("marker", found[len(rows) - 1].id), *own])
     return body
 
 
@@ -95,6 +99,20 @@ def _filter(name: str, value: str) -> Callable[[Image], bool]:
         return lambda image: member(image, name) in choices
     wanted = value.removeprefix("eq:") if name in _TAKES_IN else value
     return lambda image: _equals(member(image, name), wanted)
+
+
+def _unambiguous(name: str) -> Callable[[Image], bool]:
+    """An older release let an image have a property of that name."""
+
+    def passes(image: Image) -> bool:
+        if name in image.properties:
+            raise Invalid(
+                f"Image {image.id} has a property named {name}, which is also Skerry's own "
+                "parameter, so it is not known which is meant. Give the property another name."
+            )
+        return True
+
+    return passes
 
 
 def _equals(held: object, value: str) -> bool:

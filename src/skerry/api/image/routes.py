@@ -3,7 +3,6 @@
 from collections.abc import Callable
 from functools import partial
 from typing import Any
-from urllib.parse import urlencode
 
 from skerry.api import odd_labels
 from skerry.api.errors import NO_IMPORT, HttpRefusal
@@ -61,11 +60,8 @@ class ImageRoutes:
             routes.add("GET", f"/image/v2/schemas/metadefs/{name}", show, Access.READER)
 
     async def _list(self, request: Request) -> Response:
-        body = await listing.page(
-            self._images, self._long_work, request.caller, request.query_pairs
-        )
-        if "next" in body and request.age_args:
-            body["next"] += f"&{urlencode(request.age_args)}"
+        query, own = request.query_pairs, list(request.age_args.items())
+        body = await listing.page(self._images, self._long_work, request.caller, query, own)
         return json_response(body)
 
     async def _create(self, request: Request) -> Response:
