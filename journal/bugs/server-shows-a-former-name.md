@@ -19,6 +19,10 @@ We did not have endpoints show the names that they know. That helps only at an e
 **Cost.** A rename of a network or group waits for the sites that use it: up to three more round trips, and 3 s if one is silent. Reads cost no more.
 It waits only once the upgrade has ended. A site of 0.7.0 cannot be asked, and at first made every rename take 3.3 s.
 
-**Still open.** The rename does not fail for a silent site. Until that site hears, its servers show the former name with an age of 0.
+**A silent site** still showed the former name with an age of 0, and cost each rename 3 s. Failing the rename with 504 would have let one site stop a project's changes. A lease would have needed clocks.
 
-**Test.** `tests/networks/test_renames.py`, with one expected failure.
+Now a read of one server shows the names in its endpoint's directory, and states that copy's age in a header of its own. `Skerry-Age-Ms` stays 0, as the rest of the server is linearizable.
+If another site's row disagrees, the endpoint first catches up, which settles which name is the later. A project that has never renamed anything pays one row's read for this.
+A rename waits only for a site that answers within two round trips and 0.1 s, and does so only for the sake of listings. A listing can show the former name until a slower site has the plan.
+
+**Test.** `tests/networks/test_renames.py`.

@@ -4,14 +4,11 @@ import asyncio
 
 import pytest
 
-from skerry.networks import service
 from skerry.networks.copier import Copier
+from skerry.runtime.errors import Unavailable
 from tests.networks.neutron import in_groups, on
 
 FAR = "site-004"
-still_open = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/server-shows-a-former-name.md"
-)
 
 
 @pytest.fixture
@@ -60,18 +57,59 @@ def test_so_it_does_for_a_group(fleet, neutron, monkeypatch, entry):
     assert server["security_groups"] == [{"name": "new"}]
 
 
-def test_a_rename_waits_for_no_site_until_an_upgrade_has_ended(
-    fleet, neutron, network, shown, monkeypatch
-):
-    """A site of 0.7.0 cannot be asked, and so counts as silent."""
-    monkeypatch.setattr(service, "fleet_uses", lambda *_: False)
+def test_a_rename_waits_for_no_silent_site(fleet, neutron, network, shown):
     fleet.cut(FAR)
     began_at = fleet.world.now
     neutron.put("network", network, name="1").expect(200)
     assert fleet.world.now - began_at < 1
 
 
-@still_open
+@pytest.mark.parametrize("query", ["", "?freshness=true"])
+def test_a_cut_site_says_how_old_a_former_name_may_be(fleet, neutron, network, query):
+    server_id = fleet.tenant.boot(1, FAR, **on(network))
+    fleet.world.run_for(3)
+
+    def read():
+        reply = fleet.tenant.at(FAR).show(server_id + query).expect(200)
+        assert reply.headers["skerry-age-ms"] == "0"
+        return list(reply.server["addresses"]), reply.headers
+
+    read()
+    fleet.world.run_for(3)
+    assert 0 < int(read()[1]["skerry-names-age-ms"]) < 3000
+    fleet.cut(FAR)
+    neutron.put("network", network, name="1").expect(200)
+    renamed_at = fleet.world.now
+    names, headers = read()
+    assert (
+        names == ["0"]
+        and int(headers["skerry-names-age-ms"]) > (fleet.world.now - renamed_at) * 1000
+    )
+    fleet.world.run_for(6)
+    assert read()[1]["skerry-unavailable-regions"] == fleet.regions[0]
+    fleet.heal()
+    fleet.world.run_for(10)
+    names, headers = read()
+    assert names == ["1"] and "skerry-unavailable-regions" not in headers
+
+
+def test_a_site_that_has_heard_of_a_rename_shows_it_without_the_plan(
+    fleet, neutron, network, monkeypatch
+):
+    server_id = fleet.tenant.boot(1, FAR, **on(network))
+    fleet.tenant.at(FAR).show(server_id).expect(200)
+    with monkeypatch.context() as patch:
+        patch.setattr(Copier, "_exchange_in_turn", refuse)
+        neutron.put("network", network, name="1").expect(200)
+        fleet.world.run_for(3)
+        for site in fleet.sites:
+            assert list(fleet.tenant.at(site).show(server_id).server["addresses"]) == ["1"]
+
+
+async def refuse(*_):
+    raise Unavailable("The region is silent.")
+
+
 def test_the_endpoint_that_took_a_rename_shows_it_on_a_server(fleet, neutron, network, shown):
     """Its site was silent, so the rename could not wait for it."""
     fleet.cut(FAR)

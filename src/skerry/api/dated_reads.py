@@ -13,7 +13,6 @@ from skerry.api.messages import JSON, Request, Response
 from skerry.api.services import Services
 from skerry.directory import project_region
 from skerry.directory.basis import Basis, noted_in
-from skerry.directory.dating import Dates
 from skerry.mapper.ages import EXACT
 
 _Handler = Callable[[Request], Awaitable[Response]]
@@ -33,7 +32,7 @@ _MAY_BE_EXACT = re.compile(r"/network/v2\.0/(ports.*|floatingips)|/compute/v2\.1
 
 class DatedReads:
     def __init__(self, services: Services) -> None:
-        self._services, self._dates = services, Dates(services.homes)
+        self._services, self._dates = services, services.dates
 
     def __call__(self, pattern: str, handler: _Handler) -> _Handler:
         may_be_exact, topology = (

@@ -1,9 +1,12 @@
 """What the HTTP handlers of one site node work with."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
+from skerry.api.shown_names import ShownNames
 from skerry.compute.service import Compute
 from skerry.directory import Directory
+from skerry.directory.dating import Dates
 from skerry.identity import Identities, Tokens
 from skerry.images.service import ImageData
 from skerry.listing import SiteListing
@@ -25,3 +28,11 @@ class Services:
     monitoring: Monitoring
     image_data: ImageData
     networks: Networks
+
+    @cached_property
+    def dates(self) -> Dates:
+        return Dates(self.homes)
+
+    @cached_property
+    def shown_names(self) -> ShownNames:
+        return ShownNames(self.homes, self.networks, self.dates)

@@ -219,6 +219,9 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     last_move: int = 0
     # If so, its stored groups, networks and marks are empty: use `networks/names.py`.
     has_parts: bool = False
+    # Whether a group or a network has ever been renamed. Only then are the networks' names here.
+    has_renamed: bool = False
+    network_names: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("network_names_part", home="any", key=("project_id", "number"))
@@ -230,6 +233,7 @@ class NamesPart(DirectoryRecord, kw_only=True, frozen=True):
     groups: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
     networks: dict[str, tuple[str, ...]] = {}  # noqa: RUF012 (msgspec copies it)
     marks: bytes = b""
+    network_names: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])

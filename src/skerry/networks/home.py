@@ -162,13 +162,13 @@ class PlanHome:
         if change.held is not None and not Pieces(before).fit_a_parcel(change.held):
             message = "The project's networks keep changing. Nothing was done. Try again."
             raise Unavailable(message, needs_version=before.version)
-        plan, size = self._store(tx, change.project_id, after)
+        renamed = tuple(edits.renamed(before, after))
+        plan, size = self._store(tx, change.project_id, after, bool(renamed))
         # Its first edit since the upgrade cuts a plan anew, which is not the project's doing.
         is_free = change.edit.limits or (before.items and plan.is_cut_evenly > before.is_cut_evenly)
         wait_s = 0.0 if is_free else self._pace.charge(change.project_id, plan.version, size)
         if change.held is None:
             return Changed(plan)
-        renamed = tuple(edits.renamed(before, after))
         has_group = any(plan.find(Group, item_id) for item_id in renamed)
         joins = self._joins(tx, change.project_id) if renamed else ()
         sites = (j.site for j in joins if j.is_joined and (has_group or j.blocks.keys() & renamed))
@@ -271,9 +271,11 @@ class PlanHome:
         find, joins = self._homes.topology.find, reader.query(Join).where(project_id=project_id)
         return [join for join in joins if not ((site := find(join.site)) and site.retired)]
 
-    def _store(self, tx: Transaction, project_id: str, plan: Plan) -> tuple[Plan, int]:
+    def _store(
+        self, tx: Transaction, project_id: str, plan: Plan, renames: bool = False
+    ) -> tuple[Plan, int]:
         """Gives it with its new version, and about how many bytes other sites must be sent."""
-        names, size = self._names_of(tx, project_id, plan), 0
+        names, size = self._names_of(tx, project_id, plan, renames), 0
         for part in list(changed_parts(tx, names)):
             size += len(log.append(tx, self._origin, NamesPart, log.key_of(part), part) or b"")
         version, since = (
@@ -285,7 +287,9 @@ class PlanHome:
         logged = log.append(tx, self._origin, NetworkNames, (project_id,), without_parts(names))
         return plan, size + len(logged or b"")
 
-    def _names_of(self, reader: Reader, project_id: str, plan: Plan) -> NetworkNames:
+    def _names_of(
+        self, reader: Reader, project_id: str, plan: Plan, renames: bool = False
+    ) -> NetworkNames:
         digest, old = digest_of(plan), reader.get(NetworkNames, project_id)
         earlier = (each for each in digests_in(old) if each != digest)
         names = NetworkNames(
@@ -303,6 +307,9 @@ class PlanHome:
             port_sites=moves.sites_in(self._homes.topology, plan),
             last_move=max([old.last_move if old else 0, *(m.version for m in plan.moved.values())]),
         )
+        if renames or (old and old.has_renamed):
+            network_names = {network.id: network.name for network in plan.all(Network)}
+            names = replace(names, has_renamed=True, network_names=network_names)
         has_parts = (old and old.has_parts) or (is_large(names) and fleet_uses(reader, V0_9))
         return replace(names, has_parts=has_parts)
 

@@ -28,16 +28,19 @@ def find_names(reader: Reader, project_id: str) -> NetworkNames | None:
         groups={key: name for part in parts for key, name in part.groups.items()},
         networks={key: hints for part in parts for key, hints in part.networks.items()},
         marks=b"".join(part.marks for part in parts),
+        network_names={key: name for part in parts for key, name in part.network_names.items()},
     )
 
 
 def is_large(names: NetworkNames) -> bool:
-    listed = names.groups, names.networks, names.marks
+    listed = names.groups, names.networks, names.marks, names.network_names
     return len(msgspec.msgpack.encode(listed)) > LARGEST_WHOLE_BYTES
 
 
 def without_parts(names: NetworkNames) -> NetworkNames:
-    return replace(names, groups={}, networks={}, marks=b"") if names.has_parts else names
+    if not names.has_parts:
+        return names
+    return replace(names, groups={}, networks={}, marks=b"", network_names={})
 
 
 def changed_parts(reader: Reader, names: NetworkNames) -> Iterator[NamesPart]:
@@ -50,6 +53,8 @@ def changed_parts(reader: Reader, names: NetworkNames) -> Iterator[NamesPart]:
         parts[_part_of(key)].groups[key] = name
     for key, hints in names.networks.items():
         parts[_part_of(key)].networks[key] = hints
+    for key, name in names.network_names.items():
+        parts[_part_of(key)].network_names[key] = name
     for at in range(0, len(names.marks), MARK_BYTES):
         marks[names.marks[at] % PARTS].append(names.marks[at : at + MARK_BYTES])
     for part, its_marks in zip(parts, marks, strict=True):

@@ -15,7 +15,6 @@ from skerry.directory.placement import UUID_ID, home_of
 from skerry.identity import Tokens
 from skerry.mapper import Homes, replace
 from skerry.mapper.ages import some_of
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import ALLOWED_KINDS, Join, Limits, NetworkNames, Plan
 from skerry.net.channel import PATIENCE_S
 from skerry.net.topology import Identity
@@ -34,6 +33,8 @@ T = TypeVar("T")
 
 # With less time left, a write could only end in doubt.
 LAST_TRY_S = 1.0
+# Beyond two round trips, a site has this long to show that it is there.
+PROMPT_S = 0.1
 _NEVER_EDITED = (digest_of(Plan()),)
 
 
@@ -161,7 +162,7 @@ class Networks:
             OutcomeUnknown(f"{region} has stored the change, but did not confirm it in time."),
         )
         self._held.keep(project_id, outcome.plan)
-        if outcome.shown_at and fleet_uses(self._homes.local, V0_8):  # 0.7.0 cannot be asked.
+        if outcome.shown_at:
             await self._await_relabelled(caller, project_id, outcome)
         if (wait_s := turn_at - self._clock.monotonic()) > 0:
             self._homes.runtime.counts["bulky_changes_paced"] += 1
@@ -169,11 +170,22 @@ class Networks:
         return outcome.plan
 
     async def _await_relabelled(self, caller: Caller, project_id: str, outcome: Changed) -> None:
-        """A server's row holds names, and a read of it states no age. A silent site is left out."""
+        """So that listings show the names too. It goes on without a site that is not prompt."""
+        homes = self._homes
         inquiry = Inquiry(caller.token, project_id, outcome.plan.version, outcome.renamed)
-        asking = ask_each(self._homes, protocol.RELABEL, dict.fromkeys(outcome.shown_at, inquiry))
-        with suppress(TimeoutError):
-            await asyncio.wait_for(asking, time_left(self._clock) - LAST_TRY_S)
+
+        async def ask(site: str, asked: Inquiry, within_s: float) -> None:
+            await asyncio.wait_for(
+                homes.rpc.call_group(site, protocol.RELABEL, asked, STEP_S, PATIENCE_S), within_s
+            )
+
+        async def wait_for(site: str) -> None:
+            prompt_s = PROMPT_S + 2 * homes.topology.round_trip_ms(homes.site, site) / 1000
+            with suppress(SkerryError, TimeoutError):
+                await ask(site, replace(inquiry, version=0, item_ids=()), prompt_s)
+                await ask(site, inquiry, time_left(self._clock) - LAST_TRY_S)
+
+        await asyncio.gather(*map(wait_for, outcome.shown_at))
 
     async def _send(self, change: Change) -> Changed | Awaited:
         """A Changed has its plan whole."""

@@ -10,6 +10,7 @@ import msgspec
 from skerry.api.compute.fields import switch
 from skerry.api.messages import Request, Response
 from skerry.api.services import Services
+from skerry.api.shown_names import SILENT_REGIONS
 from skerry.directory import basis
 from skerry.listing import Showing
 from skerry.mapper.ages import BOUND_MS, Age, Freshness, PastBound, some_of
@@ -18,7 +19,6 @@ from skerry.runtime.errors import Unavailable
 
 # A first guess at how long a small reply takes to render.
 RENDER_S = 0.0009
-SILENT_REGIONS = "Skerry-Unavailable-Regions"
 _AGE_IN_A_BODY = re.compile(rb'age_ms":[1-9]')
 
 

@@ -19,6 +19,7 @@ from skerry.api.compute.server_view import (
 from skerry.api.messages import Response, json_response
 from skerry.api.network import groups
 from skerry.api.routing import Access
+from skerry.api.shown_names import has_names
 from skerry.compute.orders import Action, Edit
 from skerry.compute.servers.actions import as_known, require_roll_called, visible_server
 from skerry.compute.service import SHOW_TIMEOUT_S
@@ -31,6 +32,8 @@ from skerry.runtime.errors import NotFound, Unavailable
 
 _ASK_AGAIN_AFTER_S = 0.25
 _CURRENT = age_headers(EXACT)
+# Before a kept answer that shows the names of groups or networks.
+_NAMED = b"n"
 # Clients repeat a search's `all_projects` here, where an admin sees every project anyway.
 _SHOW_TAKES = ("freshness", "complete", "all_projects", "all_tenants")
 
@@ -74,7 +77,8 @@ def view_for(call: Call) -> ServerView:
 
 async def fetch(call: Call) -> Server:
     """The path's server, from its home."""
-    return await call.services.compute.show(call.request.caller, call.request.params["id"])
+    server = await call.services.compute.show(call.request.caller, call.request.params["id"])
+    return await call.services.shown_names.as_latest(server)
 
 
 async def act(call: Call, action: Action) -> Server:
@@ -98,23 +102,36 @@ def glance(call: Call) -> Callable[[], Response] | None:
     homes = call.services.homes
 
     def render() -> bytes:
-        server = as_known(homes, visible_server(homes.local, caller, server_id))
+        server, mark = as_known(homes, visible_server(homes.local, caller, server_id)), b""
+        if (server.ports or server.own_groups) and has_names(server):
+            server, mark = call.services.shown_names.as_known(server), _NAMED
         row = shared_view(request.base_url, call.version, False).single(server)
-        return json_response({"server": row}).body
+        return mark + json_response({"server": row}).body
+
+    def with_names(body: bytes, is_kept: bool) -> Response:
+        shown, project_id = call.services.shown_names, caller.project_id
+        body = render() if is_kept and shown.may_have_changed(project_id) else body
+        return Response(200, body.removeprefix(_NAMED), _CURRENT | shown.headers(project_id))
 
     def answer() -> Response:
         require_roll_called(homes)
         if not (commons := homes.runtime.commons) or homes.replica.has_stalled:
-            return Response(200, render(), _CURRENT.copy())
+            if (body := render())[:1] == _NAMED:
+                return with_names(body, is_kept=False)
+            return Response(200, body, _CURRENT.copy())
         local = homes.local
         # A restore brings back rows that were once current, and their answers must not come too.
         stored, era = local.row(Server, server_id) or b"", local.restored_at
         key = f"show {era} {call.version} {caller.project_id} {request.base_url} ".encode() + stored
-        if (body := commons.rows.get(key)) is None:
+        if (kept := commons.rows.get(key)) is not None:
+            body = kept
+        else:
             body, server = render(), decode_record(Server, stored)
             # A member's answer changes when its group is deleted, although its row does not.
             if server.group is None and stays_current(local, server):
                 commons.rows.put(key, body)
+        if body[:1] == _NAMED:
+            return with_names(body, kept is not None)
         return Response(200, body, _CURRENT.copy())
 
     return answer
@@ -131,6 +148,9 @@ async def show(call: Call) -> Response:
 
 
 async def _show_current(call: Call, server: Server) -> Response:
+    if has_names(server):
+        server = await call.services.shown_names.as_latest(server)
+        call.request.reply_headers.update(call.services.shown_names.headers(server.project_id))
     row = view_for(call).single(server)
     await _add_for_admin(call, row, server)
     if call.request.query:
