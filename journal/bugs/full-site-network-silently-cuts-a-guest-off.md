@@ -1,7 +1,5 @@
 # A full site network cut a guest off in silence
 
-This is partly open.
-
 **Found by** a model, testing on real processes.
 
 **How it showed.** The site's network was full when a router's first guest landed on a host. The guest had no way out until an address was freed. The server and router were ACTIVE, and the doctor found nothing.
@@ -16,7 +14,7 @@ If no address is free, a launch, a move, an evacuation and a second try now choo
 
 **Cost.** Such a request on a real host reads one row more. A drain waits for an address too.
 
-**Still open.** These leave a guest with no way out while the network is full, and only the doctor says so.
+These cannot be refused, and at first left a guest with no way out. Now its router [shares an outlet that the host keeps](../design/shared-outlet.md).
 
 | Case | Why it is not refused |
 |---|---|
@@ -24,4 +22,4 @@ If no address is free, a launch, a move, an evacuation and a second try now choo
 | An evacuation, or a boot or move that goes on to a second host, if no host with an outlet has room or its affinity group moves with it | A guest that runs with no way out serves better than none. |
 | A floating address is taken off its port | That must always work, as it closes a way in. |
 
-**Test.** `tests/networks/test_outlets.py`, whose last test is an expected failure for the first of those cases, and `tests/networks/test_outlets_in_moves.py`.
+**Test.** `tests/networks/test_outlets.py` and `tests/networks/test_outlets_in_moves.py`.

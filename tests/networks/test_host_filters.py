@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.models.filters import TCP, Rule
-from skerry.models.ports import Outlet
+from skerry.models.ports import SHARED_OUTLET, Outlet
 from tests.compute.sites import Site
 from tests.compute.test_filters import told
 from tests.compute.test_real_hosts import SOUND, real_image, set_drivers
@@ -95,7 +95,7 @@ def test_hosts_get_their_tunnels_and_routers_and_give_their_outlets_back(site, n
     site.world.run_for(3)
     assert filters_on(site, 0).routers == (closed := filters_on(site, 1)).routers == {}
     assert {port.groups for port in closed.ports.values()} == {()}
-    assert site.store.query(Outlet).all() == []
+    assert [each.router_id for each in site.store.query(Outlet)] == [SHARED_OUTLET] * 2
 
 
 def test_a_guest_that_loses_its_last_port_is_barred(site, neutron):

@@ -4,7 +4,8 @@ import pytest
 
 from simulation.fleet.client import COMPUTE
 from skerry.compute.filters import outlets
-from tests.compute.sites import HOST_2
+from skerry.models.filters import SHARED_DOMAIN
+from tests.compute.sites import HOST_1, HOST_2
 from tests.compute.test_filters import told
 from tests.compute.test_real_hosts import real_image
 from tests.networks.neutron import on
@@ -57,8 +58,10 @@ def test_a_list_from_before_the_launch_does_not_free_it(site, neutron, network):
 
 
 def test_it_is_freed_with_the_last_guest(site, neutron, network):
-    leave_free(neutron, 1)
+    start_hosts(site)
+    leave_free(neutron, 3)
     host = site.host_of(server_id := boot(site, network))
+    neutron.floating().expect(409)
     neutron.destroy(server_id)
     told(site, host)
     neutron.floating().expect(201)
@@ -95,13 +98,6 @@ def test_so_is_a_move(site, neutron, network, free, status):
     neutron.floating().expect(409)
 
 
-STILL_OPEN = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/full-site-network-silently-cuts-a-guest-off.md",
-)
-
-
 @pytest.mark.parametrize("count", [1, 3])
 def test_a_launch_on_a_full_network_goes_to_the_host_that_has_one(site, neutron, network, count):
     leave_free(neutron, 1)
@@ -110,10 +106,40 @@ def test_a_launch_on_a_full_network_goes_to_the_host_that_has_one(site, neutron,
     assert site.host_of(server_id) == host
 
 
-@STILL_OPEN
+def shared_outlet_of(site, server_id):
+    site.world.run_for(3)
+    routers = told(site, site.host_of(server_id)).filters.routers
+    shared = routers.pop(SHARED_DOMAIN)
+    assert [router.shares_outlet for router in routers.values()] == [True]
+    assert site.findings() == []
+    return shared.outside.outlet
+
+
+def start_hosts(site):
+    """They ask for their filters before the operator has chosen the site's network."""
+    for network in ("10.9.0.0/24", "192.0.2.0/29"):
+        site.configure(network=network)
+        for host in (HOST_1, HOST_2):
+            told(site, host)
+
+
 def test_a_guest_that_gets_its_router_later_has_a_way_out(site, neutron):
-    site.configure(network="192.0.2.0/29")
+    start_hosts(site)
     server_id = boot(site, network := neutron.network())
-    leave_free(neutron, 0)
+    taken = [neutron.floating().expect(201).json["floatingip"] for _ in range(3)]
+    neutron.floating().expect(409)
     neutron.router(network)
-    assert outside_of(site, server_id)
+    outlet = shared_outlet_of(site, server_id)
+    assert outlet.startswith("192.0.2.") and outlet not in {f["floating_ip_address"] for f in taken}
+    neutron.delete("floatingip", taken[0]).expect(204)
+    assert outside_of(site, server_id).outlet == taken[0]["floating_ip_address"]
+
+
+def test_so_has_one_that_loses_its_floating_address(site, neutron):
+    start_hosts(site)
+    neutron.router(network := neutron.network())
+    bound = neutron.floating(port_id=(port := neutron.port(network))["id"]).expect(201)
+    leave_free(neutron, 3)
+    server_id = boot(site, port)
+    neutron.put("floatingip", bound.json["floatingip"], port_id=None).expect(200)
+    assert shared_outlet_of(site, server_id)

@@ -6,7 +6,7 @@ from skerry.agent.guard.protocol import Order
 from skerry.agent.guard.service import _after
 from skerry.compute.filters import FILTERS, FilterPoll
 from skerry.models.hosts import Address
-from skerry.models.ports import Outlet
+from skerry.models.ports import SHARED_OUTLET, Outlet
 from tests.compute.test_adoption import go_back
 from tests.compute.test_restore import back_up
 from tests.networks.neutron import in_groups
@@ -35,7 +35,8 @@ def test_a_restored_site_holds_the_outlet_that_its_host_keeps(fleet, boot, neutr
         fleet.world.run_for(15)
         routers = list(guest.filters.routers.values())
     assert routers == [router]
-    assert [(o.router_id, o.address) for o in site.store.query(Outlet)] == [(router_id, outlet)]
+    held = (o for o in site.store.query(Outlet) if o.router_id != SHARED_OUTLET)
+    assert [(o.router_id, o.address) for o in held] == [(router_id, outlet)]
 
 
 @pytest.mark.parametrize("is_in_backup", [True, False])

@@ -21,6 +21,8 @@ MAC_PREFIXES = ("fa:16:3e", "fa:17", "fa:18")
 # Of every router on every tenant network, so that a guest finds it on any host.
 GATEWAY_MAC = "f2:00:00:00:00:01"
 MAC_BLOCKS = 1 << 16
+# The domain of the router that has its host's shared outlet. No network has the number 0.
+SHARED_DOMAIN = 1 << 8
 # Among unread sites: all that have no far port, as a restored site has yet to learn its peers.
 OTHER_SITES = "*"
 
@@ -227,6 +229,8 @@ class Router(Struct, frozen=True):
     mac: Mac
     legs: tuple[Leg, ...]
     outside: Outside | None = None
+    # It has no outlet, so ports with no floating address send through the router of SHARED_DOMAIN.
+    shares_outlet: bool = False
 
     @property
     def subnets(self) -> tuple[str, ...]:
@@ -248,6 +252,10 @@ class Filters(Struct, frozen=True):
         named |= {port.network for port in self.ports.values() if port.network}
         if not named <= self.networks.keys():
             raise ValueError("A port or a router is on a network that is not given")
+        if SHARED_DOMAIN not in self.routers and any(
+            r.shares_outlet for r in self.routers.values()
+        ):
+            raise ValueError("A router shares an outlet that is not given")
 
     def far_ends(self) -> dict[int, set[str]]:
         """For each network that reaches other sites: the hosts there that may send into it."""

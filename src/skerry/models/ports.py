@@ -134,6 +134,10 @@ class FloatingRow(Record, kw_only=True, frozen=True):
     port_id: str = ""
 
 
+# In place of a router's id: the one that a host keeps for all routers that can get none.
+SHARED_OUTLET = "shared"
+
+
 @model("outlet", home="site", key=("host", "router_id"), unique=[("id",)])
 class Outlet(Record, kw_only=True, frozen=True):
     """The address from which a router on a real host sends for ports with no floating one."""

@@ -1,7 +1,12 @@
-"""A network namespace for each router, which routes and translates for this host's guests only."""
+"""A network namespace for each router, which routes and translates for this host's guests only.
+
+One with no outlet translates to a stand-in address, and has a link to a further namespace, which
+translates again to the outlet that its host keeps for them (journal/design/shared-outlet.md).
+"""
 
 import json
 import logging
+import secrets
 from collections.abc import Iterator, Set
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
@@ -10,13 +15,14 @@ from pathlib import Path
 from socket import AF_INET
 from typing import Any
 
+from msgspec.structs import replace
 from pyroute2 import IPRoute, NetlinkError, NFCTSocket
 
 from skerry.agent.guard import links
 from skerry.agent.guard.announcements import announce
 from skerry.agent.guard.names import LEG_PREFIX, OUTSIDE_PREFIX, leg_of, outside_of
 from skerry.agent.guard.namespaces import Namespace
-from skerry.models.filters import GATEWAY_MAC, Leg, Nic, Outside, Router
+from skerry.models.filters import GATEWAY_MAC, SHARED_DOMAIN, Leg, Nic, Outside, Router
 
 _SETTINGS = {
     "ipv4/ip_forward": 1,
@@ -34,6 +40,10 @@ _SETTINGS = {
 _OUTER_TABLE = 253
 # Of every IP packet that arrives, and so of no ARP.
 _IP_MARK = 1
+# Of a packet that leaves by the shared outlet, the table that sends it there, and that link.
+_SHARED_MARK, _SHARED_TABLE, _TO_SHARED = 2, 252, f"{OUTSIDE_PREFIX}shared"
+# A router's stand-in is this plus its domain. It is never seen outside the two namespaces.
+_STAND_INS = IPv4Address("248.0.0.0")
 # A connection's mark names the outside addresses that it comes in by and leaves from, in a half
 # each. A site's network is at most a /16, so half of an address tells it from the others.
 _IN, _OUT = 0xFFFF0000, 0x0000FFFF
@@ -52,6 +62,8 @@ class _Copy:
     rules: str | None = ""
     # Those that its connections may have been translated by. See `_bindings`.
     bindings: set[tuple[str, str | None]] = field(default_factory=set)
+    # The one that its link to the shared outlet leads to.
+    shared: Namespace | None = None
 
 
 class Routers:
@@ -80,7 +92,7 @@ class Routers:
 
     def load_rules(self, routers: dict[int, Router]) -> Iterator[None]:
         for domain, router in routers.items():
-            copy = self._copies[domain] = self._copies.get(domain) or _Copy(_new_namespace(domain))
+            copy, router = self._copy_of(domain), _with_stand_in(domain, router)
             if copy.rules != (rules := _rules(router)):
                 copy.rules, bindings = None, _bindings(router.outside)
                 copy.bindings |= bindings
@@ -119,6 +131,46 @@ class Routers:
                             _set_up_outside(kernel, name, router, setting)
                     copy.settings[name] = setting
                     yield
+            shared = self._copy_of(SHARED_DOMAIN).namespace if router.shares_outlet else None
+            if copy.shared is not shared:
+                copy.shared = None
+                _link_to_shared(copy.namespace, str(_STAND_INS + domain), shared)
+                copy.shared = shared
+                yield
+
+    def _copy_of(self, domain: int) -> _Copy:
+        if domain not in self._copies:
+            self._copies[domain] = _Copy(_new_namespace(domain))
+        return self._copies[domain]
+
+
+def _with_stand_in(domain: int, router: Router) -> Router:
+    if not router.shares_outlet:
+        return router
+    address = str(_STAND_INS + domain)
+    outside = router.outside or Outside(f"{address}/32", address, outlet=address)
+    return replace(router, outside=replace(outside, outlet=address))
+
+
+def _link_to_shared(own: Namespace, stand_in: str, shared: Namespace | None) -> None:
+    """Its ends have one MAC address, so they need no ARP."""
+    with own.entered(), IPRoute() as kernel:
+        for index in kernel.link_lookup(ifname=_TO_SHARED):
+            kernel.link("del", index=index)
+        if shared is None:
+            return
+        # A closed namespace's links take a moment to go, so this name is never used again.
+        far_end = f"{LEG_PREFIX}{secrets.token_hex(6)}"
+        peer = {"ifname": far_end, "address": GATEWAY_MAC, "net_ns_fd": shared.descriptor}
+        kernel.link("add", ifname=_TO_SHARED, address=GATEWAY_MAC, kind="veth", peer=peer)
+        _configure({f"ipv4/conf/{_TO_SHARED}/rp_filter": 0})
+        _set_addresses(kernel, _TO_SHARED, {f"{stand_in}/32"})
+        route = f"route replace default dev {_TO_SHARED} table {_SHARED_TABLE}"
+        links.batch("ip", [f"link set {_TO_SHARED} arp off up", route])
+    with shared.entered():
+        links.batch(
+            "ip", [f"link set {far_end} arp off up", f"route replace {stand_in} dev {far_end}"]
+        )
 
 
 def _links_of(domain: int, router: Router) -> dict[str, str]:
@@ -158,7 +210,10 @@ def _new_namespace(domain: int) -> Namespace:
     with namespace.entered():
         _configure(_SETTINGS)
         # It answers ARP for its outside addresses even if a subnet of the tenant's has them too.
-        links.batch("ip", [f"rule add iif {outside} fwmark 0/{_IP_MARK} table {_OUTER_TABLE}"])
+        for_arp = f"rule add iif {outside} fwmark 0/{_IP_MARK} table {_OUTER_TABLE}"
+        # After the main table, which has the same preference.
+        shared = f"rule add pref 32766 fwmark {_SHARED_MARK}/{_SHARED_MARK} table {_SHARED_TABLE}"
+        links.batch("ip", [for_arp, shared])
     return namespace
 
 
@@ -230,6 +285,10 @@ def _rules(router: Router) -> str:
     )
     out, outlet = f'"{OUTSIDE_PREFIX}*"', outside.outlet or "0.0.0.0"
     inside = f"elements = {{ {', '.join(router.subnets)} }};" * bool(router.legs)
+    unbound = f"ip saddr != {{ {', '.join(outside.floating.values())} }}" * bool(pairs)
+    to_shared = f'iifname "{LEG_PREFIX}*" {unbound} meta mark set {_IP_MARK | _SHARED_MARK}'
+    # In the shared outlet's namespace, those lead to different projects' routers.
+    between_legs = f'iifname "{LEG_PREFIX}*" oifname != {out} drop'
     return f"""table ip router {{
         map inward {{ type ipv4_addr : ipv4_addr; {elements("{0} : {1}")} }}
         set bound {{ type ipv4_addr . ipv4_addr; {elements("{0} . {1}")} }}
@@ -239,6 +298,7 @@ def _rules(router: Router) -> str:
             iifname {out} ip saddr @inside drop
             iifname {out} ip saddr {{ {", ".join(outside.addresses)} }} drop
             meta mark set {_IP_MARK}
+            {to_shared * router.shares_outlet}
         }}
         chain translated {{
             type filter hook postrouting priority srcnat + 1
@@ -263,6 +323,7 @@ def _rules(router: Router) -> str:
         }}
         chain passing {{
             type filter hook forward priority 0
+            {between_legs * (not router.legs)}
             iifname {out} ct state invalid,untracked drop
             iifname {out} ct status & (dnat | snat) == 0 ct reply ip daddr != {outlet} drop
             ct status dnat ct original ip daddr . ct reply ip saddr != @bound drop

@@ -21,7 +21,14 @@ from skerry.agent.guard.names import BRIDGE, uplink_of
 from skerry.agent.guard.plumbing import FAILURES, Plumbing, domain_of
 from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S, MAX_ORDER_BYTES, Order, Outcome, tap_of
 from skerry.agent.guard.ruleset import MAX_PORTS, ruleset, zones_for
-from skerry.models.filters import OTHER_SITES, Filters, SecurityGroup, Segment, server_of
+from skerry.models.filters import (
+    OTHER_SITES,
+    SHARED_DOMAIN,
+    Filters,
+    SecurityGroup,
+    Segment,
+    server_of,
+)
 from skerry.runtime.socket_paths import short_path
 
 LOOK_EVERY_S = 0.2
@@ -173,6 +180,8 @@ def _after(old: Filters, order: Order) -> Filters:
     domains = {old.networks[port.network].domain for port in kept.values() if port.network}
     networks = {vni: segment for vni, segment in old.networks.items() if segment.domain in domains}
     routers = {domain: router for domain, router in old.routers.items() if domain in domains}
+    if any(router.shares_outlet for router in routers.values()) and SHARED_DOMAIN in old.routers:
+        routers[SHARED_DOMAIN] = old.routers[SHARED_DOMAIN]
     networks |= new.networks
     # A restored site may have given a network's id to another project, but then no port stays.
     staying = (

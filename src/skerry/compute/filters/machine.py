@@ -10,10 +10,10 @@ from skerry.compute.filters.outlets import outlets_on
 from skerry.compute.filters.project import ProjectFilters, Wiring
 from skerry.mapper import Reader
 from skerry.models import filters
-from skerry.models.filters import OTHER_SITES, Filters, Outside, Segment, router_mac
+from skerry.models.filters import OTHER_SITES, SHARED_DOMAIN, Filters, Outside, Segment, router_mac
 from skerry.models.hosts import Host
 from skerry.models.plans import Router
-from skerry.models.ports import Port
+from skerry.models.ports import SHARED_OUTLET, Port
 from skerry.net.topology import Group, Topology
 from skerry.networks import shares
 
@@ -40,7 +40,8 @@ class MachineFilters:
         self._wirings: defaultdict[ProjectFilters, list[Wiring]] = defaultdict(list)
         self.outlets = outlets_on(reader, hosts[0])
         # By their routers' ids. It is whole once `finish` has run.
-        self.wanted_outlets: set[str] = set()
+        host = reader.get(Host, hosts[0])
+        self.wanted_outlets = {SHARED_OUTLET} if host and host.real_guests else set[str]()
 
     def add(self, project: ProjectFilters, wiring: Wiring) -> None:
         self._wirings[project].append(wiring)
@@ -73,7 +74,12 @@ class MachineFilters:
                     found.networks[project.vni(each)] = Segment(domain, each.mtu, peers, *far)
                 if (router := project.plan.router_of(network.id)) and router.is_up:
                     mac, legs = router_mac(router.id, self._hosts[0]), project.legs(router)
-                    found.routers[domain] = filters.Router(mac, legs, self._outside(router, homed))
+                    outside, is_sharing = self._outside(router, homed), self._shares_outlet(router)
+                    found.routers[domain] = filters.Router(mac, legs, outside, is_sharing)
+        if any(router.shares_outlet for router in found.routers.values()):
+            outside = Outside(*self._site_network, {}, self.outlets[SHARED_OUTLET])
+            mac = router_mac(SHARED_OUTLET, self._hosts[0])
+            found.routers[SHARED_DOMAIN] = filters.Router(mac, (), outside)
         digest.update(msgspec.msgpack.encode((found.ports, found.networks, found.routers, barred)))
         return found, digest.digest()
 
@@ -91,6 +97,10 @@ class MachineFilters:
     def _peers(self, names: set[str]) -> tuple[str, ...]:
         ends = {tunnel_end(self._reader, self._site, name) for name in names - set(self._hosts)}
         return tuple(sorted(filter(None, ends)))
+
+    def _shares_outlet(self, router: Router) -> bool:
+        lacks_one = router.has_gateway and router.has_snat and router.id not in self.outlets
+        return lacks_one and SHARED_OUTLET in self.outlets
 
     def _outside(self, router: Router, homed: list[Port]) -> Outside | None:
         if not router.has_gateway:

@@ -1,4 +1,7 @@
-"""The addresses from which real hosts' routers send, each claimed on the site's own network."""
+"""The addresses from which real hosts' routers send, each claimed on the site's own network.
+
+Each host keeps one more from the start, which its routers share while that network is full.
+"""
 
 from skerry.compute.attachments.interface import SiteFacts
 from skerry.compute.attachments.ports import making, rows, ways_out
@@ -7,7 +10,7 @@ from skerry.compute.site.settings import reconciled_settings
 from skerry.mapper import Homes, Procedure, Reader, Transaction
 from skerry.models.filters import router_mac
 from skerry.models.hosts import Host
-from skerry.models.ports import Outlet
+from skerry.models.ports import SHARED_OUTLET, Outlet
 
 # It takes a host, and all the routers that need an outlet there.
 SET = Procedure[tuple[str, list[str]], None]("compute.set_outlets", tuple[str, list[str]], None)
@@ -40,7 +43,8 @@ def serve_outlets(homes: Homes) -> None:
         for router_id, address in kept.items():
             claim(tx, number, host, router_id, address)
         _free_those_of_removed_hosts(tx)
-        for router_id in sorted(set(router_ids) - outlets_on(tx, host).keys()):
+        lacking = set(router_ids) - outlets_on(tx, host).keys()
+        for router_id in sorted(lacking, key=lambda key: (key != SHARED_OUTLET, key)):
             for address in making.site_addresses(tx, site):
                 claim(tx, number, host, router_id, address)
 

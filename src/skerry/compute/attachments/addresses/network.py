@@ -10,6 +10,7 @@ from typing import NamedTuple
 from skerry.compute.restores.unheard_notes import require_notes_heard
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.hosts import Address, Host, SiteSettings
+from skerry.models.ports import SHARED_OUTLET, Outlet
 from skerry.net.topology import Group
 from skerry.recovery import Resource
 from skerry.runtime.errors import Conflict, Invalid
@@ -80,9 +81,11 @@ def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
     numbers, narrow = usable(cidr), IPv4Network(old.cidr)
     gateway = old.gateway if int(IPv4Address(old.gateway)) in numbers else None
     special = [gateway] if gateway else []
-    if tx.query(Address).keep(lambda held: bool(held.server_id)).first() is None:
-        for reserved in tx.query(Address).all():
-            tx.delete(reserved)
+    outlets = tx.query(Outlet).all()
+    idle = {"", *(each.id for each in outlets if each.router_id == SHARED_OUTLET)}
+    if tx.query(Address).keep(lambda held: held.server_id not in idle).first() is None:
+        for row in (*tx.query(Address).all(), *outlets):
+            tx.delete(row)
     elif narrow.subnet_of(IPv4Network(cidr)):
         special += str(narrow[0]), str(narrow[-1])
     else:
@@ -97,6 +100,12 @@ def change_network(tx: Transaction, old: Network, cidr: str) -> str | None:
 def take_back(tx: Transaction, old: Network, new: Network) -> None:
     """Make a change again that a restore has undone, whichever addresses the backup has in use."""
     narrow = IPv4Network(old.cidr)
+    for each in tx.query(Outlet).all():
+        if each.router_id == SHARED_OUTLET and int(IPv4Address(each.address)) not in usable(
+            new.cidr
+        ):
+            tx.delete(each)
+            tx.delete(Address(address=each.address, server_id=each.id))
     if int(IPv4Address(new.gateway)) in usable(new.cidr):
         _reserve(tx, [new.gateway])
     if narrow.subnet_of(IPv4Network(new.cidr)):

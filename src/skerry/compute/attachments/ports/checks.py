@@ -5,12 +5,12 @@ from collections.abc import Iterator
 from skerry.compute.attachments.addresses import is_held_for
 from skerry.compute.attachments.addresses.network import free_by_block, network_of
 from skerry.compute.attachments.ports.rows import uses_of
-from skerry.compute.attachments.ports.ways_out import lacking
+from skerry.compute.attachments.ports.ways_out import has_outlet, lacking
 from skerry.compute.orders import Finding
 from skerry.compute.site.settings import settings_of
 from skerry.mapper import Reader
 from skerry.models.plans import Use
-from skerry.models.ports import FloatingRow, PortRow
+from skerry.models.ports import SHARED_OUTLET, FloatingRow, PortRow
 from skerry.models.servers import Server, site_number_of
 
 
@@ -62,7 +62,10 @@ def _without_way_out(reader: Reader) -> Iterator[Finding | None]:
 
 def _lacks_outlet(reader: Reader, row: PortRow) -> bool:
     server = reader.get(Server, row.server_id)
-    return bool(server and lacking(reader, row.project_id, server.host or "", [row.port]))
+    host = (server and server.host) or ""
+    return bool(lacking(reader, row.project_id, host, [row.port])) and not has_outlet(
+        reader, host, SHARED_OUTLET
+    )
 
 
 def _unclaimed(address: str, holder_id: str) -> Finding:

@@ -39,7 +39,7 @@ def lacking(reader: Reader, project_id: str, host: str, ports: Iterable[Port]) -
     return [
         key
         for key in sorted(routers_for(reader, project_id, ports))
-        if not _has_outlet(reader, host, key)
+        if not has_outlet(reader, host, key)
     ]
 
 
@@ -47,10 +47,10 @@ def hosts_without(reader: Reader, refusal: NoCapacity) -> tuple[str, ...]:
     """If it is for want of an outlet, the hosts where that guest would need a new one."""
     routers = refusal.details.get("needs_outlets_of", ())
     real = (host.name for host in reader.query(Host) if host.real_guests) if routers else ()
-    return tuple(host for host in real if not all(_has_outlet(reader, host, k) for k in routers))
+    return tuple(host for host in real if not all(has_outlet(reader, host, k) for k in routers))
 
 
-def _has_outlet(reader: Reader, host: str, key: str) -> bool:
+def has_outlet(reader: Reader, host: str, key: str) -> bool:
     return bool(reader.row(Outlet, host, key) or reader.row(Outlet, host, router_mac(key, host)))
 
 
