@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 
 from skerry.directory import project_region
 from skerry.mapper import Homes
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import Plan
 from skerry.net.channel import PATIENCE_S
 from skerry.networks import protocol, shares
@@ -88,10 +87,6 @@ class HeldPlans:
         pieces = kept.pieces = kept.pieces or Pieces(self.newest(project_id))
         try:
             region = project_region(self._homes.topology, project_id)
-            if token and not fleet_uses(self._homes.local, V0_8):
-                plan = await call(
-                    region, protocol.PLAN, (token, project_id), 2 * STEP_S, PATIENCE_S
-                )
             while plan is None:
                 if token:
                     asked = token, project_id, pieces.names

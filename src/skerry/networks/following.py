@@ -13,7 +13,6 @@ from typing import Any
 
 from skerry.mapper import Homes, Reader, RecordChange, Transaction
 from skerry.mapper.large_tables import resumable
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import NetworkNames, Plan, PlanCopy, SeenPlan, Share
 from skerry.models.quota import NOTHING, Rights
 from skerry.networks import shares
@@ -24,7 +23,6 @@ from skerry.runtime.backoff import Backoff
 from skerry.runtime.errors import SkerryError
 
 PROJECTS_AT_ONCE = 8
-UPGRADE_LOOK_S = 1.0
 BORROW_AFTER_S = 1.0
 
 
@@ -67,8 +65,6 @@ class Follower:
 
     async def _run(self) -> None:
         homes, self._noted = self._homes, None
-        while not fleet_uses(homes.local, V0_8):
-            await asyncio.sleep(UPGRADE_LOOK_S)
         if not self._is_watching:
             self._is_watching = True
             for kind in (Rights, NetworkNames, Share, PlanCopy):

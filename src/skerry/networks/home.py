@@ -8,7 +8,7 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
-from skerry.directory import log, project_region, ticks
+from skerry.directory import log, project_region
 from skerry.directory.home import require_restored
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, Transaction, replace
@@ -61,20 +61,11 @@ FIRST_GRANT = 8
 SPARE_SHARE = 1 / 16
 
 
-def require_upgraded(reader: Reader) -> None:
-    if not ticks.has_begun(reader):
-        raise Unavailable(
-            "Some nodes are not upgraded yet, and know no ports, networks or security groups of a "
-            "project's own. Nothing was done. Finish the upgrade, and try again."
-        )
-
-
 class PlanHome:
     def __init__(self, homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
         self._homes, self._tokens, self._deposits = homes, tokens, deposits
         self._origin = homes.topology.group(homes.group).number
         self._has_news, self._pace = asyncio.Event(), EditPace(homes, deposits)
-        homes.rpc.serve(protocol.PLAN, self._read_plan, any_node)
         homes.rpc.serve(protocol.PIECES, self._read_pieces, any_node)
         homes.rpc.serve(protocol.COPY, self._copy, lambda peer: peer.role == "site")
         homes.serve_read(protocol.JOINS, self._read_joins, any_node)
@@ -85,11 +76,6 @@ class PlanHome:
         recover_plans(homes, deposits)
         homes.watch(StoredPlan, lambda _: self._has_news.set())
         homes.while_leading(tenure.after_each_move(homes, self._tidy))
-
-    async def _read_plan(self, _: Identity, asked: tuple[str, str]) -> Plan:
-        self._require_leader()
-        (await self._tokens.authenticate(asked[0])).require("reader", asked[1])
-        return await self._confirmed_plan(asked[1])
 
     def _require_leader(self) -> None:
         if not self._homes.is_leader:
@@ -107,8 +93,9 @@ class PlanHome:
     async def _read_pieces(
         self, peer: Identity, asked: tuple[str, str, bytes]
     ) -> tuple[Plan, Parcel]:
-        plan = await self._read_plan(peer, asked[:2])
-        return head_of(plan), Pieces(plan).parcel_for(asked[2])
+        self._require_leader()
+        (await self._tokens.authenticate(asked[0])).require("reader", asked[1])
+        return await self._copy(peer, asked[1:])
 
     async def _copy(self, _: Identity, asked: tuple[str, bytes]) -> tuple[Plan, Parcel]:
         self._require_leader()
@@ -135,7 +122,6 @@ class PlanHome:
         project_id, proof = change.project_id, change.clearance
         role: Role = "admin" if change.edit.limits else "member"
         self._tokens.check(change.token).require(role, project_id)
-        require_upgraded(tx)
         before = self._plan(tx, project_id)
         if not (before.version or tx.row(Project, project_id)):
             raise edits.not_found("project", project_id)
@@ -187,7 +173,6 @@ class PlanHome:
         project_id = said.project_id
         if said.site != site:
             raise Forbidden("A site speaks only for itself.")
-        require_upgraded(tx)
         plan = self._plan(tx, project_id)
         for token in dict.fromkeys(each.token for each in statement.block_wants):
             self._tokens.check(token).require("member", project_id)

@@ -176,7 +176,6 @@ STATE = Procedure[Statement, Standing]("networks.state", Statement, Standing)
 PIECES = Method[tuple[str, str, bytes], tuple[Plan, Parcel]](
     "networks.pieces", tuple[str, str, bytes], tuple[Plan, Parcel]
 )
-PLAN = Method[tuple[str, str], Plan]("networks.plan", tuple[str, str], Plan)
 JOINS = Procedure[tuple[str, str], list[Join]]("networks.joins", tuple[str, str], list[Join])
 # The same as PIECES, for a site that keeps a copy. It takes no token.
 COPY = Method[tuple[str, bytes], tuple[Plan, Parcel]](

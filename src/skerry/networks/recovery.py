@@ -13,7 +13,6 @@ import msgspec
 from skerry.directory import log, project_region
 from skerry.directory.home import require_restored
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import (
     Blocks,
     FoundPlan,
@@ -63,8 +62,6 @@ _Page = list[tuple[_Held, Parcel]]
 
 # It takes the project after which to go on, and the pieces that the region has of the next one.
 _PARCELS = Procedure[tuple[str, bytes], _Page]("networks.share_parcels", tuple[str, bytes], _Page)
-# With whole plans, until the fleet is upgraded.
-_SHARES = Procedure[str, list[_Held]]("networks.shares", str, list[_Held])
 SHARES_AT_ONCE = 100
 
 
@@ -155,15 +152,11 @@ def serve_shares(homes: Homes, require_all_known: Callable[[Reader], None]) -> N
         its_own = later.keep(lambda s: project_region(homes.topology, s.project_id) == region)
         return (held_in(reader, share) for share in its_own)
 
-    def shares(reader: Reader, after: str) -> list[_Held]:
-        return list(until_full(held_after(reader, after), _size_of, PARCEL_BYTES))
-
     def parcels(reader: Reader, asked: tuple[str, bytes]) -> _Page:
         after, names = asked
         cut = map(_in_a_parcel, held_after(reader, after), chain([names], repeat(b"")))
         return list(until_full(cut, _size_of, PARCEL_BYTES))
 
-    homes.serve_read(_SHARES, shares, regions)
     homes.serve_read(_PARCELS, parcels, regions)
 
 
@@ -178,11 +171,6 @@ def _in_a_parcel(held: _Held, names: bytes) -> tuple[_Held, Parcel]:
 async def _shares_at(homes: Homes, site: str) -> AsyncIterator[list[_Held]]:
     """An answer that its link could not carry in time would be asked for again without end."""
     after, pieces = "", Pieces()
-    if not fleet_uses(homes.local, V0_8):
-        while whole := await homes.read(site, _SHARES, after):
-            after = whole[-1].join.project_id
-            yield whole
-        return
     while page := await homes.read(site, _PARCELS, (after, pieces.names)):
         whole = []
         for held, parcel in page:

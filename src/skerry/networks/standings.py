@@ -4,7 +4,6 @@ from collections.abc import Callable
 
 from skerry.mapper import Transaction, replace
 from skerry.models.far_ports import FarSite
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import Blocks, Plan, PlanCopy, SeenPlan, Use
 from skerry.networks import edits, shares
 from skerry.networks.allowances import highest
@@ -35,7 +34,7 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
         settle(tx, project_id, seen, Plan())
         tx.delete(before)
         tx.delete(PlanCopy(project_id=project_id, plan=Plan()))
-        if copy and fleet_uses(tx, V0_8):
+        if copy:
             # Plain servers may need it in a cut that begins now. If not, the Follower drops it.
             tx.put(SeenPlan(project_id=project_id, plan=copy))
         return

@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator
 from functools import partial
 
 from skerry.mapper import Reader, Transaction, replace
-from skerry.models.formats import V0_8, fleet_uses
 from skerry.models.plans import PlanPiece, StoredPlan
 from skerry.networks.pieces import Pieces, each_name, head_of, unpacked
 from skerry.recovery import Deposits, Found, Taking
@@ -23,8 +22,7 @@ def load(reader: Reader, project_id: str) -> StoredPlan:
 
 def save(tx: Transaction, whole: StoredPlan) -> int:
     """Gives the bytes of its new pieces."""
-    owner, is_cut = whole.project_id, fleet_uses(tx, V0_8)
-    pieces = Pieces(whole.plan if is_cut else None)
+    owner, pieces = whole.project_id, Pieces(whole.plan)
     new = dict.fromkeys(each_name(pieces.names))
     for row in tx.query(PlanPiece).where(project_id=owner).all():
         if row.name in new:
@@ -32,7 +30,7 @@ def save(tx: Transaction, whole: StoredPlan) -> int:
         else:
             tx.delete(row)
     rows = [tx.put(PlanPiece(project_id=owner, name=n, packed=pieces.packed(n))) for n in new]
-    tx.put(whole, plan=head_of(whole.plan) if is_cut else whole.plan, pieces=pieces.names)
+    tx.put(whole, plan=head_of(whole.plan), pieces=pieces.names)
     return sum(len(row.packed) for row in rows)
 
 

@@ -4,7 +4,6 @@ RIGHTS = {
     # For a user, within that user's roles.
     "networks.change": NODES | USER,
     "networks.reopen": NODES | USER,
-    "networks.plan": NODES | USER,
     "networks.pieces": NODES | USER,
     "networks.joins": NODES | USER,
     "networks.prepare": NODES | USER,
@@ -23,7 +22,6 @@ RIGHTS = {
     "networks.lend": {"other site", "peer"},
     "networks.peers": SITES,
     "networks.share_parcels": REGIONS,
-    "networks.shares": REGIONS,
     # A site is shown a project's ports only if its region has named the two as peers.
     "compute.far_ports": SITES | PEER,
     "compute.far_ports_changed": SITES | PEER,

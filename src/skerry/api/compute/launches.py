@@ -37,7 +37,7 @@ from skerry.api.routing import Access
 from skerry.compute.orders import Launched, LaunchOrder
 from skerry.mapper import replace
 from skerry.models.filters import DEFAULT_GROUP, FIXED_GROUPS
-from skerry.models.formats import V0_8, V0_9, fleet_uses
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.runtime.errors import (
     Conflict,
     Forbidden,
@@ -305,8 +305,6 @@ async def _send_hinted(call: Call, order: LaunchOrder, hinted: list[str]) -> Lau
     """0.7.0 took a keyed launch's first hinted site for its zone, and claimed no key."""
     compute, caller, request_id = call.services.compute, call.request.caller, call.request.id
     as_before = replace(order, site=hinted[0])
-    if order.idempotency_key and not fleet_uses(call.services.homes.local, V0_8):
-        return await compute.launch(caller, as_before, request_id)  # A repeat may enter at 0.7.0.
     try:
         return await compute.launch(caller, order, request_id, hinted=hinted)
     except (Invalid, Forbidden, Conflict):

@@ -16,7 +16,6 @@ from skerry.directory.nearby import first_answer
 from skerry.directory.placement import UUID_ID
 from skerry.listing.query import MAX_PAGE_ROWS
 from skerry.models.ports import NicOrder
-from skerry.networks.home import require_upgraded
 from skerry.networks.ids import EXTERNAL_NETWORK
 from skerry.networks.shares import share_of
 from skerry.runtime.errors import Forbidden, Invalid, NotFound, SkerryError
@@ -101,7 +100,6 @@ async def site_for(
             if not nic.port_id:
                 raise Invalid(f"{what} is at {found}, not at {site}. Nothing was done.")
             far_ports.append(nic.port_id)
-    require_upgraded(services.homes.local)
     if site and far_ports:
         await whereabouts.bring(services, request, project_id, far_ports, site)
     return site
