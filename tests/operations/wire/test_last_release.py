@@ -27,6 +27,7 @@ NO_LONGER_SERVED = {
     *("images.note_try", "images.forget_try", "images.saw_no_try"),
     # Only a node that runs beside 0.7.0 or older asks these.
     *("directory.signs_logins", "listing.wall", "listing.witness"),
+    *("networks.plan", "networks.shares"),
 }
 
 

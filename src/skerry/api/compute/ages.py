@@ -10,7 +10,7 @@ import msgspec
 from skerry.api.compute.fields import switch
 from skerry.api.messages import Request, Response
 from skerry.api.services import Services
-from skerry.api.shown_names import SILENT_REGIONS
+from skerry.api.shown_names import SILENT_REGIONS as SILENT_REGIONS
 from skerry.directory import basis
 from skerry.listing import Showing
 from skerry.mapper.ages import BOUND_MS, Age, Freshness, PastBound, some_of

@@ -121,7 +121,7 @@ async def edit(services: Services, request: Request, port: Row, fields: PortFiel
         if fields.groups:
             raise Conflict("A router's port has no port security. Nothing was done.")
         sent = sent_fields(fields, *edits.RETAGGING).items()
-        retagging = {name: value for name, value in sent if value not in (None, "")}
+        retagging = {name: value for name, value in sent if value != ""}
         patch = {port["id"]: changed | retagging}
         plan = await requests.change(services, request, project_id, patch=patch)
         return model.interface_row(homes, project_id, plan, edits.required(plan, Interface, *patch))

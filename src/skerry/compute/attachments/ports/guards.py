@@ -44,7 +44,8 @@ def require_changeable(tx: Transaction, server_id: str, is_enforced: bool = True
 
 
 def labelled(thing: T, labels: Labels) -> T:
-    tags = edits.retagged(thing.tags, labels.added_tag, labels.removed_tag, labels.old_tags)
+    expected = None if labels.old_tags is UNSET else labels.old_tags
+    tags = edits.retagged(thing.tags, labels.added_tag, labels.removed_tag, expected)
     given = {
         "description": labels.description,
         "tags": tags if labels.tags is UNSET else labels.tags,

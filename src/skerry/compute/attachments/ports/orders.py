@@ -22,7 +22,7 @@ class Labels(Struct, frozen=True, kw_only=True, omit_defaults=True):
     description: Text | UnsetType = UNSET
     tags: Tags | UnsetType = UNSET
     # As for `edits.retagged`.
-    old_tags: Tags | None = None
+    old_tags: Tags | UnsetType = UNSET
     added_tag: Text = ""
     removed_tag: Text = ""
 
