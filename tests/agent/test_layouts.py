@@ -8,9 +8,11 @@ from xml.etree import ElementTree
 
 import pytest
 from msgspec.structs import replace
+from pyroute2.netlink.rtnl.ifinfmsg import ifinfmsg
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.libvirt.layout import read_layout
+from skerry.agent.libvirt import layout as layouts
+from skerry.agent.libvirt.layout import is_confined, read_layout
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.agent.libvirt.tuning import tuned
 from skerry.compute.attachments.pins.fitting import fit
@@ -42,6 +44,7 @@ def sysfs(tmp_path):
     files = {
         f"bus/pci/devices/{FUNCTION}/{name}": "1" for name in ("numa_node", "iommu_group/devices/a")
     }
+    files[f"bus/pci/devices/{FUNCTION}/class"] = "0x030200"
     for node, cpus in enumerate(("0-1,4-5", "2-3,6-7")):
         at = f"devices/system/node/node{node}"
         files |= {f"{at}/cpulist": cpus, f"{at}/meminfo": f"Node {node} MemTotal:  {4 << 20} kB"}
@@ -110,6 +113,63 @@ def test_a_domain_has_all_of_its_guests_pins_by_libvirts_schema(sysfs):
     if shutil.which("virt-xml-validate") and shutil.which("xmllint"):
         (path := sysfs / "domain.xml").write_text(xml)
         subprocess.run(["virt-xml-validate", path, "domain"], check=True)
+
+
+@pytest.fixture
+def with_nic(sysfs):
+    devices = sysfs / "bus/pci/devices"
+    (devices / FUNCTION / "class").write_text("0x020000\n")
+    (devices / "0000:3b:00.0/net/eth2").mkdir(parents=True)
+    (devices / "0000:3b:00.0/virtfn12").symlink_to(f"../{FUNCTION}")
+    (devices / FUNCTION / "physfn").symlink_to("../0000:3b:00.0")
+    return sysfs
+
+
+def test_a_nic_is_offered_only_on_a_vlan_and_with_its_spoof_check(with_nic, monkeypatch):
+    assert read_layout(SETTINGS, with_nic).devices == ()
+    settings = replace(SETTINGS, device_vlans={"vf": 300})
+    monkeypatch.setattr(layouts, "_keeps_to_its_address", lambda *_: False)
+    with pytest.raises(Invalid, match="ip link set eth2 vf 12 spoofchk on"):
+        read_layout(settings, with_nic)
+
+    monkeypatch.setattr(layouts, "_keeps_to_its_address", lambda *_: True)
+    guest = Guest(
+        "id", "p", 1, "running", Shape(4, 512, 1), "i", None, "", pins=Pins((), (FUNCTION,))
+    )
+    plain = """<domain type="kvm"><name>a</name><vcpu>4</vcpu><memory>1</memory><cpu/>
+        <os><type>hvm</type></os><devices/></domain>"""
+    xml = tuned(plain, guest, read_layout(settings, with_nic))
+    (nic,) = ElementTree.fromstring(xml).find("devices")
+    assert (nic.tag, nic.get("type"), nic.find("vlan/tag").get("id")) == (
+        "interface",
+        "hostdev",
+        "300",
+    )
+    if shutil.which("virt-xml-validate") and shutil.which("xmllint"):
+        (path := with_nic / "domain.xml").write_text(xml)
+        subprocess.run(["virt-xml-validate", path, "domain"], check=True)
+    with pytest.raises(GuestFailure, match="no longer offers"):
+        tuned(plain, guest, read_layout(SETTINGS, with_nic))
+
+
+@pytest.mark.parametrize(
+    ("check", "trust", "is_kept"),
+    [(1, 0, True), (0, 0, False), (2**32 - 1, 0, False), (1, 1, False)],
+)
+def test_a_functions_checks_are_read_from_netlink(check, trust, is_kept):
+    settings = [
+        ("IFLA_VF_SPOOFCHK", {"vf": 3, "spoofchk": check}),
+        ("IFLA_VF_TRUST", {"vf": 3, "trust": trust}),
+    ]
+    sent = ifinfmsg()
+    sent["attrs"] = [("IFLA_VFINFO_LIST", {"attrs": [("IFLA_VF_INFO", {"attrs": settings})]})]
+    sent.encode()
+    (link := ifinfmsg(sent.data)).decode()
+    assert (is_confined(link, 3), is_confined(link, 2)) == (is_kept, False)
+
+
+def test_a_link_with_no_functions_confines_none():
+    assert not layouts._keeps_to_its_address("lo", 0)
 
 
 def test_a_driver_refuses_what_another_guest_has_pinned_even_after_a_restart(host):

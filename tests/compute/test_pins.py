@@ -2,8 +2,10 @@
 
 import pytest
 
+from simulation.fleet.client import COMPUTE
 from simulation.fleet.pins import DEDICATED, add_flavor, booked_twice
 from skerry.compute.attachments.pins.books import flaws
+from skerry.mapper import replace
 from skerry.models.layouts import HostLayout
 from tests.quota.test_repair import back_up, restore
 
@@ -149,3 +151,26 @@ def test_specs_that_contradict_themselves_are_refused_with_the_cause(fleet):
         flavor = add_flavor(fleet.admin, f"bad-{number}", 4, specs, 512)
         assert cause in fleet.tenant.launch(flavorRef=flavor).expect(400).body
     assert fleet.tenant.list().json["servers"] == []
+
+
+def test_only_a_private_flavor_gets_a_nic(fleet):
+    hypervisor, specs = fleet.hypervisors[SITE], {"pci_passthrough:alias": "vf:1"}
+    hypervisor.hosts = [
+        replace(host, layout=replace(host.layout, devices=devices))
+        for host in hypervisor.hosts
+        for devices in [tuple(replace(each, vlan=300) for each in host.layout.devices)]
+    ]
+    fleet.agent(SITE).kill()
+    fleet.agent(SITE).start()
+    fleet.world.run_for(5)
+    admin, tenant, public = fleet.admin, fleet.tenant, add_flavor(fleet.admin, "public", 2, specs)
+    assert b"is public" in tenant.launch(site=SITE, flavorRef=public).expect(400).body
+    tenant.act(tenant.boot(site=SITE), "resize", {"flavorRef": public}).expect(400)
+
+    flavor = {"id": "own", "name": "own", "vcpus": 1, "ram": 512, "disk": 1}
+    admin.post(f"{COMPUTE}/flavors", {"flavor": flavor | {"os-flavor-access:is_public": False}})
+    admin.post(f"{COMPUTE}/flavors/own/os-extra_specs", {"extra_specs": specs}).expect(200)
+    admin.post(f"{COMPUTE}/flavors/own/action", {"addTenantAccess": {"tenant": tenant.project_id}})
+    fleet.world.run_for(2)
+    server_id = tenant.boot(site=SITE, flavorRef="own")
+    assert pins_at(fleet)[server_id][0].devices

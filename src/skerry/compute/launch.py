@@ -8,6 +8,7 @@ import msgspec
 
 from skerry.compute import attachments
 from skerry.compute.attachments.interface import SiteFacts
+from skerry.compute.attachments.pins.books import require_private_for_nics
 from skerry.compute.attachments.ports import ways_out
 from skerry.compute.claims import host_named
 from skerry.compute.idempotency import keys
@@ -207,6 +208,8 @@ class Launches:
     ) -> Launched:
         """Room comes before quota, so that a full site never makes a launch wait for rights."""
         order, size = launch.order, launch.flavor.size
+        if launch.flavor.extra_specs:
+            require_private_for_nics(tx, launch.flavor)
         site = SiteFacts(self._site_number, reconciled_settings(tx, self._site))
         if launch.group is not None and launch.group.policy == "affinity":
             affinity.check_turn(tx, self._site, launch.group.id, launch.turn)

@@ -14,6 +14,7 @@ MAX_CELLS, MAX_CPUS, MAX_DEVICES = 16, 4096, 1024
 Cpu = Annotated[int, Meta(ge=0, lt=MAX_CPUS)]
 Amount = Annotated[int, Meta(ge=0, lt=2**40)]
 PciAddress = Annotated[str, Meta(pattern=r"^[0-9a-f]{4}:[0-9a-f]{2}:[01][0-9a-f]\.[0-7]\Z")]
+Vlan = Annotated[int, Meta(ge=0, le=4094)]
 Alias = Annotated[str, Meta(pattern=r"^[\w.-]{1,64}\Z")]
 
 
@@ -37,6 +38,8 @@ class Device(Struct, frozen=True, array_like=True):
     address: PciAddress
     # None if it is as near to one as to another.
     cell: int | None = None
+    # None unless it is a NIC. 0 for one that only its switch confines.
+    vlan: Vlan | None = None
 
 
 class Layout(Struct, frozen=True, array_like=True):

@@ -7,7 +7,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from skerry.agent.guard.protocol import DEFAULT_SOCKET, LinkName
-from skerry.models.layouts import Alias, PciAddress, cpus_in
+from skerry.models.layouts import Alias, PciAddress, Vlan, cpus_in
 
 
 class LibvirtSettings(
@@ -36,12 +36,18 @@ class LibvirtSettings(
     dedicated_cpus: str = ""
     huge_pages: bool = False
     devices: dict[Alias, tuple[PciAddress, ...]] = {}
+    # A NIC bypasses the guard, so it is offered only if its alias has a VLAN here. 0 passes it
+    # through as it is, as a whole NIC needs. Give that only if its switch confines it
+    # (journal/bugs/passed-through-nic-bypassed-filters.md).
+    device_vlans: dict[Alias, Vlan] = {}
 
     def __post_init__(self) -> None:
         cpus_in(self.dedicated_cpus)
         addresses = [address for each in self.devices.values() for address in each]
         if len(set(addresses)) < len(addresses):
             raise ValueError("`devices` names an address twice")
+        if strays := self.device_vlans.keys() - self.devices.keys():
+            raise ValueError(f"`device_vlans` has {min(strays)}, which `devices` lacks")
         if self.bridge and self.unplugged:
             raise ValueError("Give `bridge` or `unplugged`, but not both")
         if self.tunnel_address:

@@ -1,9 +1,11 @@
 """Putting a guest's pins and CPU topology into its domain's XML, by libvirt's formatdomain page."""
 
+import hashlib
 from collections.abc import Iterable
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element, SubElement
 
+from skerry.agent.driver import GuestFailure
 from skerry.compute.attachments.pins.wishes import topology_of
 from skerry.models.hosts import Guest
 from skerry.models.layouts import CellPins, Layout
@@ -26,13 +28,28 @@ def tuned(xml: str, guest: Guest, layout: Layout) -> str:
         SubElement(cpu, "topology", sockets=sockets, cores=cores, threads=threads)
     if guest.pins and guest.pins.cells:
         _add_cells(domain, SubElement(cpu, "numa"), guest.pins.cells, layout)
+    vlans = {device.address: device.vlan for device in layout.devices}
     for address in guest.pins.devices if guest.pins else ():
+        if address not in vlans:
+            raise GuestFailure(f"The host no longer offers the device {address}.")
         (devices,) = domain.findall("devices")
-        device = SubElement(devices, "hostdev", mode="subsystem", type="pci", managed="no")
-        numbers = (f"0x{part}" for part in address.replace(".", ":").split(":"))
-        place = dict(zip(("domain", "bus", "slot", "function"), numbers, strict=True))
-        SubElement(SubElement(device, "source"), "address", place)
+        _add_device(devices, guest.server_id, address, vlans[address])
     return ElementTree.tostring(domain, "unicode")
+
+
+def _add_device(devices: Element, server_id: str, address: str, vlan: int | None) -> None:
+    numbers = (f"0x{part}" for part in address.replace(".", ":").split(":"))
+    place = dict(zip(("domain", "bus", "slot", "function"), numbers, strict=True))
+    if vlan:
+        device = SubElement(devices, "interface", type="hostdev", managed="no")
+        # The domain is defined afresh at each start, and libvirt would choose another each time.
+        own = hashlib.sha256(f"{server_id} {address}".encode()).digest()[:5]
+        SubElement(device, "mac", address=f"02:{own.hex(':')}")
+        SubElement(SubElement(device, "vlan"), "tag", id=str(vlan))
+        place["type"] = "pci"
+    else:
+        device = SubElement(devices, "hostdev", mode="subsystem", type="pci", managed="no")
+    SubElement(SubElement(device, "source"), "address", place)
 
 
 def _add_cells(domain: Element, numa: Element, cells: Iterable[CellPins], layout: Layout) -> None:

@@ -5,6 +5,7 @@ from functools import partial
 import msgspec
 
 from skerry.compute import claims
+from skerry.compute.attachments.pins.books import require_private_for_nics
 from skerry.compute.launching import demands, drivers
 from skerry.compute.orders import (
     Action,
@@ -347,6 +348,7 @@ def _check_new_flavor(reader: Reader, server: Server, new: ServerFlavor) -> None
     if minimum is None and (image := reader.get(Image, server.image_id)):
         minimum = demands.minimum_of(image)
     demands.check_image_fits(new, minimum or Shape())
+    require_private_for_nics(reader, new)
 
 
 def _locked(server: Server, caller: Caller, reason: str | None) -> Server:

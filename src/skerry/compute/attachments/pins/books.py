@@ -11,9 +11,11 @@ from itertools import groupby
 from skerry.compute.attachments.pins.fitting import Fitter, fit
 from skerry.compute.attachments.pins.wishes import wish_of
 from skerry.mapper import Reader, Transaction, replace
+from skerry.models.directory import Flavor
 from skerry.models.hosts import Claim, Host, Ratios, SiteSettings
 from skerry.models.layouts import HostLayout, Layout, Pins, clashes
 from skerry.models.servers import ServerFlavor, Shape
+from skerry.runtime.errors import Invalid
 
 
 def all_fit(reader: Reader, host: Host, flavors: Sequence[ServerFlavor]) -> bool:
@@ -54,6 +56,18 @@ def crowded_nodes(reader: Reader, host: str, cpu_ratio: float) -> list[int]:
     """Its NUMA nodes to which more shared vCPUs are confined than that ratio allows."""
     row = reader.get(HostLayout, host)
     return Fitter(row.layout, row.taken, cpu_ratio).crowded_cells() if row and row.taken else []
+
+
+def require_private_for_nics(reader: Reader, flavor: ServerFlavor) -> None:
+    """No security group holds on a passed-through NIC, so an admin must name who may have one."""
+    aliases = dict(wish.devices) if (wish := wish_of(flavor)) else {}
+    if aliases and (listed := reader.get(Flavor, flavor.id)) and listed.is_public:
+        for device in (each for row in reader.query(HostLayout) for each in row.layout.devices):
+            if device.alias in aliases and device.vlan is not None:
+                raise Invalid(
+                    f"Flavor {flavor.name} is public, and asks for a NIC ({device.alias}) on which "
+                    "no security group holds. Nothing was done. An admin must make a private one."
+                )
 
 
 def choose(reader: Reader, host: Host, flavor: ServerFlavor) -> Pins | None:
