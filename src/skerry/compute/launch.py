@@ -160,8 +160,6 @@ class Launches:
         caller = self._tokens.check(launch.token)
         caller.require("member" if launch.order.host is None else "admin")
         check_order(launch.order)
-        if launch.order.metadata:
-            require_removable(launch.order.metadata)
         key, password = launch.order.idempotency_key, launch.order.admin_password
         sealed = None if password is None else self._tokens.seal(password)
         if key is None:
@@ -208,6 +206,9 @@ class Launches:
     ) -> Launched:
         """Room comes before quota, so that a full site never makes a launch wait for rights."""
         order, size = launch.order, launch.flavor.size
+        # Only here, after its key: a repeat gets its first answer, whatever was allowed then.
+        if order.metadata:
+            require_removable(order.metadata)
         if launch.flavor.extra_specs:
             require_private_for_nics(tx, launch.flavor)
         site = SiteFacts(self._site_number, reconciled_settings(tx, self._site))

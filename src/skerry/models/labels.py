@@ -3,6 +3,7 @@
 import posixpath
 import re
 from collections.abc import Container, Iterable
+from itertools import chain, count
 from urllib.parse import unquote
 
 from skerry.runtime.errors import Invalid
@@ -20,6 +21,20 @@ def as_sent(label: str) -> tuple[str, str]:
 def leads_out(label: str) -> bool:
     """Whether its removal would arrive as the request that deletes something else."""
     return "/" in label and posixpath.normpath(as_sent(label)[0].lstrip("/")).startswith("../")
+
+
+def renamed(labels: Iterable[str]) -> dict[str, str]:
+    """Each with the name that it is kept under, which has underscores for slashes if need be."""
+    names = {label: label for label in labels}
+    for label in filter(leads_out, list(names)):
+        name, taken = label.replace("/", "_"), set(names.values())
+        others = (f"{name[:240]}_{number}" for number in count(2))
+        names[label] = next(each for each in chain([name], others) if each not in taken)
+    return names
+
+
+def with_safe_keys(items: dict[str, str]) -> dict[str, str]:
+    return {name: items[key] for key, name in renamed(items).items()}
 
 
 def require_removable(labels: Iterable[str], stored: Container[str] = ()) -> None:

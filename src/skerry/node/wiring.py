@@ -55,6 +55,7 @@ from skerry.runtime.errors import Invalid
 from skerry.store import open_store
 from skerry.store.interface import Store
 from skerry.upgrades import convert_stored_data
+from skerry.upgrades.labels import rename_at_region
 
 
 @dataclass(frozen=True)
@@ -137,7 +138,7 @@ async def start_node(
         serve_region_room(homes)
         serve_knocks(homes)
         serve_key_claims(homes, deposits)
-        PlanHome(homes, tokens, deposits)
+        rename_at_region(homes, PlanHome(homes, tokens, deposits))
         KeyLife(homes)
         serve_outlines(homes, tokens)
         serve_settling(homes)

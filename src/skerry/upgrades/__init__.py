@@ -3,7 +3,7 @@
 from functools import partial
 
 from skerry.mapper import Homes, Record, Transaction, model
-from skerry.upgrades import keys, moves, quota, recoveries
+from skerry.upgrades import keys, labels, moves, quota, recoveries
 
 
 @model("stages_given", home="site", key=("number",))
@@ -22,6 +22,7 @@ def convert_stored_data(homes: Homes) -> None:
     if not is_region:
         homes.before_leading(_give_stages)
         keys.claim_untold(homes)
+        labels.rename_at_site(homes)
 
 
 def _give_stages(tx: Transaction) -> None:

@@ -1,6 +1,5 @@
 """Stock clients put a metadata key or a tag into the path unescaped."""
 
-import posixpath
 from urllib.parse import quote
 
 import pytest
@@ -8,6 +7,7 @@ import pytest
 from simulation.fleet.client import COMPUTE, flavor_id
 from simulation.fleet.sets import begin_new_set, template
 from skerry.models import labels
+from tests.compute.sets.owner import OwnedSet
 from tests.networks.neutron import Neutron, path_of
 
 SDK = {"user-agent": "openstacksdk/4.0.0 keystoneauth1/5.8.0"}
@@ -120,19 +120,47 @@ def test_such_a_name_that_is_stored_already_stays_until_it_is_removed(fleet, mon
     assert fleet.tenant.get(path).json == {"metadata": kept}
 
 
-class DeletedAnother(AssertionError):
-    pass
+ODD, SAFE = "../../ID", ".._.._ID"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=DeletedAnother,
-    reason="journal/bugs/removing-an-odd-tag-deletes-a-server.md",
-)
-def test_its_removal_by_a_client_that_tidies_paths_deletes_no_server(fleet, monkeypatch):
-    other = fleet.tenant.boot()
-    path = stored_by_an_older_release(fleet, monkeypatch, odd := f"../../{other}")
-    fleet.tenant.request("DELETE", posixpath.normpath(f"{path}/{odd}"), None, SDK)
-    fleet.world.run_for(5)
-    if fleet.tenant.show(other).status == 404:
-        raise DeletedAnother
+def test_a_new_leader_renames_such_names_from_an_older_release(fleet, monkeypatch):
+    admin, keys, tags = fleet.admin, {ODD: "1", SAFE: "2"}, [ODD, "a/b"]
+    neutron, specs = Neutron(admin), f"{COMPUTE}/flavors/{flavor_id(2)}/os-extra_specs"
+    with monkeypatch.context() as older:
+        older.setattr(labels, "leads_out", lambda _: False)
+        image = admin.post("/image/v2/images", {"tags": tags, **keys}).expect(201).json["id"]
+        admin.post(specs, {"extra_specs": keys}).expect(200)
+        neutron.router(network := neutron.network())
+        port = neutron.make("port", network_id=network["id"])
+        server_id = admin.boot(metadata=keys, imageRef=image, networks=[{"port": port["id"]}])
+        floating = neutron.floating(port_id=port["id"]).expect(201).json["floatingip"]
+        items = {"network": network, "port": port, "floatingip": floating}
+        for kind, item in items.items():
+            admin.put(f"{path_of(kind, item)}/tags", {"tags": tags}).expect(200)
+        owned = OwnedSet(admin, sites=["site-001"], server=template(metadata=keys)).whole()
+    members = {row["id"] for row in admin.list().json["servers"]}
+    for group in (*fleet.sites, *fleet.regions):
+        (leader := fleet.leader(group)).kill()
+        leader.start()
+    fleet.world.run_for(20)
+
+    keys, tags = {f"{SAFE}_2": "1", SAFE: "2"}, [SAFE, "a/b"]
+    assert admin.get(specs).json["extra_specs"] == keys
+    shown = admin.get(f"/image/v2/images/{image}").json
+    assert shown["tags"] == tags and keys.items() <= shown.items() and ODD not in shown
+    assert [neutron.show(kind, item)["tags"] for kind, item in items.items()] == [tags] * 3
+    assert {row["id"] for row in admin.list().json["servers"]} == members
+    admin.destroy(min(members - {server_id})).expect(204)
+    fleet.world.run_for(60)
+    owned.whole()
+    assert [row["metadata"] for row in admin.list().json["servers"]] == [keys] * len(members)
+
+
+def test_a_keyed_launch_with_such_a_name_gets_its_first_answer_again(fleet, monkeypatch):
+    def launch():
+        return fleet.tenant.launch(site="site-001", key="deploy", metadata={ODD: "1"}).expect(202)
+
+    with monkeypatch.context() as older:
+        older.setattr(labels, "leads_out", lambda _: False)
+        first = launch()
+    assert launch().id == first.id

@@ -15,7 +15,7 @@ from skerry.compute.servers.image_properties import inherited_from
 from skerry.compute.servers.lifecycle import allowed_step
 from skerry.directory.catalog import is_image_for
 from skerry.models.directory import Image
-from skerry.models.labels import require_filterable, require_removable
+from skerry.models.labels import require_filterable, require_removable, with_safe_keys
 from skerry.runtime.errors import Refused, SkerryError
 
 
@@ -51,7 +51,7 @@ async def create(call: Call, sent: NewSnapshot) -> Response:
         awaits_data=True,
         upload=services.image_data.new_upload(server.site, server.id),
     )
-    draft = document.with_properties(draft, properties | origin | sent.metadata)
+    draft = document.with_properties(draft, with_safe_keys(properties) | origin | sent.metadata)
     with services.image_data.asking_for_snapshot(server.id):
         image = await services.directory.images.create(caller, draft)
         try:

@@ -11,6 +11,7 @@ from skerry.directory.catalog import is_flavor_for, is_image_for
 from skerry.mapper import Reader, replace
 from skerry.models.directory import Flavor, Grant, Image, Project, User
 from skerry.models.filters import FIXED_GROUPS
+from skerry.models.labels import with_safe_keys
 from skerry.models.ports import KnownNames
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import GroupRule
@@ -36,7 +37,7 @@ def launch_for(reader: Reader, wish: ServerSet) -> Launch:
         key_name=template.key_name,
         user_data=template.user_data,
         description=template.description,
-        metadata=template.metadata,
+        metadata=with_safe_keys(template.metadata),
         tags=template.tags,
         security_groups=template.security_groups,
         config_drive=template.config_drive,
