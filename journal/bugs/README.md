@@ -562,3 +562,4 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A node in a VM could share a disk with its witness](node-in-a-vm-shared-a-disk-with-its-witness.md)
 - [A wrong BMC address fenced another machine](wrong-bmc-fenced-another-machine.md)
 - [A passed-through NIC bypassed every filter](passed-through-nic-bypassed-filters.md)
+- [A slow upload never heard its refusal](refused-upload-lost-its-refusal.md)

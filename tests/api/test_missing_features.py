@@ -1,10 +1,14 @@
 """What Skerry lacks is read as empty, and asking for it is refused with its true cause."""
 
+import re
+
 import pytest
+from click.testing import CliRunner
 
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.api.messages import MAX_BODY_BYTES
 from skerry.api.request_reader import RequestReader
+from skerry.cli import main
 from tests.api.things import IDENTITY, NETWORK
 
 ROOT_DISK = {"uuid": IMAGE_ID, "source_type": "image", "destination_type": "local", "boot_index": 0}
@@ -74,3 +78,37 @@ def test_a_large_import_is_not_told_that_a_smaller_one_would_do():
     reader.feed(head % (MAX_BODY_BYTES + 1))
     refusal = reader.arrivals[0].refusal
     assert refusal.status == 400 and b"no import" in refusal.body
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields", "cause"),
+    [
+        ("subnet", {"ip_version": 6, "ipv6_ra_mode": "slaac"}, "no IPv6"),
+        ("subnet", {"subnetpool_id": "a"}, "no subnet pools"),
+        ("network", {"provider:segmentation_id": 100}, "no provider networks"),
+        ("port", {"qos_policy_id": "a"}, "no QoS"),
+    ],
+)
+def test_a_field_of_a_missing_network_feature_names_that(fleet, kind, fields, cause):
+    for body in {kind: fields}, {f"{kind}s": [fields]}:
+        if kind != "port" or kind in body:
+            assert cause in str(fleet.admin.post(f"{NETWORK}/{kind}s", body).expect(400).json)
+
+
+def test_a_change_to_a_sites_subnet_names_a_command_that_exists(fleet):
+    (subnet,) = fleet.admin.get(f"{NETWORK}/subnets?name=site-001").json["subnets"]
+    change = {"subnet": {"dns_nameservers": ["192.0.2.53"]}}
+    refusal = fleet.admin.put(f"{NETWORK}/subnets/{subnet['id']}", change).expect(403)
+    *words, option = re.findall("`skerry (.*?)`", str(refusal.json))[0].split()
+    assert option in CliRunner().invoke(main, [*words, "--help"]).output
+
+
+def test_text_that_breaks_a_pattern_is_told_the_rule_in_words(fleet):
+    tenant, flavor = fleet.tenant, {"id": "a/b", "name": "a", "vcpus": 1, "ram": 1, "disk": 1}
+    for refusal, rule in (
+        (tenant.launch(name="a\tb"), "such as a tab"),
+        (tenant.launch(tags=["a,b"]), "comma"),
+        (tenant.post(f"{COMPUTE}/os-keypairs", {"keypair": {"name": "a/b"}}), "only letters"),
+        (fleet.admin.post(f"{COMPUTE}/flavors", {"flavor": flavor}), "only a to z"),
+    ):
+        assert rule in str(refusal.expect(400).json) and b"regex" not in refusal.body

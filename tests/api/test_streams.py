@@ -166,3 +166,25 @@ def test_a_download_has_its_stated_length_only_if_all_of_it_was_right(breaks):
     *heads, body = answer.split(b"\r\n\r\n", 2)
     assert all(b"Content-Length: %d" % (40 * len(DATA)) in head for head in heads)
     assert len(body) == (39 if breaks else 40) * len(DATA)
+
+
+def test_a_refused_upload_is_heard_out_for_as_long_as_it_keeps_coming(monkeypatch):
+    monkeypatch.setattr(server, "STALL_TIMEOUT_S", 0.3)
+    monkeypatch.setattr(server, "SWEEP_EVERY_S", 0.02)
+    (service := Service()).refuses = True
+
+    async def client(reader, writer):
+        writer.write(SIZED + b"\r\n")
+        for _ in range(100):
+            writer.write(DATA[:1000])
+            await writer.drain()
+            await asyncio.sleep(0.01)
+        assert (await reader.read()).startswith(b"HTTP/1.1 401")
+        await asyncio.sleep(0.6)
+        with pytest.raises((ConnectionError, RuntimeError)):
+            for _ in range(10):
+                writer.write(b"late")
+                await writer.drain()
+                await asyncio.sleep(0.01)
+
+    service.talk(client)

@@ -1,5 +1,6 @@
 """HTTP requests and responses, apart from any socket."""
 
+import re
 from collections.abc import AsyncIterator, Callable
 from functools import cached_property
 from typing import Any, TypeVar
@@ -19,6 +20,23 @@ MAX_QUERY_FIELDS = 200
 JSON = "application/json"
 
 _encode_json = msgspec.json.Encoder().encode
+# By a part of each pattern that a request's text must match.
+_RULES = {
+    "x00-": "It cannot hold a control character, such as a tab or a line break",
+    "[^,/]": "It cannot hold a comma or a slash",
+    " .@-]": "It can hold only letters, digits, spaces and the signs . _ @ -",
+    ". _-]": "It can hold only a to z, digits, inner spaces and the signs . _ -",
+    "https?:": "It must be an http or https URL with a path",
+}
+
+
+def explained(error: Exception) -> str:
+    """The decoder's message, with words in place of any regular expression."""
+
+    def rule(found: re.Match[str]) -> str:
+        return next((words for part, words in _RULES.items() if part in found[0]), found[0])
+
+    return re.sub(r"\AExpected `str` matching regex '.*?'(?= - at |\Z)", rule, str(error))
 
 
 class Request(msgspec.Struct, dict=True):
@@ -106,7 +124,7 @@ class Request(msgspec.Struct, dict=True):
         try:
             return msgspec.json.decode(self.body, type=shape)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise Invalid(f"Invalid request body: {error}") from None
+            raise Invalid(f"Invalid request body: {explained(error)}") from None
         except RecursionError:
             raise Invalid("Invalid request body: it is nested too deeply.") from None
 

@@ -214,7 +214,7 @@ class _Connection(asyncio.Protocol):
         self._is_writable, self._is_paused, self._has_hung_up = True, False, False
         # Since when it has wanted to read. What lay unread before that was held up on purpose.
         self._reading_since = -math.inf
-        self._is_new = True
+        self._is_new, self._has_refused_upload = True, False
         self._caller: Caller | None = None
         self._holder, self._held = "", 0
         self._counted_in = -1
@@ -290,6 +290,9 @@ class _Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         reader = self._reader
         if not reader.is_open:
+            # Most clients read no refusal before they have sent all, however long that takes.
+            if self._has_refused_upload:
+                self._waiting_since = self._connections.loop.time()
             return
         is_answering = self._serving or self._sending
         if not (reader.size or is_answering):
@@ -386,6 +389,7 @@ class _Connection(asyncio.Protocol):
             if reader.inflow is request.inflow or not reader.is_open:
                 reader.end_input()
                 arrival.refusal, arrival.persistence = response, CLOSES
+                self._has_refused_upload = True
         self._caller = request.authenticated or self._caller
         if self._transport.is_closing():
             self._hold()

@@ -91,7 +91,10 @@ def status(fleet_dir: Path, as_json: bool, name: str) -> None:
 
     statuses, waits = with_crew(fleet_dir, look)
     rows = [{"name": member} | asdict(health_of(found)) for member, found in statuses.items()]
+    has_witnesses = any(isinstance(each, Status) and each.witnesses for each in statuses.values())
     for row in rows:
+        if not has_witnesses:
+            row["in_sync"] = None  # Only witnesses are told which replicas are.
         if row["health"] == "ok" and (count := lacked[row["name"]]):
             row.update(health="lacks images", detail=f"it has yet to copy {count}")
     if as_json:

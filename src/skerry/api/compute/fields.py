@@ -10,7 +10,7 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from skerry.api.errors import HttpRefusal
-from skerry.api.messages import Request
+from skerry.api.messages import Request, explained
 from skerry.runtime.errors import Invalid
 
 T = TypeVar("T")
@@ -48,7 +48,7 @@ def convert(value: Any, shape: type[T], what: str) -> T:
     try:
         return msgspec.convert(value, shape, strict=False)
     except msgspec.ValidationError as error:
-        raise Invalid(f"Invalid or unsupported {what}: {error}") from None
+        raise Invalid(f"Invalid or unsupported {what}: {explained(error)}") from None
 
 
 def query(request: Request, shape: type[T]) -> T:

@@ -118,7 +118,9 @@ def require_own(services: Services, item_id: str) -> None:
     of_site = (model.network_id(site), model.subnet_id(site)) if site else ()
     if item_id in (EXTERNAL_NETWORK, *of_site):
         raise Forbidden(
-            "That belongs to the fleet, and only `skerry site set` changes it. Nothing was done."
+            "That belongs to the fleet. Nothing was done. Only a site's range of addresses can "
+            "change, with `skerry site settings --network`. For name servers, routes or anything "
+            "else, use a network of your project's own."
         )
 
 

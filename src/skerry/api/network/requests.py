@@ -29,6 +29,16 @@ B = TypeVar("B", bound=Fields)
 
 MAX_AT_ONCE = 100
 MAX_IDS = 100
+# What Neutron's further fields are for, by how their names begin.
+_LACKED = {
+    "ipv6_": "IPv6 subnets",
+    **dict.fromkeys(("provider:", "segment"), "provider networks or segments"),
+    **dict.fromkeys(("subnetpool_id", "use_default_subnetpool", "prefixlen"), "subnet pools"),
+    **dict.fromkeys(("dns_domain", "dns_publish"), "DNS service"),
+    "qos_": "QoS policies",
+    "vlan_transparent": "VLANs inside a network",
+    "service_types": "service subnets",
+}
 # It gives every row that the request could mean. It is told the id that a path names, if any.
 Source = Callable[[Services, Request, str | None], Awaitable[list[Row]]]
 
@@ -50,6 +60,7 @@ def body_of(request: Request, kind: str, shape: type[B]) -> B:
     sent = request.json(dict[str, Any])
     if sent.keys() != {kind}:
         raise Invalid(f"The body must have one member, which is {kind!r}.")
+    _require_supported(sent[kind])
     return convert(sent[kind], shape, kind.replace("_", " "))
 
 
@@ -58,7 +69,18 @@ def bodies_of(request: Request, kind: str, shape: type[B]) -> list[B]:
     if not _is_bulk(request, kind):
         return [body_of(request, kind, shape)]
     several: Any = Annotated[list[shape], Meta(min_length=1, max_length=MAX_AT_ONCE)]  # type: ignore[valid-type]
-    return list(convert(request.json(dict[str, Any])[f"{kind}s"], several, f"{kind}s"))
+    sent = request.json(dict[str, Any])[f"{kind}s"]
+    for each in sent if isinstance(sent, list) else ():
+        _require_supported(each)
+    return list(convert(sent, several, f"{kind}s"))
+
+
+def _require_supported(sent: object) -> None:
+    for name in sent if isinstance(sent, dict) else ():
+        if lacked := next(
+            (what for start, what in _LACKED.items() if name.startswith(start)), None
+        ):
+            raise Invalid(f"Skerry has no {lacked}, so it takes no {name[:50]}. Nothing was done.")
 
 
 def created(request: Request, kind: str, rows: list[Row]) -> Response:
