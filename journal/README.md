@@ -104,6 +104,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Moving images and disks](design/moving-disks.md)
 - [Usage that is exact and bounded](design/usage.md)
 - [Usage after a restore is whole, or its gap is named](design/usage-gaps.md)
+- [A bill is whole, or names its gap](design/whole-bills.md)
 - [Server sets](design/server-sets.md)
 - [Nearness and kept room](design/nearness-and-room.md)
 - [Pins belong to a claim](design/pins.md)

@@ -1,5 +1,7 @@
 """What projects have used at a site. Times are the site's wall-clock milliseconds."""
 
+from msgspec import Struct
+
 from skerry.mapper import Record, model
 from skerry.models.servers import Shape
 
@@ -73,3 +75,34 @@ class SiteUser(Record, kw_only=True, frozen=True):
 
     site: str
     project_id: str
+
+
+class PeriodSum(Struct, frozen=True, array_like=True, gc=False):
+    """The figures of a `UsageSum`."""
+
+    starts_at: int
+    ends_at: int
+    first_at: int
+    last_at: int
+    change: tuple[str, ...]
+    moment: tuple[str, ...]
+
+
+@model("told_sums", home="region", key=("site", "project_id"))
+class ToldSums(Record, kw_only=True, frozen=True):
+    """Every start and end of a project's use at a site of this region, as that site last told."""
+
+    site: str
+    project_id: str
+    digest: bytes
+    sums: tuple[PeriodSum, ...]
+
+
+@model("told_usage", home="region", key=("site",))
+class ToldUsage(Record, kw_only=True, frozen=True):
+    site: str
+    # The revision at which its latest round began.
+    round: int = 0
+    # Its `ToldSums` lack nothing from before this, but in these periods.
+    through_ms: int = 0
+    gaps: tuple[tuple[int, int], ...] = ()

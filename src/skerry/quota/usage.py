@@ -1,7 +1,7 @@
 """A project's limits and use, as the API and operators see them. Reading them moves no rights."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from typing import TypeVar
 
@@ -98,6 +98,18 @@ class LedgerView(msgspec.Struct, frozen=True, array_like=True):
     sites: list[str]
     """Every holder is one of these, or was paid by one."""
     asks_everybody: bool
+    former_holders: tuple[str, ...] | None = None
+
+    def every_holder(self, payees: Mapping[str, list[str] | None]) -> set[str] | None:
+        """Every site that has ever held rights, given whom the sites that answered have paid.
+
+        None if it may be any, as a holder that has not said could have paid any other.
+        """
+        holders = {*filter(None, self.sites)}.union(*filter(None, payees.values()))
+        is_unsure = self.asks_everybody or any(payees.get(site) is None for site in holders)
+        if is_unsure or self.former_holders is None:
+            return None
+        return holders.union(self.former_holders)
 
 
 class SiteView(msgspec.Struct, frozen=True, array_like=True):
@@ -120,7 +132,9 @@ def ledger_view(reader: Reader, project_id: str) -> LedgerView:
     sites = [account.site for account in reader.query(Account).where(project_id=project_id)]
     sites += [ledger.centre.site, *ledger.reserves]
     is_unsure = ledger.asks_everybody or ledger.incarnation < reader.restored_at
-    return LedgerView(limits, ledger.out, unassigned, ledger.reserves, sites, is_unsure)
+    return LedgerView(
+        limits, ledger.out, unassigned, ledger.reserves, sites, is_unsure, ledger.former_holders
+    )
 
 
 def require(tokens: Tokens, reader: Reader, token: str | None, role: Role, *project: str) -> None:
@@ -138,9 +152,13 @@ def site_view(
     require(tokens, reader, inquiry.token, "reader", inquiry.project_id)
     require_converted(reader)
     rights = read_rights(reader, inquiry.project_id)
-    pairs = reader.query(Pair).where(project_id=inquiry.project_id)
     holding = Holding(site, rights.used, rights.idle, not knows_its_use(), rights.reserve)
-    return SiteView(holding, list(dict.fromkeys(pair.peer for pair in pairs if pair.paid)))
+    return SiteView(holding, payees_of(reader, inquiry.project_id))
+
+
+def payees_of(reader: Reader, project_id: str) -> list[str]:
+    pairs = reader.query(Pair).where(project_id=project_id)
+    return list(dict.fromkeys(pair.peer for pair in pairs if pair.paid))
 
 
 class Inquirer:
@@ -148,7 +166,7 @@ class Inquirer:
 
     def __init__(self, homes: Homes, atlas: Atlas, token: str | None, project_id: str) -> None:
         self._homes, self.atlas, self._inquiry = homes, atlas, Inquiry(token, project_id)
-        self.region = atlas.ledger_of(project_id)
+        self.project_id, self.region = project_id, atlas.ledger_of(project_id)
 
     async def ledger(self, timeout_s: float = LEDGER_TIMEOUT_S) -> LedgerView:
         inquiry = msgspec.structs.replace(self._inquiry, is_shown=is_showing())

@@ -6,4 +6,9 @@ RIGHTS = {
     # A site names only its own users.
     "usage.tell_users": SITES,
     "usage.may_have_used": SITES,
+    "usage.known": SITES | USER,
+    "usage.begin_round": SITES,
+    "usage.offer_sums": SITES,
+    "usage.deliver_sums": SITES,
+    "usage.end_round": SITES,
 }

@@ -4,7 +4,6 @@ Clients add up the totals of all pages, or read only the first. So the first pag
 totals, and the others have none.
 """
 
-from contextlib import suppress
 from typing import Any
 
 from skerry.api.compute.ages import aged_response, wants_ages, wants_every_site
@@ -16,10 +15,12 @@ from skerry.api.network.selection import next_link
 from skerry.api.routing import Access
 from skerry.compute.site.admin_calls import known_site
 from skerry.compute.usage.at_site import MAX_SERVERS, Line, Question
-from skerry.compute.usage.report import Report, gather
+from skerry.compute.usage.report import Gathering, Report
 from skerry.compute.usage.sums import HOUR_MS
+from skerry.mapper import Homes
 from skerry.mapper.ages import read_since, some_of
 from skerry.models.servers import site_number_of
+from skerry.net.topology import Group
 from skerry.runtime.errors import Invalid, NotFound, Unavailable
 
 PATH = "/os-simple-tenant-usage"
@@ -69,11 +70,12 @@ async def _answer(call: Call, project_id: str | None) -> Response:
     question = Question(
         request.caller.token, project_id, start_ms, end_ms, servers, wanted.marker or ""
     )
-    sites = [site.name for site in homes.topology.served_sites()]
-    if wanted.availability_zone is not None:
-        sites = [known_site(homes, wanted.availability_zone)]
-    report = await gather(homes, question, sites)
-    await _require_exact(call, project_id, report)
+    inquirer = None
+    if project_id and wanted.availability_zone is None:
+        inquirer = call.services.quota.inquirer(request.caller, project_id)
+    sites = _sites_asked(homes, wanted.availability_zone)
+    report = await Gathering(homes, question, inquirer).report(sites)
+    _require_exact(call, report)
 
     period = {"start": start_ms, "stop": max(start_ms, min(end_ms, now_ms))}
     shown = {name: show_exact_time(at_ms) for name, at_ms in period.items()}
@@ -102,11 +104,21 @@ async def _answer(call: Call, project_id: str | None) -> Response:
     return aged_response(call.services, request, body | gaps, read_since(began_at, lacking))
 
 
+def _sites_asked(homes: Homes, zone: str | None) -> list[Group]:
+    topology = homes.topology
+    sites = [g for g in topology.groups() if g.kind == "site" and topology.may_have_served(g)]
+    if zone is None:
+        return sites
+    return [site for site in sites if site.name == zone] or [
+        topology.group(known_site(homes, zone))
+    ]
+
+
 def _shown_gap(site: str, start_ms: int, end_ms: int) -> dict[str, str]:
     return {"site": site, "start": show_exact_time(start_ms), "end": show_exact_time(end_ms)}
 
 
-async def _require_exact(call: Call, project_id: str | None, report: Report) -> None:
+def _require_exact(call: Call, report: Report) -> None:
     request, missed = call.request, set(report.missed)
     if report.split:
         start, end = (show_exact_time(at_ms).partition(".")[0] for at_ms in report.split)
@@ -117,33 +129,20 @@ async def _require_exact(call: Call, project_id: str | None, report: Report) -> 
     if report.gaps and (wants_every_site(request) or not wants_ages(request)):
         site, start, end = _shown_gap(*report.gaps[0]).values()
         raise Unavailable(
-            f"The report may lack usage at {site} from {start} to {end}. That site lost its "
-            "records of this time, and its hosts have not given all of them back. Ask for another "
+            f"The report may lack usage at {site} from {start} to {end}. That site has lost its "
+            "records of this time, in a restore or by being retired. Ask for another "
             "period or availability_zone, or send freshness=true to get what is known."
         )
     if wants_every_site(request):
         missed = set(report.silent)
     elif wants_ages(request):
         return
-    elif project_id and report.silent and not missed:
-        missed = await _lately_used(call, project_id, set(report.silent))
     if missed:
         raise Unavailable(
             f"The report would lack the usage at {some_of(sorted(missed))}, which cannot answer "
             "now. Try again later, name an availability_zone, or send freshness=true to get the "
             "other sites' usage."
         )
-
-
-async def _lately_used(call: Call, project_id: str, silent: set[str]) -> set[str]:
-    """A region hears of a project's first server at a site later than a listing does."""
-    listing, sites = call.services.listing, call.services.homes.topology.sites()
-    noted = {note.site for note in listing.forwarded.of_project(project_id) if note.server}
-    used = silent.intersection(site.name for site in sites if site.number in noted)
-    with suppress(Unavailable):
-        heard = {site.name for site in sites} - silent
-        used.update((await listing.last_known_use(call.request.caller, project_id, heard))[0])
-    return used
 
 
 def _server_usage(line: Line) -> dict[str, Any]:

@@ -1,6 +1,5 @@
 """One site's part of a usage report, from one state of its store."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 from typing import Annotated
 
@@ -10,7 +9,8 @@ from sortedcontainers import SortedDict
 from skerry.compute.site.settings import require_all_known
 from skerry.compute.usage import lapses
 from skerry.compute.usage.meter import span_of
-from skerry.compute.usage.sums import HOUR_MS, NOTHING, Amounts, Tally, plus, size_of, times
+from skerry.compute.usage.sums import Tally, Totals, size_of, times
+from skerry.directory import Caller
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, replace
 from skerry.mapper.large_tables import resumable
@@ -20,6 +20,7 @@ from skerry.models.usage import UsageSum, UsedSpan
 from skerry.net.rpc import Method, any_node
 from skerry.net.topology import Identity
 from skerry.networks.asking import pass_to_leader
+from skerry.quota.usage import payees_of
 from skerry.runtime.errors import Elsewhere
 
 MAX_SERVERS = 1000
@@ -55,17 +56,37 @@ class Share(Struct, frozen=True, array_like=True):
     split: tuple[int, int] | None
     # The periods that touch the report's, and of which a restore may have lost some use.
     gaps: list[tuple[int, int]]
+    # The sites that it has paid some of the project's quota rights. None if it does not say.
+    payees: list[str] | None = None
 
 
 SHARE = Method[Question, Share]("usage.share", Question, Share, may_shed=True)
 _PRESENT = Method[None, int]("usage.present", None, int)
 
 
+async def admit(tokens: Tokens, question: Question) -> Caller:
+    await tokens.confirm(question.token)
+    caller, project_id = tokens.check(question.token), question.project_id
+    caller.require("admin" if project_id is None else "reader", project_id)
+    return caller
+
+
+def present_spans(
+    reader: Reader, project_id: str | None, now_ms: int
+) -> Iterator[tuple[UsedSpan, str | None] | None]:
+    """A step for each server: its span so far, if any, and its state unless that span has ended."""
+    for server in resumable(reader.query(Server)):
+        if project_id not in (None, server.project_id) or not (so_far := span_of(server, now_ms)):
+            yield None
+        elif server.delete_asked_at is None:
+            yield so_far, server.vm_state
+        else:
+            yield replace(so_far, was_deleted=True), None
+
+
 def serve_usage(homes: Homes, tokens: Tokens) -> None:
     async def share(peer: Identity, question: Question) -> Share:
-        await tokens.confirm(question.token)
-        caller, project_id = tokens.check(question.token), question.project_id
-        caller.require("admin" if project_id is None else "reader", project_id)
+        caller = await admit(tokens, question)
         await homes.sync()
         # The rows are read after the time, so they lack no delete from before it.
         now_ms = await leaders_present()
@@ -92,53 +113,39 @@ def serve_usage(homes: Homes, tokens: Tokens) -> None:
 class _Count:
     def __init__(self, reader: Reader, question: Question) -> None:
         self._reader, self._question = reader, question
-        self._totals: defaultdict[str, Amounts] = defaultdict(lambda: NOTHING)
+        self._totals = Totals(question.start_ms, question.end_ms)
         self._lines: SortedDict[str, list[Line]] = SortedDict()
         # The least id that was left out for lack of room.
         self._left_out: str | None = None
-        self._split: tuple[int, int] | None = None
 
     def steps(self, now_ms: int) -> Iterator[None]:
         reader, project_id = self._reader, self._question.project_id
         whose = {} if project_id is None else {"project_id": project_id}
         for row in resumable(reader.query(UsageSum).where(**whose)):
-            self._add_sum(row)
+            self._totals.add_sum(row.project_id, (row.starts_at, row.ends_at), Tally.of(row))
             yield
         for span in resumable(reader.query(UsedSpan).where(**whose)):
             self._add_span(span, None)
             yield
         if project_id is None or ((rights := reader.get(Rights, project_id)) and rights.used):
-            for server in resumable(reader.query(Server)):
-                if project_id in (None, server.project_id) and (so_far := span_of(server, now_ms)):
-                    if server.delete_asked_at is None:
-                        self._add_span(so_far, server.vm_state)
-                    else:
-                        self._add_span(replace(so_far, was_deleted=True), None)
+            for present in present_spans(reader, project_id, now_ms):
+                if present:
+                    self._add_span(*present)
                 yield
 
     def result(self) -> Share:
-        hours = {
-            project_id: tuple(amount / HOUR_MS for amount in total)
-            for project_id, total in self._totals.items()
-        }
+        reader, question, totals = self._reader, self._question, self._totals
         lines = [line for of_server in self._lines.values() for line in of_server]
-        gaps = lapses.gaps(self._reader, self._question.start_ms, self._question.end_ms)
-        return Share(hours, lines, self._left_out is not None, self._split, gaps)
-
-    def _add_sum(self, row: UsageSum) -> None:
-        start_ms, end_ms, tally = self._question.start_ms, self._question.end_ms, Tally.of(row)
-        if row.first_at < start_ms < row.last_at or row.first_at < end_ms < row.last_at:
-            self._split = row.starts_at, row.ends_at
-        used = plus(tally.used_before(end_ms), times(tally.used_before(start_ms), -1))
-        self._totals[row.project_id] = plus(self._totals[row.project_id], used)
+        gaps = lapses.gaps(reader, question.start_ms, question.end_ms)
+        payees = payees_of(reader, question.project_id) if question.project_id else None
+        return Share(totals.hours(), lines, self._left_out is not None, totals.split, gaps, payees)
 
     def _add_span(self, span: UsedSpan, state: str | None) -> None:
         question, server_id = self._question, span.server_id
         if span.ended_at <= question.start_ms or span.started_at >= question.end_ms:
             return
         used_ms = min(span.ended_at, question.end_ms) - max(span.started_at, question.start_ms)
-        totals = self._totals
-        totals[span.project_id] = plus(totals[span.project_id], times(size_of(span), used_ms))
+        self._totals.add(span.project_id, times(size_of(span), used_ms))
         is_too_late = self._left_out is not None and server_id >= self._left_out
         if question.servers and server_id > question.marker and not is_too_late:
             self._lines.setdefault(server_id, []).append(Line(span, used_ms, state))

@@ -6,6 +6,7 @@ among one sum's starts and ends. Periods grow with their age.
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 from functools import partial
@@ -14,7 +15,7 @@ from typing import NamedTuple
 
 from skerry.mapper import Homes, Transaction
 from skerry.mapper.large_tables import resumable
-from skerry.models.usage import UsageSum, UsedSpan
+from skerry.models.usage import PeriodSum, UsageSum, UsedSpan
 
 HOUR_MS, DAY_MS = 3_600_000, 86_400_000
 HOURS_FOR_MS, DAYS_FOR_MS, MONTHS_FOR_MS = 2 * DAY_MS, 62 * DAY_MS, 800 * DAY_MS
@@ -36,9 +37,13 @@ class Tally(NamedTuple):
     moment: Amounts
 
     @classmethod
-    def of(cls, row: UsageSum) -> "Tally":
+    def of(cls, row: UsageSum | PeriodSum) -> "Tally":
         change, moment = tuple(map(int, row.change)), tuple(map(int, row.moment))
         return cls(row.first_at, row.last_at, change, moment)
+
+    def as_stored(self) -> tuple[int, int, tuple[str, ...], tuple[str, ...]]:
+        change, moment = tuple(map(str, self.change)), tuple(map(str, self.moment))
+        return self.first_at, self.last_at, change, moment
 
     def joined(self, other: "Tally") -> "Tally":
         times = min(self.first_at, other.first_at), max(self.last_at, other.last_at)
@@ -51,6 +56,30 @@ class Tally(NamedTuple):
         return plus(times(self.change, at_ms), times(self.moment, -1))
 
 
+class Totals:
+    """What each project used in one period."""
+
+    def __init__(self, start_ms: int, end_ms: int) -> None:
+        self._start_ms, self._end_ms = start_ms, end_ms
+        self._used: defaultdict[str, Amounts] = defaultdict(lambda: NOTHING)
+        # The period of a sum that this one's start or end cuts in two.
+        self.split: tuple[int, int] | None = None
+
+    def add(self, project_id: str, used: Amounts) -> None:
+        self._used[project_id] = plus(self._used[project_id], used)
+
+    def add_sum(self, project_id: str, period: tuple[int, int], tally: Tally) -> None:
+        start_ms, end_ms = self._start_ms, self._end_ms
+        if tally.first_at < start_ms < tally.last_at or tally.first_at < end_ms < tally.last_at:
+            self.split = period
+        self.add(
+            project_id, plus(tally.used_before(end_ms), times(tally.used_before(start_ms), -1))
+        )
+
+    def hours(self) -> dict[str, tuple[float, ...]]:
+        return {name: tuple(each / HOUR_MS for each in used) for name, used in self._used.items()}
+
+
 def plus(one: Amounts, other: Amounts) -> Amounts:
     return tuple(map(add, one, other))
 
@@ -61,6 +90,19 @@ def times(amounts: Amounts, factor: int) -> Amounts:
 
 def size_of(span: UsedSpan) -> Amounts:
     return 1, span.shape.vcpus, span.shape.ram_mb, span.shape.disk_gb
+
+
+def start_and_end(span: UsedSpan) -> list[Tally]:
+    changes = (span.started_at, size := size_of(span)), (span.ended_at, times(size, -1))
+    return [Tally(at_ms, at_ms, change, times(change, at_ms)) for at_ms, change in changes]
+
+
+def by_period(tallies: Iterable[Tally], now_ms: int) -> dict[tuple[int, int], Tally]:
+    periods: dict[tuple[int, int], Tally] = {}
+    for tally in tallies:
+        period = period_of(tally.last_at, now_ms)
+        periods[period] = tally.joined(periods[period]) if period in periods else tally
+    return periods
 
 
 def period_of(at_ms: int, now_ms: int) -> tuple[int, int]:
@@ -115,9 +157,7 @@ def _drop_oldest(project_id: str, count: int, tx: Transaction) -> None:
     def edges() -> Iterator[Tally]:
         for span in tx.query(UsedSpan).where(project_id=project_id).limit(count).all():
             tx.delete(span)
-            size = size_of(span)
-            for at_ms, change in (span.started_at, size), (span.ended_at, times(size, -1)):
-                yield Tally(at_ms, at_ms, change, times(change, at_ms))
+            yield from start_and_end(span)
 
     _add(tx, project_id, edges(), tx.now_ms)
 
@@ -135,13 +175,11 @@ def _lengthen(rows: list[UsageSum], now_ms: int, tx: Transaction) -> None:
 
 
 def _add(tx: Transaction, project_id: str, tallies: Iterable[Tally], now_ms: int) -> None:
-    periods: dict[tuple[int, int], Tally] = {}
-    for tally in tallies:
-        period = period_of(tally.last_at, now_ms)
-        periods[period] = tally.joined(periods[period]) if period in periods else tally
-    for (start, end), tally in periods.items():
+    for (start, end), tally in by_period(tallies, now_ms).items():
         held = tx.get(UsageSum, project_id, start, end)
-        first_at, last_at, change, moment = tally.joined(Tally.of(held)) if held else tally
+        first_at, last_at, change, moment = (
+            tally.joined(Tally.of(held)) if held else tally
+        ).as_stored()
         tx.put(
             UsageSum(
                 project_id=project_id,
@@ -149,7 +187,7 @@ def _add(tx: Transaction, project_id: str, tallies: Iterable[Tally], now_ms: int
                 ends_at=end,
                 first_at=first_at,
                 last_at=last_at,
-                change=tuple(map(str, change)),
-                moment=tuple(map(str, moment)),
+                change=change,
+                moment=moment,
             )
         )

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 
-from skerry.compute.usage import lapses, sums, users
+from skerry.compute.usage import lapses, sums, telling, users
 from skerry.mapper import Homes, Reader, decode_record
 from skerry.mapper.large_tables import resumable
 from skerry.models.restores import HeardRestore
@@ -28,6 +28,11 @@ class UsageUpkeep:
         self._told_since: tuple[str, int] | None = None
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(telling.keep_telling(self._homes))
+            await self._keep()
+
+    async def _keep(self) -> None:
         homes, now = self._homes, self._homes.runtime.clock.monotonic
         lengthen_at = now()
         while True:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from skerry.compute.site.host_admin import HostAdmin, several_hosts
 from skerry.models.hosts import Host
-from skerry.net.topology import group_of
+from skerry.net.topology import Group, group_of
 from skerry.operator.install.inventory import Machine
 from skerry.operator.install.token_keys import only_signing_with
 from skerry.operator.repair.crew import Crew, listed
@@ -125,7 +125,7 @@ async def retire(crew: Crew, name: str, give_up_data: bool = False) -> list[str]
         statuses = await crew.statuses(name)  # It may have returned meanwhile.
         with crew.register.transaction():
             _require_gone(crew, name, statuses)
-            crew.save(replace(crew.register.group(name), retired=True))
+            crew.save(as_retired(crew, crew.register.group(name)))
             for machine in crew.register.machines():
                 if machine.site == name:
                     crew.register.remove_machine(machine.name)
@@ -133,6 +133,10 @@ async def retire(crew: Crew, name: str, give_up_data: bool = False) -> list[str]
             crew.tell(f"gave up the image {image_id}, which no site that answers has")
     await crew.publish()
     return given_up
+
+
+def as_retired(crew: Crew, site: Group) -> Group:
+    return replace(site, retired=True, retired_at_ms=int(crew.rpc.runtime.clock.wall() * 1000))
 
 
 def _require_gone(crew: Crew, name: str, statuses: dict[str, Status | SkerryError]) -> None:

@@ -13,6 +13,7 @@ from skerry.node.version import VERSION, is_older
 from skerry.operator.install.inventory import Machine
 from skerry.operator.repair import versions
 from skerry.operator.repair.crew import LOOK_EVERY_S, Crew, Failures, first_unwell
+from skerry.operator.repair.removal import as_retired
 from skerry.runtime.errors import SkerryError
 from skerry.store.interface import Status, left_behind
 
@@ -45,6 +46,7 @@ class RollingRestart:
         await asyncio.gather(*(work() for _ in range(at_once)))
         if not self.failures:
             await self._discount_unbuilt()
+            await self._date_retirements()
             await self._publish_certified_keys()
 
     async def _discount_unbuilt(self) -> None:
@@ -56,6 +58,17 @@ class RollingRestart:
             with crew.register.transaction():
                 for group in unbuilt:
                     crew.save(crew.group(group.name))
+            await crew.publish()
+
+    async def _date_retirements(self) -> None:
+        """Up to 0.8.0 they had no date, without which a site's gap in usage would never end."""
+        crew = self._crew
+        retired = (g for g in crew.register.groups() if g.kind == "site" and g.retired)
+        undated = [site for site in retired if not site.retired_at_ms]
+        if undated and await self._are_regions_upgraded():
+            with crew.register.transaction():
+                for site in undated:
+                    crew.save(as_retired(crew, crew.register.group(site.name)))
             await crew.publish()
 
     async def _publish_certified_keys(self) -> None:
