@@ -105,6 +105,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Usage that is exact and bounded](design/usage.md)
 - [Usage after a restore is whole, or its gap is named](design/usage-gaps.md)
 - [A bill is whole, or names its gap](design/whole-bills.md)
+- [A set's user data stays out of the directory](design/secrets-of-sets.md)
 - [Server sets](design/server-sets.md)
 - [Nearness and kept room](design/nearness-and-room.md)
 - [Pins belong to a claim](design/pins.md)

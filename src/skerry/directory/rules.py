@@ -129,8 +129,6 @@ def casualties(
         return [*revocations.spent(tx, after)]
     if isinstance(after, Ending):
         return [*revocations.spent_endings(tx, context.topology, after)]
-    if isinstance(after, ServerSet) and after.deleted:
-        return [*set_rules.long_deleted(tx, after)]
     if after is None and isinstance(before, User | Project):
         return list(islice(left_by(tx, type(before), before.id), MAX_CASUALTIES))
     if isinstance(before, User) and isinstance(after, User):

@@ -22,6 +22,20 @@ ReadySeconds = Annotated[int, Meta(ge=0, le=MAX_READY_S)]
 _encode_sorted = msgspec.msgpack.Encoder(order="sorted").encode
 
 
+def essence_of(user_data: str | None) -> bytes:
+    return blake2b("".join((user_data or "").split()).encode(), digest_size=8).digest()
+
+
+class Hidden(Struct, frozen=True, array_like=True):
+    """What a template says of its user data, where it is without it."""
+
+    name: bytes
+    essence: bytes
+    # Those of the whole template.
+    digest: bytes
+    meaning: bytes
+
+
 class Template(Struct, frozen=True, kw_only=True, omit_defaults=True):
     flavor_id: Text = ""
     image_id: Text = ""
@@ -36,16 +50,34 @@ class Template(Struct, frozen=True, kw_only=True, omit_defaults=True):
     metadata: Properties = {}
     tags: Tags = ()
     config_drive: bool = False
+    hidden: Hidden | None = None
+
+    def user_data_name(self, set_id: str) -> bytes:
+        """Empty if it has none."""
+        if self.user_data:
+            return blake2b((set_id + self.user_data).encode(), digest_size=16).digest()
+        return self.hidden.name if self.hidden else b""
+
+    def user_data_essence(self) -> bytes:
+        return self.hidden.essence if self.hidden else essence_of(self.user_data)
+
+    def without_user_data(self, set_id: str) -> "Template":
+        digests = self.user_data_essence(), self.digest(), self.meaning()
+        return replace(self, user_data=None, hidden=Hidden(self.user_data_name(set_id), *digests))
 
     def encoded(self) -> bytes:
         return _encode_sorted(self)
 
     def digest(self) -> bytes:
         """Members store it, so a release that changed it would roll every set."""
+        if self.hidden:
+            return self.hidden.digest
         return blake2b(self.encoded(), digest_size=8).digest()
 
     def meaning(self) -> bytes:
         """A digest that is the same for all templates that make the same server."""
+        if self.hidden:
+            return self.hidden.meaning
         return replace(
             self,
             security_groups=self.security_groups or (DEFAULT_GROUP,),
@@ -87,9 +119,26 @@ class ServerSet(DirectoryRecord, kw_only=True, frozen=True):
     """Whose key pair the template has a copy of. None if that is not known, as 0.7.0 kept none."""
     former_keys: tuple[UsedKey, ...] = ()
     """Those of its earlier templates, which servers may still have. The latest comes first."""
+    former_sites: tuple[Name, ...] | None = None
+    """Those that it has named and no longer does. None if that is not known, as up to 0.8.0."""
 
     def wanted_at(self, site: str) -> int:
         return self.per_site if site in self.sites else 0
+
+
+@model("set_user_data", home="any", key=("project_id", "set_id", "name"), indexes=[("set_id",)])
+class SetUserData(Record, kw_only=True, frozen=True):
+    """At the project's region, and at the sites that the set names."""
+
+    project_id: str
+    set_id: str
+    name: bytes
+    text: str
+
+    @classmethod
+    def of(cls, wish: ServerSet) -> "SetUserData":
+        name, text = wish.template.user_data_name(wish.id), wish.template.user_data or ""
+        return cls(project_id=wish.project_id, set_id=wish.id, name=name, text=text)
 
 
 @model("set_member", home="site", key=("set_id", "server_id"))

@@ -7,6 +7,7 @@ import pytest
 from simulation.fleet import PASSWORD
 from simulation.fleet.client import COMPUTE
 from simulation.fleet.sets import SETS, begin_new_set, template
+from skerry.compute.sets.tidying import LOOK_EVERY_S
 from skerry.directory import set_rules
 from skerry.models.server_sets import ServerSet
 from skerry.models.servers import GuestSetup
@@ -55,6 +56,7 @@ def test_a_project_has_only_so_many_sets_and_deleted_ones(site, monkeypatch):
         begin_new_set(site.tenant, name="more").result().expect(403)
         site.tenant.delete(web.url).expect(204)
         web.change(404)
+    site.world.run_for(LOOK_EVERY_S + 5)
     assert {each.id for each in site.store.query(ServerSet)} == set(ids[2:])
     assert site.tenant.get(SETS).json == {"server_sets": []}
 

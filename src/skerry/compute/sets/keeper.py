@@ -9,13 +9,14 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+from skerry.compute.sets import user_data
 from skerry.compute.sets.changes import ADVANCE, Advance
 from skerry.compute.sets.planning import Plan, SetAtSite, Timing, is_active
 from skerry.compute.sets.stand_ins import LOST_AFTER_S
 from skerry.compute.sets.templates import as_reason
 from skerry.mapper import Homes, RecordChange
 from skerry.mapper.large_tables import resumable
-from skerry.models.server_sets import ServerSet, SetMember
+from skerry.models.server_sets import ServerSet, SetMember, SetUserData
 from skerry.models.servers import Server
 from skerry.models.size import Size
 from skerry.runtime.errors import NoCapacity, OverQuota, SkerryError
@@ -63,6 +64,7 @@ class _Memory:
     silent: _Spells = field(default_factory=_Spells)
     after_repair: _Pause = field(default_factory=lambda: _Pause(LONGEST_REPAIR_PAUSE_S))
     after_refusal: _Pause = field(default_factory=lambda: _Pause(LONGEST_REFUSAL_PAUSE_S))
+    after_fetch: _Pause = field(default_factory=lambda: _Pause(LONGEST_REFUSAL_PAUSE_S))
     refusal: str | None = None
     lacks_room: bool = False
     free_quota: Size | None = None
@@ -85,7 +87,7 @@ class _Memory:
     def wait_s(self, found: SetAtSite, now: float) -> float:
         """Nothing that it watches says when a change has been confirmed."""
         ends = [self.active.next_at, self.silent.next_at, now + LOOK_EVERY_S]
-        ends += [self.after_repair.until, self.after_refusal.until]
+        ends += [self.after_repair.until, self.after_refusal.until, self.after_fetch.until]
         if not found.is_confirmed:
             ends.append(now + self.confirmation_s)
             self.confirmation_s = min(1.3 * self.confirmation_s, LOOK_EVERY_S)
@@ -131,6 +133,8 @@ class SetKeeper:
     async def _search(self) -> None:
         local, collect = self._homes.local, self._homes.runtime.long_work.collect
         await collect("sets", map(self._note_member, resumable(local.query(SetMember))))
+        held = resumable(local.query(SetUserData))
+        await collect("sets", (self._wake(row.set_id) for row in held))
         await collect("sets", map(self._note_set, resumable(local.query(ServerSet))))
 
     def _note_sets(self, changes: list[RecordChange[ServerSet]] | None) -> None:
@@ -142,7 +146,9 @@ class SetKeeper:
 
     def _note_set(self, wish: ServerSet) -> None:
         if wish.id in self._memories or wish.wanted_at(self._homes.site):
-            self._wake(wish.id).confirmation_s = FIRST_CONFIRMATION_S
+            memory = self._wake(wish.id)
+            memory.confirmation_s = FIRST_CONFIRMATION_S
+            memory.after_fetch.reset()
 
     def _note_members(self, changes: list[RecordChange[SetMember]] | None) -> None:
         for change in (changes or ()) if self._is_leading else ():
@@ -175,8 +181,13 @@ class SetKeeper:
         if not self._watches_servers:
             self._watches_servers = True
             homes.watch(Server, self._note_servers)
-        while (found := SetAtSite(homes, homes.local, set_id)).is_here:
+        while True:
             memory.has_news.clear()
+            await self._keep_user_data(set_id, memory)
+            if not (found := SetAtSite(homes, homes.local, set_id)).is_here:
+                if memory.has_news.is_set():
+                    continue
+                break
             now = self._now()
             timing, plan = self._look(found, memory, now)
             if plan.has_work and now >= memory.after_refusal.until:
@@ -186,6 +197,16 @@ class SetKeeper:
                 async with asyncio.timeout(memory.wait_s(found, now)):
                     await memory.has_news.wait()
         del self._memories[set_id], self._tasks[set_id]
+
+    async def _keep_user_data(self, set_id: str, memory: _Memory) -> None:
+        homes = self._homes
+        if self._now() >= memory.after_fetch.until:
+            try:
+                await user_data.keep_at_site(homes, set_id)
+            except SkerryError:
+                memory.after_fetch.begin(self._now(), homes.runtime.random.uniform(0.75, 1.0))
+            else:
+                memory.after_fetch.reset()
 
     def _look(self, found: SetAtSite, memory: _Memory, now: float) -> tuple[Timing, Plan]:
         if found.wish and found.wish.changed != memory.changed:

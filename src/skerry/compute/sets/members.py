@@ -1,13 +1,11 @@
 """Which of a site's servers belong to a set, and which of those have its template."""
 
 from collections.abc import Callable
-from functools import lru_cache
-from hashlib import blake2b
 from operator import attrgetter
 
 from skerry.mapper import Reader, Transaction, replace
 from skerry.models.directory import Flavor
-from skerry.models.server_sets import SetMember, Template
+from skerry.models.server_sets import SetMember, Template, essence_of
 from skerry.models.servers import Server
 
 _sizes = attrgetter("vcpus", "ram_mb", "disk_gb", "ephemeral_gb", "swap_mb")
@@ -34,12 +32,7 @@ def with_user_data(server: Server, user_data: str | None) -> Server:
     """Listings do not carry user data, so its stamp says what a rebuild has left it with."""
     if (stamp := server.in_set) is None:
         return server
-    return replace(server, in_set=replace(stamp, rebuilt_user_data=_digest(user_data)))
-
-
-@lru_cache(maxsize=8)
-def _digest(user_data: str | None) -> bytes:
-    return blake2b("".join((user_data or "").split()).encode(), digest_size=8).digest()
+    return replace(server, in_set=replace(stamp, rebuilt_user_data=essence_of(user_data)))
 
 
 def forget(tx: Transaction, server: Server) -> None:
@@ -48,7 +41,7 @@ def forget(tx: Transaction, server: Server) -> None:
 
 
 def of(reader: Reader, set_id: str) -> list[Server]:
-    """Oldest first. A leader of 0.6.0 deletes a server without its row here."""
+    """Oldest first."""
     rows = reader.query(SetMember).where(set_id=set_id)
     return [server for row in rows if (server := reader.get(Server, row.server_id))]
 
@@ -69,7 +62,7 @@ def note_filled(tx: Transaction, set_id: str, before: int, wanted: int) -> None:
 def is_altered(server: Server, template: Template) -> bool:
     """By a resize or a rebuild. Nobody gave its disk up, so that is no reason to replace it."""
     rebuilt = server.in_set and server.in_set.rebuilt_user_data
-    if rebuilt and rebuilt != _digest(template.user_data):
+    if rebuilt and rebuilt != template.user_data_essence():
         return True
     has = server.flavor.id, server.image_id, server.key_name or None
     return has != (template.flavor_id, template.image_id, template.key_name or None)

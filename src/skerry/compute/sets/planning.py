@@ -23,7 +23,7 @@ from skerry.compute.claims import claim_on, claims_of, host_named, is_declared_o
 from skerry.compute.launching import demands
 from skerry.compute.servers import history
 from skerry.compute.servers.lifecycle import DELETING
-from skerry.compute.sets import members, stand_ins, templates
+from skerry.compute.sets import members, stand_ins, templates, user_data
 from skerry.compute.site.settings import holder_of_later_record
 from skerry.compute.steps.stage import is_awaited
 from skerry.directory import unconfirmed
@@ -52,6 +52,7 @@ _FORMER_SIZE = (
     "Server {} has the size that its flavor had before that was made again. Delete it to have it "
     "replaced, or give the template a flavor with another id."
 )
+_LACKS_USER_DATA = "The site has yet to get the set's user data from its region."
 _ROLLING = "It is replacing servers of an older template."
 _UNCONFIRMED = "The site waits for the set's region to confirm its latest change."
 
@@ -107,10 +108,11 @@ class SetAtSite:
     def __init__(self, homes: Homes, reader: Reader, set_id: str) -> None:
         site, self._topology, self._id = homes.site, homes.topology, set_id
         self._reader, self.members = reader, members.of(reader, set_id)
-        self.wish = wish = unconfirmed.confirmed(reader, ServerSet, set_id)
+        confirmed = unconfirmed.confirmed(reader, ServerSet, set_id)
+        self.wish = wish = confirmed and user_data.as_held(reader, confirmed)
         self.wanted = wish.wanted_at(site) if wish else 0
         newest = reader.get(ServerSet, set_id)
-        self.is_confirmed = newest == wish
+        self.is_confirmed = newest == confirmed
         self.is_here = bool(self.members or self.wanted or (newest and newest.wanted_at(site)))
         self._is_current = members.made_from(wish.template if wish else Template())
         self._noted = members.filled(reader, set_id)
@@ -134,6 +136,8 @@ class SetAtSite:
         free = sorted(reversed([s for s in heard if self._is_unlocked(s)]), key=self._worth)
         if self.is_confirmed and (surplus := self._surplus(wish, heard, free)):
             return Plan("It is deleting servers that it no longer needs.", deletes=surplus)
+        if self.wanted and wish.template.hidden:
+            return Plan(_LACKS_USER_DATA, is_trouble=True)
         if self.wanted and (obstacle := templates.obstacle(self._reader, wish)):
             return Plan(obstacle, is_trouble=True)
 

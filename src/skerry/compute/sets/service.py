@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from skerry.compute.sets import keys, templates
+from skerry.compute.sets import keys, templates, user_data
 from skerry.compute.site.admin_calls import known_site
 from skerry.directory import Caller, Directory
 from skerry.directory.copy import Copy
@@ -12,7 +12,7 @@ from skerry.images.service import current_image
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Flavor, Grant, Project, User
 from skerry.models.server_sets import ServerSet, Template
-from skerry.runtime.errors import Invalid, NotFound
+from skerry.runtime.errors import Invalid, NotFound, OutcomeUnknown, SkerryError
 
 
 class ServerSets:
@@ -21,7 +21,11 @@ class ServerSets:
         self._editor = Editor(homes, copy)
 
     async def get(self, caller: Caller, set_id: str) -> ServerSet:
-        return _seen_by(caller, await self._copy.find(ServerSet, *_key(set_id)), set_id)
+        """With its user data for a member, and for a reader if this site has it anyway."""
+        wish = _seen_by(caller, await self._copy.find(ServerSet, *_key(set_id)), set_id)
+        if caller.has("member", wish.project_id):
+            return await user_data.shown(self._homes, caller.token, wish)
+        return user_data.as_held(self._homes.local, wish)
 
     def of_project(self, caller: Caller, project_id: str) -> list[ServerSet]:
         """By name."""
@@ -42,7 +46,7 @@ class ServerSets:
         )
         wish = keys.settled(self._homes.local, caller.user_id, wish, None)
         templates.launch_for(self._homes.local, wish)
-        return await self._editor.create(caller.token, wish)
+        return await self._whole(caller, await self._editor.create(caller.token, wish))
 
     async def update(self, caller: Caller, set_id: str, **fields: Any) -> ServerSet:
         """A set whose image has gone can still be made smaller."""
@@ -60,13 +64,23 @@ class ServerSets:
 
         key = _key(set_id)
         await self._look_up(caller, fields.get("sites", ()), fields.get("template"))
-        return await self._editor.update(caller.token, ServerSet, key, change)
+        stored = await self._editor.update(caller.token, ServerSet, key, change)
+        return await self._whole(caller, stored)
 
     async def delete(self, caller: Caller, set_id: str) -> None:
         def end(old: ServerSet) -> ServerSet:
             return replace(_seen_by(caller, old, set_id), deleted=True, updated_at=self._now_ms())
 
         await self._editor.update(caller.token, ServerSet, _key(set_id), end)
+
+    async def _whole(self, caller: Caller, stored: ServerSet) -> ServerSet:
+        try:
+            return await user_data.deposited(self._homes, caller.token, stored)
+        except SkerryError as error:
+            raise OutcomeUnknown(
+                f"Server set {stored.id} is stored, but its user data is not known to be safe. "
+                f"Send its `server` again with a PUT. {error.message}"
+            ) from None
 
     async def _look_up(
         self, caller: Caller, sites: tuple[str, ...], template: Template | None

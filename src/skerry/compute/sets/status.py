@@ -15,6 +15,7 @@ from skerry.compute.sets.keeper import SetKeeper
 from skerry.compute.sets.members import up_to_date_with
 from skerry.compute.sets.planning import SetAtSite, is_active
 from skerry.compute.sets.templates import as_reason
+from skerry.compute.sets.tidying import serve_done_with
 from skerry.compute.site.settings import require_all_known
 from skerry.identity import Tokens
 from skerry.mapper import Homes, replace
@@ -87,6 +88,7 @@ def serve_status(homes: Homes, tokens: Tokens, keeper: SetKeeper) -> None:
         )
 
     serve_at_leader(homes, STATUS, answer)
+    serve_done_with(homes)
 
 
 async def statuses(
