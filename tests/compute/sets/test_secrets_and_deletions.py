@@ -8,7 +8,7 @@ from simulation.fleet.sets import begin_new_set, template
 from skerry.compute.sets import tidying, user_data
 from skerry.directory import set_rules
 from skerry.models.server_sets import ServerSet, SetUserData
-from skerry.recovery.deposits.trustee import Trustees
+from skerry.models.recovery import Trustees
 from skerry.runtime.errors import Forbidden
 from skerry.upgrades import sets as upgrade
 from tests.compute.sets.owner import OwnedSet
@@ -36,7 +36,7 @@ def plain_sites(fleet):
 
 def holders(fleet, sites, text):
     def has_it(site):
-        rows = fleet.leader(site).program.homes.replica.view.frozen().range(b"", b"\xff")
+        rows = fleet.leader(site).program.homes.replica.view.frozen().scan(b"", b"\xff")
         return any(text.encode() in value for _, value in rows)
 
     return list(filter(has_it, sites))
