@@ -86,6 +86,8 @@ class Group(msgspec.Struct, frozen=True):
     awaits_start: bool = False
     # From `skerry revoke` until each rejoins. `revoked` cannot tell, as it lists renewed keys too.
     revoked_hosts: tuple[str, ...] = ()
+    # Of a retired site, by the operator's clock. It has no usage after that.
+    retired_at_ms: int = 0
 
     @property
     def housing(self) -> tuple[str, ...]:

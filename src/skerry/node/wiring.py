@@ -23,9 +23,11 @@ from skerry.compute.idempotency.key_life import KeyLife
 from skerry.compute.launching.canvass import serve_region_room
 from skerry.compute.server_groups.affinity import serve_pins
 from skerry.compute.service import Compute
+from skerry.compute.sets.tidying import Tidier
+from skerry.compute.sets.user_data import serve_user_data
 from skerry.compute.site.outlines import serve_outlines
 from skerry.compute.site.settings import SERVERS, awaited_host, holder_of_later_record, unheard_host
-from skerry.compute.usage.users import serve_site_users
+from skerry.compute.usage.told import serve_told_usage
 from skerry.directory import Directory, ticks
 from skerry.directory.moves.heir import serve_moves
 from skerry.directory.taking_back import serve_taking_back
@@ -139,11 +141,13 @@ async def start_node(
         serve_knocks(homes)
         serve_key_claims(homes, deposits)
         rename_at_region(homes, PlanHome(homes, tokens, deposits))
+        serve_user_data(homes, tokens, deposits)
+        Tidier(homes)
         KeyLife(homes)
         serve_outlines(homes, tokens)
         serve_settling(homes)
         serve_admissions(homes, tokens)
-        serve_site_users(homes)
+        serve_told_usage(homes, tokens)
         node = RegionNode(*shared, RegionQuota(homes, tokens, deposits), index)
     else:
         serve_as_trustee(homes)

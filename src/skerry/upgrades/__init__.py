@@ -3,7 +3,7 @@
 from functools import partial
 
 from skerry.mapper import Homes, Record, Transaction, model
-from skerry.upgrades import keys, labels, moves, quota, recoveries
+from skerry.upgrades import keys, labels, moves, quota, recoveries, sets
 
 
 @model("stages_given", home="site", key=("number",))
@@ -19,7 +19,9 @@ def convert_stored_data(homes: Homes) -> None:
     homes.before_leading(quota.convert_region if is_region else quota.convert_site)
     homes.before_leading(recoveries.convert)
     homes.before_leading(partial(keys.drop_unread, is_region=is_region))
-    if not is_region:
+    if is_region:
+        sets.hide_user_data(homes)
+    else:
         homes.before_leading(_give_stages)
         keys.claim_untold(homes)
         labels.rename_at_site(homes)
