@@ -3,10 +3,11 @@
 import pytest
 
 from simulation.fleet.fleet import PASSWORD
-from skerry.directory import belongings, rules
+from skerry.directory import rules
 from skerry.directory.cascades import Cascades
 from skerry.directory.moves.heir import INHERIT, Order
 from skerry.directory.placement import hex_id_in, home_of
+from skerry.identity import credentials
 from skerry.models.directory import ApplicationCredential, DueCascade, Grant, Project
 from skerry.operator.repair import homes
 from skerry.store import transactions
@@ -91,7 +92,7 @@ def test_a_credential_ends_with_its_user_though_its_own_home_is_lost(make_grown_
     tenant, operator = fleet.tenant, fleet.operator.program
     with monkeypatch.context() as patch:
         patch.setattr(
-            belongings, "hex_id_beside", lambda h, key: hex_id_in(h, home_of(h.topology, key))
+            credentials, "hex_id_beside", lambda h, key: hex_id_in(h, home_of(h.topology, key))
         )
         old = make_credential(tenant, name="old")
     slot = operator.topology.slots.slot_of(old.json["application_credential"]["id"])

@@ -11,12 +11,13 @@ from simulation.fleet.desk import Desk
 from simulation.fleet.fleet import PASSWORD
 from simulation.scenarios.homes import KEY_PAIRS, PROJECTS, PUBLIC_KEY, GrownLayout, insist
 from simulation.world import World
-from skerry.directory import belongings, log
+from skerry.directory import log
 from skerry.directory.copy import Copy
 from skerry.directory.lease import Lease
 from skerry.directory.moves.heir import INHERIT, Order
 from skerry.directory.placement import hex_id_in, home_of
 from skerry.directory.procedures import APPLY
+from skerry.identity import credentials
 from skerry.models.directory import KeyPair, LogEntry
 from skerry.models.moves import Closure
 from skerry.models.quota import Ledger, Rights
@@ -387,7 +388,7 @@ def test_a_credential_of_the_last_release_still_ends_with_its_user(make_fleet, m
     fleet = make_fleet(founders=1)
     tenant, operator = fleet.tenant, fleet.operator.program
     monkeypatch.setattr(
-        belongings, "hex_id_beside", lambda h, key: hex_id_in(h, home_of(h.topology, key))
+        credentials, "hex_id_beside", lambda h, key: hex_id_in(h, home_of(h.topology, key))
     )
     user = f"/identity/v3/users/{tenant.user_id}"
     made = tenant.post(

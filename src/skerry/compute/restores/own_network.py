@@ -37,13 +37,15 @@ def recover_own_network(homes: Homes) -> None:
         while (state := OWN_NETWORK.state(homes.local)) and state.awaited:
             site = homes.topology.group(homes.site)
             with suppress(SkerryError):
-                await homes.write_now(
-                    partial(_settle, site, await homes.read(site.region, _ASK, None, TIMEOUT_S))
-                )
+                await homes.write_now(partial(_settle, site, await _known(homes, site)))
             await asyncio.sleep(ASK_GAP_S)
 
     homes.before_leading(doubt)
     homes.while_leading(ask)
+
+
+async def _known(homes: Homes, site: Group) -> KnownNetwork | None:
+    return await homes.read(site.region, _ASK, None, TIMEOUT_S)
 
 
 def _settle(site: Group, known: KnownNetwork | None, tx: Transaction) -> None:
