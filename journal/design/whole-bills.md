@@ -21,6 +21,10 @@ The holders are the ledger's accounts, and whomever a holder has paid. Each shar
 one call to the ledger, and only when a site is late. A holder that is itself silent may have paid anybody, so every silent site then
 counts. The ledger is read after the sites, as a recount drops the payers' rows only after the ledger has the payees.
 
+I guessed that a project holds rights only where it launches. In a fleet of four sites, a tenant with the default quota and one server had
+nine cores at each of the others. So a cut site does hold up the present period's report of most roomy tenants near it, and rightly.
+That is why the region's sums also answer for a silent site's earlier periods.
+
 A recount also drops the accounts of sites that hold nothing, and of retired ones. The ledger keeps their names, or a retired site
 that had launched only in its last cut would leave no trace.
 

@@ -82,9 +82,9 @@ def test_a_period_counts_only_what_lies_in_it(fleet):
 
 
 def test_a_silent_site_is_named_and_stops_only_the_reports_that_would_lack_it(fleet):
-    tenant, other = fleet.tenant, fleet.new_tenant("other")
+    tenant, other = fleet.tenant, fleet.new_tenant("other", cores=1)
     live(tenant, 5, site="site-003")
-    live(other, 5, site="site-002")
+    other.boot(site="site-001")  # It has no quota to spare for the site that is cut.
     before = core_seconds(tenant)
     fleet.cut("site-003")
 

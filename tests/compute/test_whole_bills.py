@@ -38,7 +38,7 @@ def retire(fleet):
 
 
 def test_a_server_that_was_launched_in_a_cut_is_not_left_out(fleet):
-    tenant, other = fleet.tenant, fleet.new_tenant("other")
+    tenant, other = fleet.tenant, fleet.new_tenant("other", cores=1)
     reserve(fleet, tenant)
     live(other, 5, site="site-001")
     fleet.cut(FAR)
@@ -81,7 +81,7 @@ def test_a_cut_site_holds_up_only_the_periods_in_which_it_may_have_usage(fleet):
 
 def test_a_retired_sites_usage_is_kept_and_its_last_time_is_a_gap(fleet):
     tenants = [fleet.new_tenant(f"tenant-{number}") for number in range(4)]
-    bystander, began_ms = fleet.new_tenant("bystander"), now_ms(fleet)
+    bystander, began_ms = fleet.new_tenant("bystander", cores=1), now_ms(fleet)
     live(bystander, 5, site="site-001")
     for cores, tenant in enumerate(tenants, 1):
         live(tenant, cores, site=FAR)

@@ -7,8 +7,8 @@ import pytest
 from simulation.fleet.sets import begin_new_set, template
 from skerry.compute.sets import tidying, user_data
 from skerry.directory import set_rules
-from skerry.models.server_sets import ServerSet, SetUserData
 from skerry.models.recovery import Trustees
+from skerry.models.server_sets import ServerSet, SetUserData
 from skerry.runtime.errors import Forbidden
 from skerry.upgrades import sets as upgrade
 from tests.compute.sets.owner import OwnedSet

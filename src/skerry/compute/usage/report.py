@@ -12,7 +12,7 @@ from math import fsum
 from typing import NamedTuple
 
 from skerry.compute.usage.at_site import SHARE, Line, Question, Share
-from skerry.compute.usage.told import KNOWN, Known
+from skerry.compute.usage.told import KNOWN, Ask, Known
 from skerry.directory.nearby import abandon
 from skerry.mapper import Homes, replace
 from skerry.models.directory import Project
@@ -106,7 +106,7 @@ class Gathering:
 
         async def ask_region(region: str, sites: list[str]) -> None:
             with suppress(SkerryError):
-                asked, call = (self._question, sites), homes.rpc.call_group
+                asked, call = Ask(self._question, sites), homes.rpc.call_group
                 self._known |= await call(region, KNOWN, asked, REGION_TIMEOUT_S, PROMPT_S)
 
         async def ask_ledger() -> None:

@@ -44,6 +44,11 @@ class End(Struct, frozen=True, array_like=True):
     gaps: tuple[tuple[int, int], ...]
 
 
+class Ask(Struct, frozen=True, array_like=True):
+    question: Question
+    sites: list[str]
+
+
 class Known(Struct, frozen=True, array_like=True):
     """Of one site, for one question. The defaults know nothing."""
 
@@ -60,14 +65,12 @@ BEGIN = Procedure[None, int]("usage.begin_round", None, int)
 OFFER = Procedure[Offer, list[str]]("usage.offer_sums", Offer, list[str])
 DELIVER = Procedure[Delivery, None]("usage.deliver_sums", Delivery, None)
 END = Procedure[End, None]("usage.end_round", End, None)
-KNOWN = Method[tuple[Question, list[str]], dict[str, Known]](
-    "usage.known", tuple[Question, list[str]], dict[str, Known], may_shed=True
-)
+KNOWN = Method[Ask, dict[str, Known]]("usage.known", Ask, dict[str, Known], may_shed=True)
 
 
 def serve_told_usage(homes: Homes, tokens: Tokens) -> None:
-    async def known(peer: Identity, asked: tuple[Question, list[str]]) -> dict[str, Known]:
-        question, sites = asked
+    async def known(peer: Identity, ask: Ask) -> dict[str, Known]:
+        question, sites = ask.question, ask.sites
         caller = await admit(tokens, question)
         await homes.sync()
         reader, found = Reader(homes.replica.view.frozen(), peer), dict[str, Known]()
