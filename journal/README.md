@@ -25,6 +25,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [What site homing buys](design/premise.md)
 - [The baseline](design/baseline.md)
 - [Where the time went at full size in 0.8.0](design/time-at-full-size-0.8.0.md)
+- [Where the time goes at full size](design/time-at-full-size.md)
 
 ## Store
 
