@@ -563,3 +563,4 @@ An entry describes its own time, so a case that it calls open, or a test that it
 - [A wrong BMC address fenced another machine](wrong-bmc-fenced-another-machine.md)
 - [A passed-through NIC bypassed every filter](passed-through-nic-bypassed-filters.md)
 - [A slow upload never heard its refusal](refused-upload-lost-its-refusal.md)
+- [The console's faults in 0.8.0](console-faults-of-0.8.0.md)

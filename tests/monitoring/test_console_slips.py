@@ -1,5 +1,7 @@
 """The console misleads nobody who has odd names, leaves a form, shares a tab or meets a fault."""
 
+import re
+
 import pytest
 from selenium.webdriver.support.select import Select
 
@@ -204,3 +206,79 @@ def test_a_listed_server_of_a_silent_host_has_a_caution(real, console):
         console.wait_for("tr", "ACTIVE", "its host is silent")
     finally:
         real.lab.start(agent)
+
+
+def test_a_search_among_a_sets_servers_stays_in_the_set(real, console):
+    tenant = real.new_tenant("searcher")
+    web = make_set(tenant, "web", 2)
+    launch(tenant, SITE, "web-other")
+    visit(console, tenant.account, f"#set?id={web}")
+    console.wait_for(".tile", "2 of 2")
+    console.click(".tile")
+    ids = set(eventually(lambda: console.texts("td code")))
+    assert console.search("web") == ids and len(ids) == 2
+    assert console.search(min(ids)) == {min(ids)}
+    assert console.search("other") == set()
+
+
+def test_a_refusal_for_quota_settles_a_launch_and_no_doubt_says_nothing_was_done(real, console):
+    tenant = real.new_tenant("penniless", cores=4)
+    open_launch(console, tenant)
+    Select(console.find("[name=flavor]")).select_by_value("c8")
+    replace_next_answer(console, 429, {"overLimit": {"message": "Busy. Nothing was done."}})
+    console.type(name="db\n")
+    assert "Nothing was" not in console.wait_for("#outcome .warning", "not known", "Busy.")
+    press(console, "Try again")
+    console.wait_for("#outcome .critical", "was refused", "Quota exceeded")
+
+    real.lab.cut(SITE)
+    press(console, "Launch")
+    assert "not known" not in console.wait_for("#outcome .banner", "Cannot check the quota")
+
+
+@pytest.mark.parametrize(("flavor", "then"), [("c1", "h2 .badge"), ("c8", "#outcome .critical")])
+def test_a_form_that_is_reopened_takes_its_launchs_answer(real, console, flavor, then):
+    open_launch(console, real.new_tenant(f"restless-{flavor}", cores=4))
+    Select(console.find("[name=flavor]")).select_by_value(flavor)
+    console.browser.execute_script(HOLD_NEXT_ANSWER)
+    console.type(name="db\n")
+    console.go("#servers")
+    console.click('a[href="#launch"]')
+    assert console.wait_for("#outcome") == "Launching…"
+    eventually(lambda: console.browser.execute_script("return Boolean(window.release)"))
+    console.browser.execute_script("release()")
+    console.find(then)
+
+
+def test_an_admin_lists_a_projects_sets_however_its_name_is_typed(real, console):
+    make_set(real.new_tenant("Harbour"), "web", 1)
+    visit(console, real.lab.cluster["admin"], "#sets")
+    console.wait_for("h2", "0 server sets in admin")
+    console.type(project=" harbour \n")
+    console.wait_for("h2", "1 server set in Harbour")
+    console.type(project="harbor\n")
+    console.wait_for(".banner", "There is no project")
+    console.go("#servers?project=HARBOUR+")
+    console.wait_for("tr", "Harbour")
+
+
+def test_a_cut_sites_fleet_page_counts_the_same_sites_in_each_figure(real, console):
+    console.log_in(SITE, **real.lab.cluster["admin"])
+    console.wait_for(".figure", "4 of 4")
+    hosts = int(re.search(r"on (\d+) hosts", console.wait_for(".figure", "Servers"))[1])
+    real.lab.cut(SITE)
+    console.wait_for(".live .banner", "hears from no other site")
+    press(console, "Log out")
+    console.log_in(SITE, **real.lab.cluster["admin"])
+    console.wait_for(".figure", "Servers", f"on {hosts // 4} hosts, without 3 sites")
+    console.wait_for(".figure", "Cores claimed", "without 3 sites")
+    assert console.wait_for(".tile", "site-003", "unseen").endswith(" s")
+
+
+def test_a_degraded_sites_tile_says_how_full_it_is(real, console):
+    console.log_in(SITE, **real.lab.cluster["admin"])
+    real.lab.kill(node := "site-004/node-2")
+    try:
+        console.wait_for(".tile", "site-004", "degraded", "% full")
+    finally:
+        real.lab.start(node)

@@ -30,7 +30,7 @@ function draw(fleet, showsAll) {
       { className: "note" },
       `Seen from ${fleet.node}. A site is as full as the scarcest of its cores, memory and disk, `,
       "and a host that takes no new servers counts as full. ",
-      "An age is how old its servers are in a listing made here.",
+      "An age is how old its servers are in a listing made here, or else when it was last seen.",
     ),
   ];
 }
@@ -50,13 +50,14 @@ function figures({ sites, bound_ms: bound }) {
   const fresh = sites.filter((site) => site.listing_age_ms != null && site.listing_age_ms <= bound);
   const oldest = fresh.length ? Math.max(...fresh.map((site) => site.listing_age_ms)) : null;
   const past = sites.length - fresh.length;
-  const claimed = (unit) => ["used", "capacity"].map((k) => sum(sites, (s) => s.room?.[k][unit]));
+  // Hosts and cores are counted only beside their servers, unless the site itself is heard.
+  const listed = sites.filter((site) => site.servers != null);
+  const sized = sites.filter((s) => s.room && (s.servers != null || s.state !== "unreachable"));
+  const claimed = (unit) => ["used", "capacity"].map((k) => sum(sized, (s) => s.room[k][unit]));
   const [[used, cores], memory] = [claimed("vcpus"), claimed("ram_mb")];
-  const without = (isMissing) => {
-    const missing = sites.filter(isMissing).length;
-    return missing ? `, without ${counted(missing, "site")}` : "";
-  };
-  const hosts = (count) => sum(sites, (site) => site.room?.[count]);
+  const without = ({ length }) =>
+    length < sites.length ? `, without ${counted(sites.length - length, "site")}` : "";
+  const hosts = (count) => sum(listed, (site) => site.room?.[count]);
   const lost = ["down", "fenced"].filter((state) => hosts(`hosts_${state}`));
   const losses = lost.map((state) => `, ${hosts(`hosts_${state}`)} ${state}`).join("");
   return div(
@@ -77,12 +78,12 @@ function figures({ sites, bound_ms: bound }) {
     figure(
       "Cores claimed",
       percent(used, cores),
-      `of ${number(cores)}, and ${percent(...memory)} of memory${without((site) => !site.room)}`,
+      `of ${number(cores)}, and ${percent(...memory)} of memory${without(sized)}`,
     ),
     figure(
       "Servers",
       number(sum(sites, (site) => site.servers)),
-      `on ${counted(hosts("hosts"), "host")}${losses}${without((site) => site.servers == null)}`,
+      `on ${counted(hosts("hosts"), "host")}${losses}${without(listed)}`,
     ),
   );
 }
@@ -144,13 +145,15 @@ function tile(fleet, site, isDense) {
   const tone = isUnseen ? "plain" : isCritical ? "critical" : toneOf(state);
   const className = `tile ${tone} ${state}${name === fleet.site ? " here" : ""}`;
   const word = isUnseen ? "unseen" : state === "unreachable" ? "cut off" : state;
-  const caption = state === "ok" ? `${percent(full, 1)} full` : span("state", word);
+  const isServing = state === "ok" || (state === "degraded" && room);
+  const caption = isServing ? `${percent(full, 1)} full` : span("state", word);
   const element = el(
     "a",
     { className, title, ariaLabel: title, href: route("group", { name }) },
     span("name", isDense ? shortName(name) : name),
     fullness(full),
-    !isDense && span("facts", caption, span("", age(site.listing_age_ms))),
+    !isDense && span("facts", caption, span("", age(site.listing_age_ms ?? site.report_age_ms))),
+    !isDense && isServing && state !== "ok" && span("facts", span("state", word)),
   );
   return keyed(name, element);
 }

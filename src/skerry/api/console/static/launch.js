@@ -12,6 +12,11 @@ const UNSETTLED = "skerry-launch";
 const DRAFT = "skerry-draft";
 const MAX_NAME_CHARS = 255;
 const SITES_EVERY_MS = 5000;
+// A site looks at the quota only once it has found no server with the launch's key.
+const ABOUT_QUOTA = /^(Quota exceeded for|Cannot check the quota of project) /;
+
+// The attempt that awaits its answer, and what the form that last showed it does with that.
+let pending = null;
 
 const option = (value, text = value) => el("option", { value }, text);
 const byName = (a, b) => (a.name ?? "").localeCompare(b.name ?? "");
@@ -104,6 +109,10 @@ function launchForm(fields, refresh) {
   const giveUp = button("Start a different launch", () => settle(null), "second");
   // The launch that has been sent and may or may not have happened.
   let unsettled = recall(UNSETTLED);
+  // An attempt that got no answer may yet arrive, so the same launch keeps its key after a refusal.
+  let lastRefused = null;
+  const keyFor = (chosen) =>
+    JSON.stringify(chosen) === JSON.stringify(lastRefused?.chosen) ? lastRefused.key : newKey();
 
   function settle(launch, ...message) {
     unsettled = launch;
@@ -124,31 +133,46 @@ function launchForm(fields, refresh) {
   async function send() {
     if (submit.disabled) return;
     const isRepeat = Boolean(unsettled);
-    const first = unsettled ?? { key: newKey(), chosen: typed(), sentAt: Date.now() };
+    const first = unsettled ?? { key: keyFor(typed()), chosen: typed(), sentAt: Date.now() };
     const launch = { ...first, isRepeat };
     if (!isRepeat && [...launch.chosen.name].length > MAX_NAME_CHARS) {
       return settle(null, refused(`A name has at most ${MAX_NAME_CHARS} characters.`));
     }
-    const isRemembered = () => recall(UNSETTLED)?.key === launch.key;
     remember(UNSETTLED, launch);
+    const attempt = (pending = { launch });
+    follow(attempt);
+    const headers = { "Idempotency-Key": launch.key };
+    const answer = await call("POST", "/compute/v2.1/servers", bodyOf(launch), headers)
+      .catch((error) => ({ error }));
+    if (pending === attempt) pending = null;
+    attempt.take(answer);
+  }
+
+  function follow(attempt) {
     fields.disabled = submit.disabled = giveUp.hidden = true;
     outcome.replaceChildren(note("Launching…"));
-    try {
-      const headers = { "Idempotency-Key": launch.key };
-      const { server } = await call("POST", "/compute/v2.1/servers", bodyOf(launch), headers);
-      if (isRemembered()) remember(UNSETTLED, null);
+    attempt.take = (answer) => take(attempt.launch, answer);
+  }
+
+  function take(launch, { server, error }) {
+    const { isRepeat } = launch;
+    const isRemembered = recall(UNSETTLED)?.key === launch.key;
+    lastRefused = null;
+    if (!error) {
+      if (isRemembered) remember(UNSETTLED, null);
       if (element.isConnected) location.hash = route("server", { id: server.id, launched: isRepeat });
-    } catch (error) {
-      const cause = error.message;
-      // The refusal of a repeat says nothing about the attempt before it.
-      if (isRepeat || error.isUnknown) settle(launch, unknown(launch, cause));
-      else if (element.isConnected) settle(null, refused(cause));
-      else if (isRemembered() && !recall(UNSETTLED).isRepeat) {
-        remember(UNSETTLED, null);
-        remember(DRAFT, { chosen: launch.chosen, cause });
-      }
-      if (error.status === 401) refresh();
+      return;
     }
+    // Any other refusal of a repeat says nothing about the attempt before it.
+    const isRefused = ABOUT_QUOTA.test(error.message) || !(isRepeat || error.isUnknown);
+    if (isRefused && isRepeat) lastRefused = launch;
+    if (!isRefused) settle(launch, unknown(launch, error.cause));
+    else if (element.isConnected) settle(null, refused(error.message));
+    else if (isRemembered) {
+      remember(UNSETTLED, null);
+      remember(DRAFT, { chosen: launch.chosen, cause: error.message });
+    }
+    if (error.status === 401) refresh();
   }
 
   const element = form(
@@ -161,6 +185,7 @@ function launchForm(fields, refresh) {
   if (unsettled) {
     fill(fields, unsettled.chosen);
     settle(unsettled, unknown(unsettled));
+    if (pending?.launch.key === unsettled.key) follow(pending);
   } else {
     if (draft) fill(fields, draft.chosen);
     settle(null, draft?.cause ? refused(draft.cause) : "");

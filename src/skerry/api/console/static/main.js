@@ -160,7 +160,7 @@ function showLogin() {
   const submit = async ({ user, password, project }) => {
     button.disabled = true;
     try {
-      await logIn(user, password, project || user);
+      await logIn(user, password, project.trim() || user);
       show();
     } catch (error) {
       complain(error.message);

@@ -145,6 +145,10 @@ export function projectField(names, value, placeholder = "") {
   return label;
 }
 
+// By its name as it is spelt, or else by the only name that differs in no more than case and spaces.
 export function projectId(names, wanted) {
-  return [...names].find(([, name]) => name === wanted)?.[0] ?? wanted;
+  const folded = (text) => text.trim().normalize().toLowerCase();
+  const alike = [...names].filter(([, name]) => folded(name) === folded(wanted));
+  const [id] = alike.find(([, name]) => name === wanted) ?? (alike.length === 1 ? alike[0] : []);
+  return id ?? wanted.trim();
 }

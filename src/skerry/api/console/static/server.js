@@ -85,13 +85,13 @@ export async function serverPage({ id = "", launched }, refresh) {
   return { fixed: [div("title", heading, buttons), outcome], load, below: [log] };
 }
 
-async function verdictOn({ status, isUnknown, message }, noun, path) {
+async function verdictOn({ status, isUnknown, message, cause }, noun, path) {
   const doubt = `It is not known whether the ${noun} was accepted, and it may still take effect.`;
-  if (isUnknown) return banner("warning", `${doubt} ${message}`);
+  if (isUnknown) return banner("warning", `${doubt} ${cause}`);
   // The browser's unseen repeat is refused for the very state that its first attempt caused.
   if (status === 409 && AIMS[noun]) {
     const { server } = await get(path).catch(() => ({}));
-    if (!server || server.status === "UNKNOWN") return banner("warning", `${doubt} ${message}`);
+    if (!server || server.status === "UNKNOWN") return banner("warning", `${doubt} ${cause}`);
     if (AIMS[noun].includes(server["OS-EXT-STS:task_state"] ?? server.status)) {
       return banner("good", `The ${noun} is already under way or done.`);
     }

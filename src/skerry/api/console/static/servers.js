@@ -23,7 +23,7 @@ const PART_OF_ADDRESS = /^\d+\.[\d.]*$/;
 const UNSAVED = { autocomplete: "off" };
 
 export async function serversPage(wanted) {
-  const { text = "", site = "", status = "", project = "" } = wanted;
+  const { text = "", site = "", status = "", project = "", set = "" } = wanted;
   const { isAdmin, isMember } = session();
   const names = await projectNames();
   const option = (value) => el("option", { value, selected: value === status }, value || "any");
@@ -32,12 +32,13 @@ export async function serversPage(wanted) {
     (fields) => (location.hash = route("servers", fields)),
     field("Name, id or address", { name: "text", value: text, type: "search", ...UNSAVED }),
     field("Site", { name: "site", value: site, placeholder: "all", ...UNSAVED }),
-    isAdmin && projectField(names, project, "all"),
+    el("input", { type: "hidden", name: "set", value: set }),
+    isAdmin && !set && projectField(names, project, "all"),
     field("Status", { name: "status" }, "select", ["", ...STATUSES].map(option)),
-    el("button", {}, "Search"),
+    el("button", {}, set ? "Search this set" : "Search"),
     isMember && el("a", { className: "button", href: route("launch") }, "Launch a server"),
   );
-  const absent = await absence(site.trim(), isAdmin && project, names);
+  const absent = await absence(site.trim(), isAdmin && project.trim(), names);
   const query = {
     freshness: "true",
     limit: PAGE_ROWS,
@@ -47,7 +48,7 @@ export async function serversPage(wanted) {
     all_tenants: isAdmin && "1",
     project_id: isAdmin && projectId(names, project),
   };
-  const found = () => (wanted.set ? ofSet(wanted.set, query) : find(text.trim(), query));
+  const found = () => (set ? ofSet(set, text.trim(), query) : find(text.trim(), query));
   const load = async () => draw(await found(), wanted, names);
   return absent ? { fixed: [search, banner("warning", absent)] } : { fixed: [search], load };
 }
@@ -62,11 +63,18 @@ async function absence(site, project, names) {
   }
 }
 
+const isAddressFor = (text, address) =>
+  ADDRESS.test(text) ? address === text : PART_OF_ADDRESS.test(text) && address.startsWith(text);
+
 // By their ids, as any server may have any name.
-async function ofSet(setId, query) {
+async function ofSet(setId, text, query) {
   const { set, ids } = await membersAt(setId, query.availability_zone);
   const there = { ...query, limit: MAX_PAGE_ROWS, project_id: query.all_tenants && set.project_id };
-  return { ...merged([{ value: await firstMatches(there, ({ id }) => ids.has(id)) }]), set };
+  const isMatch = ({ id, name, addresses }) => ids.has(id) && (
+    holds(name, text) || id === text.toLowerCase() ||
+    Object.values(addresses).flat().some(({ addr }) => isAddressFor(text, addr))
+  );
+  return { ...merged([{ value: await firstMatches(there, isMatch) }]), set };
 }
 
 // Any text may be a name, whatever else it looks like.

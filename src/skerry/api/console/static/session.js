@@ -14,6 +14,8 @@ const OWN_WORDS = [
   [/name (an availability_|a )zone/, "choose a site"],
   [/availability zone|(?<=launch's )zone/, "site"],
 ];
+// True of one attempt, and so no word on an earlier one.
+const NOTHING_DONE = / ?Nothing was (done|created)\./g;
 
 export class ApiError extends Error {
   constructor(status, message) {
@@ -22,6 +24,7 @@ export class ApiError extends Error {
     // Whether the request may have had an effect. A browser repeats it unseen if its connection
     // breaks, and a 429 or a 503 is given without a look at what the first attempt did.
     this.isUnknown = !((status >= 400 && status < 500 && status !== 429) || status === 501);
+    this.cause = this.message.replace(NOTHING_DONE, "");
   }
 }
 

@@ -1,10 +1,10 @@
 // A project's server sets, and how one of them stands at each of its sites.
 
 import {
-  age, banner, bar, counted, div, el, figure, keyed, link, note, number, panel, route, segment,
-  span, sum, table,
+  age, banner, bar, counted, div, el, figure, form, keyed, link, note, number, panel, projectField,
+  projectId, route, segment, span, sum, table,
 } from "./parts.js";
-import { get, nameAt } from "./session.js";
+import { get, nameAt, projectNames, session } from "./session.js";
 import { nearestSites, shortName, siteMap } from "./sites.js";
 
 const SETS = "/fleet/v1/server-sets";
@@ -13,7 +13,19 @@ const BOUND_MS = 5000;
 const MAX_REASONS_SHOWN = 32;
 const TONES = { whole: "good", "not whole": "warning", unknown: "plain unreachable" };
 
-export async function setsPage() {
+export async function setsPage({ project = session().project.name }) {
+  const names = await projectNames();
+  const owner = projectId(names, project);
+  const choose = form(
+    "filters",
+    (fields) => (location.hash = route("sets", fields)),
+    projectField(names, project),
+    el("button", {}, "Show"),
+  );
+  const fixed = session().isAdmin ? [choose] : [];
+  if (!names.has(owner)) {
+    return { fixed: [...fixed, banner("warning", `There is no project '${project}'.`)] };
+  }
   const row = ({ id, name, sites, per_site: perSite, updated }) => [
     link(name, "set", { id }),
     number(sites.length),
@@ -21,15 +33,18 @@ export async function setsPage() {
     new Date(updated).toLocaleString(),
   ];
   const load = async () => {
-    const { server_sets: sets, silentRegions } = await get(SETS);
+    const { server_sets: sets, silentRegions } = await get(SETS, { project_id: owner });
     const headings = ["Name", "#Sites", "#Servers at each", "Last changed"];
     const none = `A set keeps a number of servers at each of many sites. Make one at ${SETS}.`;
     return [
       asLastHeard(silentRegions),
-      panel(counted(sets.length, "server set"), table(headings, sets.map(row), none)),
+      panel(
+        `${counted(sets.length, "server set")} in ${names.get(owner)}`,
+        table(headings, sets.map(row), none),
+      ),
     ];
   };
-  return { load };
+  return { fixed, load };
 }
 
 export async function setPage({ id = "" }) {
