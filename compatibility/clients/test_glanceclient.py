@@ -14,7 +14,7 @@ def glance(lab):
 def test_an_image_fits_the_schema_before_and_after_its_upload(glance):
     data = bytes(range(256)) * 4096
     image = glance.images.create(name="checked", disk_format="raw", container_format="bare")
-    glance.images.upload(image.id, io.BytesIO(data))
+    glance.images.upload(image.id, io.BytesIO(data), len(data))
     image = glance.images.update(image.id, os_distro="debian")
     glance.images.model(**image)
     assert (image.status, image.size) == ("active", len(data))
