@@ -27,7 +27,7 @@ CORE = (
 )
 NETWORK = r"^tempest\.api\.network\."
 MARKS = {"success": ".", "skip": "s", "exists": ""}
-LEAST_PASSES = {EVERYTHING: 380, CORE: 120, NETWORK: 85}
+LEAST_PASSES = {EVERYTHING: 360, CORE: 120, NETWORK: 85}
 
 
 def configure(lab: three_sites.Lab, workspace: Path) -> None:

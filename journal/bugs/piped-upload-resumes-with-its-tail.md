@@ -4,7 +4,7 @@ A model found it with the stock client on real processes, while testing [the 403
 
 **0.9.0 refuses every `raw` upload that may be a tail,** and lets an empty one activate nothing. A `qcow2` tail fails its header's check. That closes what is called left below,
 and both memories of a first try are deleted, with their three calls, a site's record and two writes for each pipe. They guessed, and no node can see a try that a proxy lost.
-The cost is a step for users: raw pipes need `--size`, and openstacksdk 4.13 can send only `qcow2`. An empty repeat still gets 204, as a script's `openstack image create` with no file sends the same bytes, but its image stays `queued`.
+The cost is a step for users: raw pipes need `--size`, and openstacksdk 4.13 and gophercloud can send only `qcow2`. Twenty of Tempest's tests that passed now fail, as they send raw files in chunks. Refusing only the clients that are known to repeat with a tail would spare those, but would guess by a header that any program may lack. An empty repeat still gets 204, as a script's `openstack image create` with no file sends the same bytes, but its image stays `queued`.
 The rest of this entry describes 0.8.0.
 
 A member piped 24 MiB into `openstack image create`, which exited with 0 in both cases:

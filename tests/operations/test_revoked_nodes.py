@@ -111,3 +111,16 @@ def test_a_site_with_no_agent_takes_writes_while_a_region_answers(make_fleet):
     fleet.agent(SITE).kill()
     fleet.world.run_for(4 * LASTS_S)
     fleet.tenant.at(SITE).destroy(server).expect(204)
+
+
+def test_a_cut_site_that_awaits_a_dead_node_names_that_and_not_its_hosts(make_fleet):
+    fleet = make_fleet(sites=4, hosts=2)
+    *others, dead = fleet.nodes(SITE)
+    fleet.cut(SITE)
+    for node in (*others, dead):
+        node.power_off()
+    for node in others:
+        node.start()
+    fleet.world.run_for(20)
+    said = fleet.tenant.at(others[0]).launch(1, SITE).expect(503).body
+    assert dead.name.encode() in said and b"may have been replaced" not in said

@@ -51,6 +51,11 @@ class Acceptance:
         deadline = deadline_within(homes.runtime.clock, PATIENCE_S)
         while not self.is_current():
             if self._now() >= deadline:
+                # Agents call only a leader, so with none their silence shows nothing.
+                if not (status := homes.replica.status()).can_serve:
+                    state = f"is recovering: {status.recovering}" if status.recovering else ""
+                    state = state or f"cannot reach a working majority of {homes.site}"
+                    raise Unavailable(f"{homes.rpc.name} {state}. Nothing was done.")
                 raise Unavailable(
                     f"{homes.rpc.name} reaches no region, and none of the hosts of {homes.site}, "
                     "so it may have been replaced. Nothing was done. Until one of them answers, it "
