@@ -169,22 +169,34 @@ def test_a_broken_audit_disk_costs_counted_entries_and_no_request(node_with_file
     fleet, directory = node_with_files
     directory.write_text("a file where the directory should be")
     fleet.tenant.launch().expect(202)
+    fleet.world.run_for(1.1)
     assert fleet["site-001/node-1"].runtime.counts["audit_entries_lost"] == 1
     directory.unlink()
     assert search(fleet, fleet.tenant.launch().id).entries
 
 
 @pytest.mark.parametrize("workers", [0, 1])
-def test_an_entry_is_in_its_file_before_the_reply(make_fleet, tmp_path, workers):
-    fleet = make_fleet(sites=1, workers=workers)
+@pytest.mark.parametrize("change", ["edit", "refused launch", "far launch", "far delete"])
+def test_an_entry_is_in_its_file_before_the_reply(make_fleet, tmp_path, workers, change):
+    """Unless a receipt at its site has all of it."""
+    fleet = make_fleet(sites=2, workers=workers)
+    near, far = (fleet.tenant.launch(site=site).id for site in ("site-001", "site-002"))
     node = fleet["site-001/node-1"]
     node.program.monitoring.trail.keep_in(tmp_path)
     for worker in fleet.workers(node):
         worker.kill()
     fleet.world.run_for(15)
-    server_id = fleet.tenant.through([node, *fleet.workers(node)][workers]).launch().expect(202).id
+    tenant = fleet.tenant.through([node, *fleet.workers(node)][workers])
+    reply = {
+        "edit": lambda: tenant.put(f"/compute/v2.1/servers/{near}", {"server": {"name": "new"}}),
+        "refused launch": lambda: tenant.launch(site="site-009"),
+        "far launch": lambda: tenant.launch(site="site-002"),
+        "far delete": lambda: tenant.destroy(far),
+    }[change]()
     node.kill()
-    assert server_id in (tmp_path / "tenants-00000001.jsonl").read_text()
+    assert (
+        reply.headers["x-openstack-request-id"] in (tmp_path / "tenants-00000001.jsonl").read_text()
+    )
 
 
 def test_processes_that_share_the_files_lose_and_leave_unsynced_no_line(tmp_path, monkeypatch):

@@ -83,6 +83,54 @@ def test_a_power_cut_loses_no_entry_of_a_change_that_was_acknowledged(
     assert ("receipt", {"compute.act": "done"}) in [(each.outcome, each.detail) for each in found]
 
 
+@pytest.mark.parametrize("at_leader", [False, True])
+def test_a_receipt_has_all_that_a_crash_takes_with_an_unwritten_entry(disks, make_fleet, at_leader):
+    fleet = make_fleet(sites=1)
+    fleet.world.run_for(15)
+    node = fleet.leader("site-001") if at_leader else fleet.followers("site-001")[0]
+    tenant = fleet.tenant.through(node)
+    fields = {"name": "pair", "min_count": 2, "adminPass": "hush"}
+
+    def change():
+        first = tenant.launch(1, "site-001", str(fleet.world.now), **fields)
+        return [first.expect(202), tenant.destroy(first.id).expect(204)]
+
+    def found(reply):
+        (entry,) = named(fleet, reply.headers["x-openstack-request-id"])
+        return entry
+
+    written = list(map(found, change()))
+    replies = change()
+    node.kill()
+    node.start()
+    fleet.world.run_for(10)
+    for entry, receipt in zip(written, map(found, replies), strict=True):
+        assert (receipt.outcome, str(receipt.status)) == ("receipt", entry.outcome)
+        assert (receipt.body, receipt.user_id) == (entry.detail, entry.user_id)
+        assert len(receipt.also_created) == len(entry.also_created)
+    launch = found(replies[0])
+    assert (launch.created, len(launch.also_created)) == (replies[0].id, 1)
+    assert launch.body["server"].items() >= {"name": "pair", "adminPass": "*"}.items()
+
+
+def test_an_entry_follows_its_reply_within_a_second(disks, make_fleet):
+    fleet, node = make_fleet(sites=1), "site-001/node-1"
+    fleet.world.run_for(15)
+    server_id = fleet.tenant.at(node).launch().id
+    written = lambda: "".join(f.read_text() for f in disks.of(node).glob("tenants-*"))  # noqa: E731
+    assert server_id not in written()
+    fleet.world.run_for(1.05)
+    assert server_id in written()
+
+
+def test_a_refused_launchs_receipt_claims_no_status(disks, make_fleet):
+    fleet, node = make_fleet(sites=1), "site-001/node-1"
+    reply = fleet.tenant.at(node).launch(1, "site-001", min_count=400).expect(409)
+    shutil.rmtree(disks.of(node))
+    (entry,) = named(fleet, reply.headers["x-openstack-request-id"])
+    assert (entry.status, entry.detail) == (0, {"compute.launch": "refused"})
+
+
 def test_a_power_cut_loses_no_receipt_however_many_the_log_holds(disks, make_fleet, monkeypatch):
     monkeypatch.setitem(SYNC_GAP_S, "tenants", 600)
     monkeypatch.setattr(scribe, "MOST_WAITING", receipts.BATCH)

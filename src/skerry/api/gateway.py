@@ -22,7 +22,7 @@ from skerry.mapper import Homes
 from skerry.mapper.ages import PastBound
 from skerry.monitoring.service import Monitoring
 from skerry.runtime.charges import Ticket, ticket
-from skerry.runtime.errands import TIMEOUT_S, Errand, errand
+from skerry.runtime.errands import TIMEOUT_S, Asker, Errand, errand
 from skerry.runtime.errors import (
     Forbidden,
     NotFound,
@@ -53,6 +53,7 @@ class _Visit(msgspec.Struct):
     began_at: float
     route: Route | None = None
     turn: Ticket | None = None
+    asker: Asker | None = None
 
 
 class Gateway:
@@ -81,7 +82,7 @@ class Gateway:
         if not homes.is_worker:
             self._admission.mark = homes.sync
         self._bulky_changes = BulkyChanges(runtime)
-        self._recorder = Recorder(runtime, tokens, monitoring)
+        self._recorder = Recorder(homes, tokens, monitoring)
         self._workers = Workers(lambda work: runtime.spawn(work, "serve requests"))
 
     def handle(self, request: Request, respond: Respond) -> None:
@@ -248,7 +249,8 @@ class Gateway:
             if route.access is not _PUBLIC:
                 await self._confirm_caller(request, route)
             if request.method not in _READS:
-                errand.set(replace(errand.get(), asker=asker_of(request)))
+                visit.asker = asker_of(request, route)
+                errand.set(replace(errand.get(), asker=visit.asker))
             if (caller := request.authenticated) and self._tokens.is_local(caller):
                 response = await self._serve_local_admin(request, route)
             else:
@@ -272,7 +274,7 @@ class Gateway:
         if visit.turn:
             self._admission.leave(visit.turn)
         if type(response) is Unhurried:
-            errand.set(Errand(request_id=request.id, asker=errand.get().asker))
+            errand.set(Errand(request_id=request.id, asker=visit.asker))
             ticket.set(None)
             try:
                 response = await response.finish()
@@ -312,7 +314,7 @@ class Gateway:
     def _finish(self, visit: _Visit, response: Response) -> None:
         request, took_s, recorded = visit.request, self._now() - visit.began_at, None
         try:
-            recorded = self._recorder.record(request, visit.route, response, took_s)
+            recorded = self._recorder.record(request, visit.route, visit.asker, response, took_s)
         except Exception as error:
             self._runtime.report_bug(error, f"recording {request.id}")
         if response.status >= 400 and (request.method != "GET" or request.path.endswith("/file")):

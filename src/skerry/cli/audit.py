@@ -78,13 +78,14 @@ def audit(
 
 
 def _row(entry: Entry) -> list[str | None]:
-    detail = "" if entry.detail is None else json.dumps(entry.detail)[:MAX_DETAIL_SHOWN]
+    shown = entry.body or entry.detail
+    detail = "" if shown is None else json.dumps(shown)[:MAX_DETAIL_SHOWN]
     cells = [
         entry.time.removesuffix("+00:00"),
         entry.node,
         entry.request_id,
         entry.user or entry.user_id or entry.peer,
-        entry.outcome,
+        f"{entry.outcome} ({entry.status})" if entry.status else entry.outcome,
         " ".join(filter(None, (entry.action, entry.created and f"made {entry.created}", detail))),
     ]
     # Users' text must not reach the terminal as control codes.

@@ -28,6 +28,7 @@ from skerry.agent.fake import FakeHypervisor
 from skerry.agent.identity import DirectoryIdentity
 from skerry.api.server import HttpServer
 from skerry.images.shelf import Shelf
+from skerry.monitoring.audit.scribe import PATIENCE_S
 from skerry.net.addresses import facing, is_own
 from skerry.net.certificates import key_from_pem
 from skerry.net.rpc import Rpc
@@ -207,6 +208,8 @@ async def _node(
     start_sampling(runtime.charges)
     yield caretaker
     await caretaker.prepare_to_leave()
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(node.monitoring.trail.settle(), PATIENCE_S)
     # Its machine may be about to reboot.
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(node.homes.replica.stop_cleanly(), CLEAN_STOP_TIMEOUT_S)

@@ -16,7 +16,7 @@ from skerry.runtime.process import Clock
 
 # Leaves the API time to answer within its ten seconds.
 TIMEOUT_S = 8.0
-MAX_ACTION = 520
+MAX_ACTION, MAX_OUTLINE = 520, 8192
 
 _Id = Annotated[str, msgspec.Meta(max_length=255)]
 
@@ -29,6 +29,10 @@ class Asker(msgspec.Struct, frozen=True, array_like=True, gc=False):
     user_id: _Id = ""
     project_id: _Id = ""
     is_admin: bool = False
+    # For a reply that does not wait for its audit entry: the status that the request gets if its
+    # change is made, and the outline of its body, as JSON.
+    status: int = 0
+    outline: Annotated[bytes, msgspec.Meta(max_length=MAX_OUTLINE)] = b""
 
 
 class Errand(msgspec.Struct, frozen=True, gc=False):

@@ -4,8 +4,7 @@ A value is kept only if its field is named here, so a secret in a field that is 
 that a client invents, stays out.
 """
 
-import datetime
-from functools import lru_cache
+from datetime import UTC, datetime
 from itertools import islice
 from typing import Any
 
@@ -50,6 +49,9 @@ class Entry(msgspec.Struct, kw_only=True, omit_defaults=True, gc=False):
     revision: int = 0
     # The rest of a batch.
     also_created: tuple[str, ...] = ()
+    # Only in the receipt of a launch or a delete: what its entry has as `outcome` and `detail`.
+    status: int = 0
+    body: Any = None
 
 
 class ApiChange(msgspec.Struct, gc=False):
@@ -61,7 +63,7 @@ class ApiChange(msgspec.Struct, gc=False):
     method: str
     path: str
     status: int
-    body: bytes
+    outline: bytes
     reply: bytes
     timing: str | None = None
     # From a handler whose reply may not have them all.
@@ -87,13 +89,7 @@ _decode_flat = msgspec.json.Decoder(_Made).decode
 
 def timestamp(at: float) -> str:
     """These sort as text."""
-    second, microsecond = divmod(round(at * 1_000_000), 1_000_000)
-    return f"{_second(second)}.{microsecond:06}+00:00"
-
-
-@lru_cache(maxsize=8)
-def _second(second: int) -> str:
-    return datetime.datetime.fromtimestamp(second, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S")
+    return datetime.fromtimestamp(at, UTC).isoformat("T", "microseconds")
 
 
 def api_entry(node: str, change: ApiChange, user: str | None) -> Entry:
@@ -111,7 +107,7 @@ def api_entry(node: str, change: ApiChange, user: str | None) -> Entry:
         outcome=str(change.status),
         created=created,
         also_created=change.made[1:],
-        detail=_body_outline(change.body) if change.body else None,
+        detail=msgspec.Raw(change.outline) if change.outline else None,
         timing=change.timing,
     )
 
@@ -138,15 +134,16 @@ def argument_outline(value: Any, depth: int = 0) -> Any:
     return _plain(value)
 
 
-def _body_outline(body: bytes) -> Any:
+def body_outline(body: bytes) -> bytes:
+    """As JSON. It is empty unless the body is an object."""
     try:
         fields = msgspec.json.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        return None
+        return b""
     if not isinstance(fields, dict):
-        return None
-    outline = _outline(fields, is_top=True)
-    return _gist(outline) if len(msgspec.json.encode(outline)) > MAX_OUTLINE_BYTES else outline
+        return b""
+    text = msgspec.json.encode(outline := _outline(fields, is_top=True))
+    return text if len(text) <= MAX_OUTLINE_BYTES else msgspec.json.encode(_gist(outline))
 
 
 def _gist(outline: dict[str, Any]) -> dict[str, Any]:

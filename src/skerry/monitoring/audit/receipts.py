@@ -2,10 +2,9 @@
 
 A receipt is part of the write's log entry, so it shares the write's sync and is on a majority of
 the group before any reply. Every replica moves its receipts to its trail before its log drops them.
-They stand in for the entries that a power cut or a lost disk takes from the node that answered.
+They stand in for the entries that a crash or a lost disk takes from the node that answered.
 """
 
-import re
 from contextlib import suppress
 from functools import partial
 
@@ -13,7 +12,7 @@ import msgspec
 
 from skerry.mapper import Homes
 from skerry.models.directory import User
-from skerry.monitoring.audit.entries import Entry, timestamp
+from skerry.monitoring.audit.entries import Entry, body_outline, timestamp
 from skerry.monitoring.audit.shelves import RECEIPTS, Series, Shelf
 from skerry.monitoring.audit.trail import Trail
 from skerry.store.outcomes import Outcome, Receipt
@@ -21,13 +20,21 @@ from skerry.store.outcomes import Outcome, Receipt
 # They need no timer, as a restart finds in the log those that were still in memory.
 BATCH = 64
 
-_SERVER_ID = re.compile(rb"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+_LAUNCHES, _ACT = ("compute.launch", "compute.recall"), "compute.act"
+
+
+class _Launched(msgspec.Struct, array_like=True):
+    server_ids: tuple[str, ...]
+
+
+_decode_launched = msgspec.msgpack.Decoder(_Launched | str | None).decode
 _decode_entry = msgspec.json.Decoder(Entry).decode
 
 
 class Receipts:
     def __init__(self, homes: Homes, trail: Trail) -> None:
-        self._homes, self._trail = homes, trail
+        self._homes, self._trail, self._node = homes, trail, homes.rpc.name
+        self._own_nodes = f"{homes.group}/"
         self._held: list[tuple[int, int, Receipt, Outcome]] = []
         # The last revision that each series had when this process first looked.
         self._found: dict[Series, int] = {}
@@ -41,8 +48,40 @@ class Receipts:
 
     def shelve(self) -> None:
         held, self._held = self._held, []
-        for series, is_admin in zip(RECEIPTS, (True, False), strict=True):
-            if own := [self._entry(*each) for each in held if each[2].asker.is_admin == is_admin]:
+        admins, tenants, names = list[Entry](), list[Entry](), dict[str, str | None]()
+        for revision, at_ms, receipt, outcome in held:
+            asker, made, is_made = receipt.asker, tuple[str, ...](), False
+            if asker.user_id not in names:
+                user = self._homes.local.get(User, asker.user_id)
+                names[asker.user_id] = user.name if user else None
+            if not outcome.refusal:
+                if receipt.procedure not in _LAUNCHES:
+                    is_made = receipt.procedure == _ACT
+                elif isinstance(launched := _decode_launched(outcome.result), _Launched):
+                    made, is_made = launched.server_ids, True
+            if (outline := asker.outline) and not receipt.peer.startswith(self._own_nodes):
+                outline = body_outline(outline)  # Another site's bytes go into no file as they are.
+            (admins if asker.is_admin else tenants).append(
+                Entry(
+                    time=timestamp(at_ms / 1000),
+                    node=self._node,
+                    request_id=receipt.request_id,
+                    user_id=asker.user_id or None,
+                    user=names[asker.user_id],
+                    project_id=asker.project_id or None,
+                    peer=receipt.peer,
+                    action=asker.action,
+                    outcome="receipt",
+                    created=made[0] if made else None,
+                    also_created=made[1:],
+                    detail={receipt.procedure: "refused" if outcome.refusal else "done"},
+                    revision=revision,
+                    status=asker.status if is_made else 0,
+                    body=msgspec.Raw(outline) if outline else None,
+                )
+            )
+        for series, own in zip(RECEIPTS, (admins, tenants), strict=True):
+            if own:
                 self._trail.append(series, own, partial(self._shelved_up_to, series))
 
     def _shelved_up_to(self, series: Series) -> int:
@@ -54,25 +93,6 @@ class Receipts:
         self.shelve()
         for series in RECEIPTS:
             await self._trail.sync(series)
-
-    def _entry(self, revision: int, at_ms: int, receipt: Receipt, outcome: Outcome) -> Entry:
-        asker = receipt.asker
-        user = self._homes.local.get(User, asker.user_id)
-        made = _SERVER_ID.search(outcome.result) if receipt.procedure == "compute.launch" else None
-        return Entry(
-            time=timestamp(at_ms / 1000),
-            node=self._homes.rpc.name,
-            request_id=receipt.request_id,
-            user_id=asker.user_id or None,
-            user=user.name if user else None,
-            project_id=asker.project_id or None,
-            peer=receipt.peer,
-            action=asker.action,
-            outcome="receipt",
-            created=made[0].decode() if made else None,
-            detail={receipt.procedure: "refused" if outcome.refusal else "done"},
-            revision=revision,
-        )
 
 
 def _last_revision(shelf: Shelf, series: Series) -> int:

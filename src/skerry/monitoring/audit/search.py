@@ -199,8 +199,9 @@ def _merged(parts: list[Part], limit: int) -> Part:
     for entry in sorted(found, key=lambda entry: entry.time):
         if entry.revision and entry.request_id not in answered:
             first = receipts.get(entry.request_id, entry)
+            made = first if first.status or (first.created and not entry.created) else entry
             receipts[entry.request_id] = replace(
-                entry, created=entry.created or first.created, detail=first.detail | entry.detail
+                made, time=entry.time, detail=first.detail | entry.detail
             )
     entries = [*(entry for entry in found if not entry.revision), *receipts.values()]
     entries.sort(key=lambda entry: entry.time, reverse=True)

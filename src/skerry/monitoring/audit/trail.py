@@ -1,13 +1,15 @@
 """A node's audit trail. An entry is written before its reply, and synced just afterwards.
 
-Only a request with no receipt (`receipts.py`) waits for that sync. A broken disk costs entries,
-which are counted, and no service.
+Only a request with no receipt (`receipts.py`) waits for that sync. An entry that its receipt can
+replace follows its reply, and needs no sync (journal/design/audit-after-the-reply.md). A broken
+disk costs entries, which are counted, and no service.
 """
 
 import asyncio
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
+from contextvars import Context
 from pathlib import Path
 
 import msgspec
@@ -27,6 +29,9 @@ from skerry.monitoring.audit.shelves import FileShelf, MemoryShelf, Series, Shel
 
 # Tenants' entries share their syncs, which would else compete with the store's.
 SYNC_GAP_S: dict[Series, float] = {"admins": 0.0, "tenants": 1.0}
+# Entries that follow their replies share a write. They wait less while they are many, or while
+# other processes append too, since a search allows for only a few that are out of order.
+LATER_S, SOON_S, MANY = 1.0, 0.02, 32
 
 _SYNCING = "sync the audit trail"
 
@@ -48,6 +53,8 @@ class Trail:
         self._turns = defaultdict[Series, asyncio.Lock](asyncio.Lock)
         self._kept_synced: set[Series] = set()
         self._is_failing = False
+        self._later: list[ApiChange | PeerChange] = []
+        self._timer: asyncio.TimerHandle | None = None
         self._scribe = Scribe(homes.runtime, self._lose)
         self.written = self._scribe.written_or_late
 
@@ -55,14 +62,34 @@ class Trail:
         self.shelf, self.directory, self.hand_on = FileShelf(directory), directory, None
 
     def add(self, series: Series, change: ApiChange | PeerChange) -> None:
+        (self.hand_on or self._write)(series, self._entry(change))
+
+    def add_later(self, change: ApiChange | PeerChange) -> None:
+        """For a tenant's change whose receipt, in this group's log, has all but its timing."""
+        if self.hand_on:
+            return self.add("tenants", change)
+        self._later.append(change)
+        if (count := len(self._later)) in (1, MANY):
+            workers = self._runtime.gauges.get("api_workers", int)()
+            wait_s = SOON_S if count == MANY or workers or self._homes.is_worker else LATER_S
+            if self._timer:
+                self._timer.cancel()
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(wait_s, self._write_later_ones, context=Context())
+
+    def _write_later_ones(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            changes, self._later, self._timer = self._later, [], None
+            self.append("tenants", list(map(self._entry, changes)))
+
+    def _entry(self, change: ApiChange | PeerChange) -> Entry:
         node = self._homes.rpc.name
         if isinstance(change, PeerChange):
-            entry = peer_entry(node, change)
-        else:
-            # The name goes in too, as an id means nothing once its user is deleted.
-            user = change.caller and self._homes.local.get(User, change.caller.user_id)
-            entry = api_entry(node, change, user.name if user else None)
-        (self.hand_on or self._write)(series, entry)
+            return peer_entry(node, change)
+        # The name goes in too, as an id means nothing once its user is deleted.
+        user = change.caller and self._homes.local.get(User, change.caller.user_id)
+        return api_entry(node, change, user.name if user else None)
 
     def adopt(self, series: Series, entry: Entry) -> None:
         """A worker's entry is dated as it comes, since a search needs the trail to be in order."""
@@ -71,6 +98,7 @@ class Trail:
 
     async def settle(self) -> None:
         """Return once all that was added is on the shelf, or is counted as lost."""
+        self._write_later_ones()
         if self.hear_workers and not self.directory:
             await self.hear_workers()
         await self._scribe.drain()
@@ -118,6 +146,7 @@ class Trail:
         return spawn(wait(), _SYNCING) if self.directory else None
 
     def _write(self, series: Series, entry: Entry) -> None:
+        self._write_later_ones()
         self.append(series, [entry])
         if self.directory and series not in self._kept_synced:
             self._kept_synced.add(series)

@@ -16,6 +16,7 @@ from skerry.monitoring.audit.trail import Trail
 from skerry.monitoring.request_log import RequestLog
 from skerry.net.channel import MALFORMED
 from skerry.net.topology import Identity
+from skerry.runtime.errands import Asker
 from skerry.runtime.errors import Elsewhere, OutcomeUnknown, Refused, SkerryError, Unavailable
 from skerry.store.outcomes import Outcome
 from skerry.store.requests import WRITE
@@ -47,7 +48,7 @@ class Witness:
     ) -> Awaitable[Any]:
         if peer.role != "operator":
             if method == WRITE.name and request.origin and request.name not in _FOLLOW_UPS:
-                return self._record(peer, request.name, request.origin, None, work)
+                return self._record(peer, request.name, request.origin, None, work, request.asker)
         elif method == WRITE.name:
             return self._record(peer, request.name, None, _unpacked(request.argument), work)
         elif not method.startswith(_ONLY_LOOK) and not _is_routine(request):
@@ -56,7 +57,13 @@ class Witness:
         return work
 
     async def _record(
-        self, peer: Identity, action: str, origin: str | None, argument: Any, work: Awaitable[Any]
+        self,
+        peer: Identity,
+        action: str,
+        origin: str | None,
+        argument: Any,
+        work: Awaitable[Any],
+        asker: Asker | None = None,
     ) -> Any:
         interrupted = OutcomeUnknown("It was interrupted.")
         error: SkerryError | None = interrupted
@@ -74,14 +81,17 @@ class Witness:
                     "refused" if isinstance(error, Refused) else "unknown" if error else "done"
                 )
                 change = PeerChange(self._wall(), origin, peer.name, action, outcome, argument)
-                self._trail.add("tenants" if origin else "admins", change)
                 if origin and (isinstance(error, _FAILURES) or self._log.is_verbose):
                     self._write_log(origin, change, error)
-                # An operator's change has no receipt.
-                if not (origin or error) and (synced := self._trail.synced("admins")):
-                    await synced
-                elif error is not interrupted and (written := self._trail.written()):
-                    await written
+                if asker and not error:
+                    self._trail.add_later(change)
+                else:
+                    self._trail.add("tenants" if origin else "admins", change)
+                    # An operator's change has no receipt.
+                    if not (origin or error) and (synced := self._trail.synced("admins")):
+                        await synced
+                    elif error is not interrupted and (written := self._trail.written()):
+                        await written
 
     def _write_log(self, origin: str, change: PeerChange, error: SkerryError | None) -> None:
         fields = {"peer": change.peer, "procedure": change.action, "outcome": change.outcome}
