@@ -20,6 +20,8 @@ COUNTER, RECEIPT = b"counter\0", b"receipt\0"
 COUNTERS = 2
 # Receipts share a few keys, so that the state and its snapshots stay small.
 RECEIPT_KEYS = 16
+# Its revision and each bump of the latest entry, as a party's members may share a receipt's key.
+BUMPS = b"bumps\0"
 
 
 class Bump(msgspec.Struct, array_like=True):
@@ -32,6 +34,7 @@ class Bump(msgspec.Struct, array_like=True):
 
 def serve_counters(store: Store) -> None:
     store.serve_write("bump", _bump, lambda _: True)
+    store.let_share("bump", lambda _: True)
     store.serve_read("count", lambda view, _, key: b"%d" % _count(view, int(key)), lambda _: True)
 
 
@@ -45,6 +48,9 @@ def _bump(tx: Writes, _: Identity, argument: bytes) -> bytes:
     # Written before any refusal, which must then take it back.
     receipt = msgspec.msgpack.encode((bump.number, bump.counter, count + 1))
     tx.put(RECEIPT + b"%d" % (bump.number % RECEIPT_KEYS), receipt)
+    revision, earlier = msgspec.msgpack.decode(tx.get(BUMPS) or b"\x92\x00\x90")
+    bumps = [*earlier * (revision == tx.revision), (bump.number, bump.counter, count + 1)]
+    tx.put(BUMPS, msgspec.msgpack.encode((tx.revision, bumps)))
     if bump.park_s is not None and not tx.was_postponed:
 
         def hold(parked: Parked) -> None:
@@ -56,6 +62,11 @@ def _bump(tx: Writes, _: Identity, argument: bytes) -> bytes:
     tx.put(COUNTER + b"%d" % bump.counter, b"%d" % (count + 1))
     tx.delete(RECEIPT + b"%d" % ((bump.number + 3) % RECEIPT_KEYS))
     return b"%d" % (count + 1)
+
+
+def _bumps_in(changes: list[KeyChange]) -> list[list[int]]:
+    rows = (after for key, _, after in changes if key == BUMPS and after is not None)
+    return [bump for row in rows for bump in msgspec.msgpack.decode(row)[1]]
 
 
 class CounterCheck:
@@ -72,18 +83,14 @@ class CounterCheck:
         """`undone` has the lost changes, the latest first."""
         self.history += 1
         self._refused.clear()
-        for key, _, lost in undone:
-            if lost is not None and key.startswith(RECEIPT):
-                number, counter, count = msgspec.msgpack.decode(lost)
+        for change in undone:
+            for number, counter, count in reversed(_bumps_in([change])):
                 del self._landed[number]
                 self._committed[counter] = count - 1
                 self.told[counter] = min(self.told[counter], count - 1)
 
     def commit(self, changes: list[KeyChange]) -> None:
-        for key, _, after in changes:
-            if after is None or not key.startswith(RECEIPT):
-                continue
-            number, counter, count = msgspec.msgpack.decode(after)
+        for number, counter, count in _bumps_in(changes):
             if number in self._landed:
                 raise Violation("one request has one effect", f"bump {number} committed twice")
             if number in self._refused:

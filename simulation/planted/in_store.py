@@ -102,6 +102,11 @@ async def refuse_a_write_that_may_still_land(write, *arguments):
         raise Unavailable(error.message) from None
 
 
+@plant("store.transactions.id_apart", "one request has one effect", "nothing refused appears")
+def park_a_member_under_an_id_that_its_node_does_not_know(id_apart, party_id, place):
+    return id_apart(party_id, place + 1000)
+
+
 @plant("store.machine.Machine.load", "replicas are equal")
 def merge_a_snapshot_into_the_old_state(load, machine, snapshot, now):
     for key, value in machine.tables.copy().items():

@@ -8,6 +8,7 @@ In some seeds an operator vouches for whatever waits, and disasters lose the lat
 
 from collections import Counter
 from collections.abc import Callable
+from random import Random
 from typing import Literal
 
 from simulation.checks import Violation
@@ -88,6 +89,7 @@ class StoreScenario:
             node.clock_rate = self.chance.choice(rates)
         self.start()
         self._request()
+        self._burst(self.world.random_for("bursts"))
         if self._changes_members:
             changes = store_repairs.change_members(group, self.storm, lambda: self._is_loaded)
             group.client.begin(changes).then(Pending.result)
@@ -131,6 +133,19 @@ class StoreScenario:
                 request = group.bump(process, timeout_s, chance.random() < 0.25, park_s)
             process.begin(request).then(_raise_unless_it_died)
         self.world.after(chance.expovariate(1 / MEAN_REQUEST_GAP_S / self._pace), self._request)
+
+    def _burst(self, chance: Random) -> None:
+        """Writes that leave one node together, and so form a party."""
+        if not self._is_loaded:
+            return
+        node, timeout_s = chance.choice(self.group.nodes), chance.choice((0.3, 2.0, 8.0))
+        for _ in range(chance.randrange(2, 7) if node.program else 0):
+            park_s = chance.expovariate(30.0) if chance.random() < 0.25 else None
+            request = self.group.bump(node, timeout_s, chance.random() < 0.25, park_s)
+            node.begin(request).then(_raise_unless_it_died)
+        self.world.after(
+            chance.expovariate(0.1 / MEAN_REQUEST_GAP_S / self._pace), self._burst, chance
+        )
 
     def _provoke_election(self) -> None:
         """Safety may not depend on timers, so a replica may stand for election at any moment."""

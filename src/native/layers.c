@@ -146,6 +146,21 @@ static PyObject *take_back(Draft *draft, PyObject *nothing) {
     return kept(Py_None);
 }
 
+/* The part was begun after this draft's last write, so only what it covered first is older. */
+static PyObject *absorb(Draft *draft, PyObject *object) {
+    if (!PyType_IsSubtype(object->ob_type, draft_type)) return wrong_type("expected a Draft");
+    Draft *part = (Draft *)object;
+    if (part == draft || part->layers != draft->layers) return wrong_type("expected a part of it");
+    PyObject *key, *covered;
+    for (Py_ssize_t at = 0; PyDict_Next(part->undo, &at, &key, &covered);)
+        if (!look_up(draft->writes, key) && PyDict_SetItem(draft->undo, key, covered) < 0) return NULL;
+    for (Py_ssize_t at = 0; PyDict_Next(part->writes, &at, &key, &covered);)
+        if (PyDict_SetItem(draft->writes, key, covered) < 0) return NULL;
+    PyDict_Clear(part->writes), PyDict_Clear(part->undo);
+    draft->edits++;
+    return kept(Py_None);
+}
+
 static PyObject *draft_new(PyTypeObject *type, PyObject *arguments, PyObject *keywords) {
     PyObject *layers, *revision;
     if (!PyArg_ParseTuple(arguments, "O!O", layers_type, &layers, &revision)) return NULL;
@@ -224,6 +239,7 @@ bool add_layers(PyObject *module) {
                                           METHOD("put", put, METH_FASTCALL),
                                           METHOD("delete", delete, METH_O),
                                           METHOD("abort", take_back, METH_NOARGS),
+                                          METHOD("absorb", absorb, METH_O),
                                           {0}};
     static PyMemberDef draft_members[] = {MEMBER("layers", T_OBJECT_EX, Draft, layers),
                                           MEMBER("revision", T_OBJECT_EX, Draft, revision),

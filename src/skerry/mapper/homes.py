@@ -77,6 +77,13 @@ class Homes:
 
         self._store.serve_write(procedure.name, run, allow)
 
+    def let_share(
+        self, procedure: Procedure[Argument, Any], rule: Callable[[Argument], bool] | None = None
+    ) -> None:
+        """Those that this node sends its group together are one write. See `Store.let_share`."""
+        decode = procedure.decode_request
+        self._store.let_share(procedure.name, lambda sent: rule is None or rule(decode(sent)))
+
     def hold_results(self, procedure: Procedure[Any, Any], hold: Hold) -> None:
         self._store.hold_results(procedure.name, hold)
 

@@ -80,6 +80,9 @@ class Feeds:
 
     def trim(self, keep_after: int) -> None:
         for feed in self._feeds.values():
+            is_short = len(feed.changes) <= MIN_KEPT_CHANGES
+            if is_short and feed.totals[-1] - feed.totals[0] <= MIN_KEPT_BYTES:
+                continue
             old = min(
                 feed.start_after(keep_after), feed.start_within(MIN_KEPT_CHANGES, MIN_KEPT_BYTES)
             )

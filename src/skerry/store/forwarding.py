@@ -1,117 +1,64 @@
-"""Takes a follower's writes to its leader: each at once while they are few, and else in batches.
+"""A node's writes on their way to its own leader. Those that come together go as one party.
 
-A batch shares only its call and its answer. Each write keeps its own id, deadline, payer, log entry
-and outcome. Whatever is unusual about a write is left to a second call, in which it goes alone
-under the same id (journal/design/batches.md).
+A write waits two turns of the event loop for company, or a pace's time at a busy follower. If it is
+still alone then, it goes as it is (journal/design/parties.md).
 """
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 from contextvars import Context
-from functools import partial
-from typing import Any, NamedTuple
 
-from skerry.net.channel import Call
-from skerry.net.link_clock import HOP_MARGIN
+import msgspec
+
+from skerry.net.channel import Call, encode
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
 from skerry.runtime.budget import Budget
 from skerry.runtime.charges import ticket
-from skerry.runtime.errors import OutcomeUnknown, Refused, Unavailable
-from skerry.store.outcomes import Outcome
-from skerry.store.requests import (
-    FORWARD,
-    FORWARD_BATCH,
-    Answers,
-    Batched,
-    Unanswered,
-    WriteRequest,
-)
+from skerry.runtime.errands import Errand, errand
+from skerry.runtime.errors import OutcomeUnknown, PackedError, SkerryError
+from skerry.runtime.release import V0_9
+from skerry.store.interface import LocalReplica
+from skerry.store.outcomes import Outcome, TimedOutcome
+from skerry.store.parties import Apart, Member, decode_answers, id_apart
+from skerry.store.requests import FORWARD, WriteRequest
 from skerry.store.transactions import PACE_S, UNPACED_BURST
-from skerry.store.waiting import TIMER_STEP_S, Alarm, Deadlines, fail
+from skerry.store.waiting import TIMER_STEP_S, fail
 
-MAX_BATCH_WRITES = 64
-# A larger write costs much more than its call, and one with less time should not wait for others.
-MAX_BATCHED_BYTES, MIN_BATCHED_S = 8 << 10, 0.1
+MAX_MEMBERS = 32
+# A larger write costs much more than its call.
+MAX_MEMBER_BYTES = 8 << 10
+# A party has its members' earliest deadline, which may be this much before the latest.
+DEADLINES_WITHIN_S = 0.5
 # A busy follower's writes come in clumps, and the first few of each would else go alone.
-BUSY_BATCH_WRITES, BUSY_FOR_S = 3, 0.05
-# After a whole batch was refused, as it is by a leader of 0.6.0.
-ALONE_FOR_S = 2.0
-_DEPOSED = "stopped leading before it answered"
+BUSY_MEMBERS, BUSY_FOR_S = 3, 0.05
 
 
-class _Waiting(NamedTuple):
-    write: Batched
-    deadline: float
-    answer: asyncio.Future[Outcome | Unanswered]
+class Sent(msgspec.Struct, gc=False):
+    """How a write was last sent, and its outcome. A member that was parked apart has none yet."""
+
+    id: bytes
+    stamp_ms: int
+    at: float
+    outcome: TimedOutcome | None
+
+
+# A write, its deadline, and where it hears how it was sent. None tells it to go alone.
+_Joined = tuple[Member, float, asyncio.Future[Sent | None]]
 
 
 class Forwarder:
-    def __init__(self, runtime: Runtime, rpc: Rpc, deadlines: Deadlines) -> None:
-        self._charges = runtime.charges
-        self._rpc, self._deadlines, self._counts = rpc, deadlines, runtime.counts
-        self._now, self._loop = runtime.clock.monotonic, asyncio.get_running_loop()
-        self._calls: dict[Call[Any], None] = {}
-        self._unpaced = Budget(runtime.clock, 1 / PACE_S, UNPACED_BURST)
-        self._gathered: list[_Waiting] = []
-        self._leader = ""
-        self._alone_until = self._busy_until = -math.inf
-        self._alarm = Alarm(self._send_paced)
+    def __init__(self, rpc: Rpc) -> None:
+        self._rpc = rpc
+        self._calls: dict[Call[Outcome], None] = {}
 
     async def forward(
-        self,
-        leader: str,
-        caller: Identity,
-        request: WriteRequest,
-        deadline: float,
-        is_first: bool,
+        self, leader: str, caller: Identity, request: WriteRequest, deadline: float
     ) -> Outcome:
         """One attempt. Any Refused means that this attempt did nothing, and never will."""
-        is_plain = len(request.argument) <= MAX_BATCHED_BYTES and request.timeout_s >= MIN_BATCHED_S
-        if not (is_first and is_plain and (self._gathered or self._is_busy())):
-            return await self._answer_to(self._start_alone(leader, caller, request, deadline))
-        waiting = self._gather(leader, caller, request, deadline)
-        self._deadlines.add(waiting, deadline)
-        try:
-            answer = await waiting
-        except TimeoutError:
-            raise OutcomeUnknown(f"{leader} did not answer in time.") from None
-        finally:
-            self._deadlines.drop(waiting)
-        if isinstance(answer, Outcome):
-            return answer
-        request.timeout_s = deadline - self._now()
-        if answer is Unanswered.NOT_TAKEN:
-            return await self._answer_to(self._start_alone(leader, caller, request, deadline))
-        try:
-            # It has had its turn at the leader, so it names no project that could be refused one.
-            call = Context().run(self._start_alone, leader, caller, request, deadline)
-            return await self._answer_to(call)
-        except Refused as error:
-            raise OutcomeUnknown(f"The write may have taken effect: {error}") from None
-
-    def interrupt(self) -> None:
-        """The leader has changed."""
-        self._alone_until = -math.inf
-        for call in self._calls:
-            call.give_up(_DEPOSED)
-        for waiting in self._take_gathered():
-            fail(waiting.answer, Unavailable(f"{self._leader} {_DEPOSED}."))
-
-    def _is_busy(self) -> bool:
-        now = self._now()
-        return (now < self._busy_until or not self._take_permit()) and now >= self._alone_until
-
-    def _take_permit(self) -> bool:
-        return self._unpaced.take(permits=self._charges.stretch)
-
-    def _start_alone(
-        self, leader: str, caller: Identity, request: WriteRequest, deadline: float
-    ) -> Call[Outcome]:
-        return self._rpc.start(leader, FORWARD, (caller, request), request.timeout_s, deadline)
-
-    async def _answer_to(self, call: Call[Outcome]) -> Outcome:
+        call = self._rpc.start(leader, FORWARD, (caller, request), request.timeout_s, deadline)
         self._calls[call] = None
         try:
             return await call.answer
@@ -119,61 +66,107 @@ class Forwarder:
             call.forget()
             del self._calls[call]
 
-    def _gather(
-        self, leader: str, caller: Identity, request: WriteRequest, deadline: float
-    ) -> asyncio.Future[Outcome | Unanswered]:
-        if not self._gathered:
-            self._leader = leader
-            # A timer rings up to a step after it is due.
-            wait_s = self._charges.stretch * PACE_S - TIMER_STEP_S
-            self._alarm.set((now := self._now()) + wait_s, now)
-        payer = (turn.project_id, turn.is_delete) if (turn := ticket.get()) else None
-        write = Batched(request, None if caller is self._rpc.identity else caller, payer, 0.0)
-        self._gathered.append(_Waiting(write, deadline, answer := self._loop.create_future()))
-        if len(self._gathered) >= MAX_BATCH_WRITES:
-            self._send_paced()
+    def interrupt(self) -> None:
+        """The leader has changed."""
+        for call in self._calls:
+            call.give_up("stopped leading before it answered")
+
+
+class Gatherer:
+    def __init__(
+        self,
+        runtime: Runtime,
+        replica: LocalReplica,
+        rules: dict[str, Callable[[bytes], bool]],
+        send: Callable[[bytes, float], Awaitable[Sent]],
+    ) -> None:
+        """`rules` are as for `let_share`, and `send` writes a party's members by a deadline."""
+        self._runtime, self._replica, self._rules, self._send = runtime, replica, rules, send
+        self._now, self._loop = runtime.clock.monotonic, asyncio.get_running_loop()
+        self._unpaced = Budget(runtime.clock, 1 / PACE_S, UNPACED_BURST)
+        self._busy_until = -math.inf
+        self._gathered: list[_Joined] = []
+
+    def join(self, name: str, argument: bytes, deadline: float) -> asyncio.Future[Sent | None]:
+        task, turn, answer = errand.get(), ticket.get(), self._loop.create_future()
+        payer = (turn.project_id, turn.is_delete) if turn else None
+        member = Member(name, argument, payer, task.request_id, task.asker)
+        self._gathered.append((member, deadline, answer))
+        if len(self._gathered) == 1:
+            stretch = self._runtime.charges.stretch
+            if self._replica.is_leader or (
+                self._unpaced.take(permits=stretch) and self._now() >= self._busy_until
+            ):
+                # By the second turn, the requests that were read in the first have come here.
+                self._loop.call_soon(self._loop.call_soon, self._close)
+            else:
+                wait_s = stretch * PACE_S - TIMER_STEP_S
+                self._loop.call_later(wait_s, self._close_paced, context=Context())
         return answer
 
-    def _take_gathered(self) -> list[_Waiting]:
-        self._alarm.set(math.inf, 0.0)
-        gathered, self._gathered = self._gathered, []
-        return [waiting for waiting in gathered if not waiting.answer.done()]
-
-    def _send_paced(self) -> None:
-        self._take_permit()
-        self._send_gathered()
-
-    def _send_gathered(self) -> None:
-        """In no project's name, or the leader might hold the whole batch to that project's pace."""
-        Context().run(self._send_batch)
-
-    def _send_batch(self) -> None:
-        if not (batch := self._take_gathered()):
-            return
-        if len(batch) >= BUSY_BATCH_WRITES:
+    def _close_paced(self) -> None:
+        if len(self._gathered) >= BUSY_MEMBERS:
             self._busy_until = self._now() + BUSY_FOR_S
-        last = max(waiting.deadline for waiting in batch)
-        for write, deadline, _ in batch:
-            # The link takes the same share off the batch's time.
-            write.sooner_s = (last - deadline) * (1 - HOP_MARGIN)
-        writes = [waiting.write for waiting in batch]
-        call = self._rpc.start(self._leader, FORWARD_BATCH, writes, last - self._now(), last)
-        self._calls[call] = None
-        self._counts["store_batches"] += 1
-        self._counts["store_batched_writes"] += len(batch)
-        call.answer.add_done_callback(partial(self._share_out, call, batch))
+        self._close()
 
-    def _share_out(
-        self, call: Call[Answers], batch: list[_Waiting], answers: asyncio.Future[Answers]
-    ) -> None:
-        del self._calls[call]
-        error = answers.exception()
-        if isinstance(error, Refused):
-            self._alone_until = self._now() + ALONE_FOR_S
-        for number, (_, _, answer) in enumerate(batch):
-            if isinstance(error, OutcomeUnknown):
-                fail(answer, OutcomeUnknown(error.message))
-            elif error and not call.is_sent:
-                fail(answer, Unavailable(str(error)))
-            elif not answer.done():
-                answer.set_result(Unanswered.NOT_TAKEN if error else answers.result()[number])
+    def _close(self) -> None:
+        alone, self._gathered = self._gathered, []
+        # A leader of 0.8.0 knows no parties.
+        if len(alone) > 1 and self._replica.format >= V0_9:
+            alone = self._send_parties(alone)
+        for _, _, answer in alone:
+            if not answer.done():
+                answer.set_result(None)
+
+    def _send_parties(self, gathered: list[_Joined]) -> list[_Joined]:
+        """Returns those that are in none."""
+        members, alone = list[_Joined](), list[_Joined]()
+        earliest = max(deadline for _, deadline, _ in gathered) - DEADLINES_WITHIN_S
+        for joined in gathered:
+            member, deadline, answer = joined
+            is_fit = deadline >= earliest and len(member.argument) <= MAX_MEMBER_BYTES
+            may_share = is_fit and not answer.done() and self._rules[member.name](member.argument)
+            (members if may_share else alone).append(joined)
+        if len(members) == 1:
+            return gathered
+        for first in range(0, len(members), MAX_MEMBERS):
+            self._runtime.spawn(self._lead(members[first : first + MAX_MEMBERS]), "send a party")
+        return alone
+
+    async def _lead(self, party: list[_Joined]) -> None:
+        """In no project's name, or the leader might hold them all to that project's pace."""
+        members, deadlines, answers = zip(*party, strict=True)
+        errand.set(Errand(deadline := min(deadlines)))
+        self._runtime.counts.update(store_parties=1, store_writes_in_parties=len(party))
+        failure: SkerryError = OutcomeUnknown("The write was interrupted, so it may have run.")
+        try:
+            sent = await self._send(encode(members), deadline)
+            # An attempt that the group has lost may have run those that this one has not.
+            is_broken = sent.outcome and sent.outcome.unbroken_s <= self._now() - sent.at
+            for answer, share in zip(answers, _shares_of(sent, len(party)), strict=True):
+                if not answer.done() and (share or not is_broken):
+                    answer.set_result(share)
+        except SkerryError as error:
+            failure = error
+        finally:
+            for answer in answers:
+                if not answer.done():
+                    fail(answer, PackedError.of(failure).unpack())
+
+
+def _shares_of(sent: Sent, count: int) -> list[Sent | None]:
+    party_id, stamp_ms, at, whole = msgspec.structs.astuple(sent)
+    assert whole is not None
+    if whole.refusal:
+        return [None] * count  # It was too late or too large, and none of them has run.
+    shares: list[Sent | None] = []
+    times = whole.parked_s, whole.commit_s, whole.unbroken_s
+    for place, answer in enumerate(decode_answers(whole.result)):
+        if isinstance(answer, Outcome):
+            outcome = TimedOutcome(answer.result, answer.refusal, *times)
+            shares.append(Sent(party_id, stamp_ms, at, outcome))
+        elif answer is Apart.PARKED:
+            shares.append(Sent(id_apart(party_id, place), stamp_ms, at, None))
+        else:
+            shares.append(None)
+    return shares

@@ -311,6 +311,12 @@ class Store(Protocol):
         self, name: str, handler: Callable[[View, Identity, bytes], bytes], allow: Allow
     ) -> None: ...
 
+    def let_share(self, name: str, rule: Callable[[bytes], bool]) -> None:
+        """A node's own writes of that name, if `rule` passes their arguments, may go as a party.
+
+        A party's members share a revision, so none may return one for a row that another rewrites.
+        """
+
     def hold_results(self, name: str, hold: Hold) -> None:
         """The leader keeps each result or refusal of that write back until `hold` lets it go."""
 

@@ -5,6 +5,7 @@ different versions cannot diverge.
 """
 
 import math
+from collections.abc import Sequence
 
 import msgspec
 
@@ -20,6 +21,8 @@ class Effect(msgspec.Struct, array_like=True, frozen=True, gc=False):
     stamp_ms: int = 0
     outcome: Outcome | None = None
     receipt: Receipt | None = None
+    # Those of a party's members.
+    receipts: Sequence[tuple[Receipt, Outcome]] = ()
 
 
 NO_EFFECT = Effect({})
@@ -77,6 +80,9 @@ class Machine:
                     self.feeds.restart(tables.revision)
             if effect.outcome is not None:
                 self.outcomes.record(effect.request_id, effect.stamp_ms, effect.outcome, now)
-                if effect.receipt and self.receipts is not None:
-                    at_ms = effect.receipt.at_ms or effect.stamp_ms
-                    self.receipts.take(revision, at_ms, effect.receipt, effect.outcome)
+                if (keeper := self.receipts) is not None:
+                    if receipt := effect.receipt:
+                        at_ms = receipt.at_ms or effect.stamp_ms
+                        keeper.take(revision, at_ms, receipt, effect.outcome)
+                    for receipt, outcome in effect.receipts:
+                        keeper.take(revision, receipt.at_ms or effect.stamp_ms, receipt, outcome)

@@ -10,7 +10,8 @@ But a busy writer that still goes by the fast clock pulls them on at the full pa
 """
 
 import math
-from typing import NamedTuple, Protocol
+from collections.abc import Callable
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
@@ -74,6 +75,14 @@ class Receipt(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True, 
     def dated(self, stamp_ms: int, wall_ms: int) -> "Receipt":
         is_far = abs(stamp_ms - wall_ms) > MAX_STAMP_AHEAD_MS
         return msgspec.structs.replace(self, at_ms=wall_ms) if is_far else self
+
+
+class Decided(msgspec.Struct):
+    """What a party's transaction leaves for its leader, beside its writes and its result."""
+
+    receipts: list[tuple[Receipt, Outcome]] = []
+    # Of those that must wait: the place in the party, the transaction, the receipt and the cause.
+    waiting: list[tuple[int, Callable[[Any], bytes], Receipt | None, Exception]] = []
 
 
 class ReceiptKeeper(Protocol):

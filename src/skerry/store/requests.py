@@ -1,11 +1,9 @@
 """What a caller sends a group, and a follower its leader. Fields are positional."""
 
-from enum import IntEnum
 from typing import Annotated
 
 import msgspec
 
-from skerry.net.channel import Payer
 from skerry.net.rpc import Method
 from skerry.net.topology import Identity
 from skerry.runtime.errands import Asker
@@ -32,33 +30,10 @@ class WriteRequest(ReadRequest, gc=False):
     asker: Asker | None = None
 
 
-class Batched(msgspec.Struct, array_like=True, gc=False):
-    """One write of a batch, with all that a call of its own would have carried."""
-
-    request: WriteRequest
-    # None stands for the follower itself.
-    caller: Identity | None
-    payer: Payer | None
-    # Its deadline is this long before the batch's.
-    sooner_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
-
-
-class Unanswered(IntEnum):
-    """Why a write has no outcome in the answer to its batch. The follower then sends it alone."""
-
-    NOT_TAKEN = 0
-    TAKEN = 1
-
-
-Answers = list[TimedOutcome | Unanswered]
-
 READ: Method[ReadRequest, Outcome] = Method("store.read", ReadRequest, Outcome, may_shed=True)
 WRITE: Method[WriteRequest, Outcome] = Method(
     "store.write", WriteRequest, TimedOutcome, may_shed=True
 )
 FORWARD: Method[tuple[Identity, WriteRequest], Outcome] = Method(
     "store.forward", tuple[Identity, WriteRequest], TimedOutcome, may_shed=True, may_detour=True
-)
-FORWARD_BATCH: Method[list[Batched], Answers] = Method(
-    "store.forward_batch", list[Batched], Answers, may_detour=True
 )

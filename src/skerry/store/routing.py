@@ -11,15 +11,15 @@ from collections.abc import Callable
 from contextlib import suppress
 from contextvars import copy_context
 from functools import partial
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, NamedTuple, TypeVar, cast
 
 from skerry.net.link_clock import HOP_MARGIN
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc
 from skerry.net.slow_members import FULL
 from skerry.net.topology import Identity
 from skerry.runtime import Runtime
-from skerry.runtime.charges import Ticket, ticket
-from skerry.runtime.errands import Errand, deadline_within, errand, outlast, time_left
+from skerry.runtime.charges import ticket
+from skerry.runtime.errands import deadline_within, errand, outlast, time_left
 from skerry.runtime.errors import (
     OTHER_VERSION,
     Elsewhere,
@@ -32,23 +32,22 @@ from skerry.runtime.errors import (
     Unavailable,
 )
 from skerry.runtime.timing import spent
-from skerry.store.forwarding import Forwarder
+from skerry.store.forwarding import Forwarder, Gatherer, Sent
 from skerry.store.interface import Allow, Hold, Lagging, View, Writes
 from skerry.store.outcomes import Outcome, Receipt, TimedOutcome, Told
+from skerry.store.parties import PARTY, WriteHandler, decide, run_as
 from skerry.store.replica import Replica
 from skerry.store.requests import (
     FORWARD,
-    FORWARD_BATCH,
     MAX_TIMEOUT_S,
     READ,
     REQUEST_ID_BYTES,
     WRITE,
-    Answers,
-    Batched,
     ReadRequest,
     WriteRequest,
 )
-from skerry.store.transactions import Submitted, Transactions
+from skerry.store.tables import Transaction
+from skerry.store.transactions import Transactions
 from skerry.store.waiting import fail
 
 MAX_STAMPS = 3
@@ -57,7 +56,6 @@ READ_WAITS_AGAIN_S, READ_PAUSE_S = 2.0, 0.005
 LEADER_RETRY_S = 0.05
 
 Handler = TypeVar("Handler")
-WriteHandler = Callable[[Writes, Identity, bytes], bytes]
 
 
 class _Procedure(NamedTuple, Generic[Handler]):
@@ -90,10 +88,6 @@ def _held(committed: asyncio.Future[Outcome], hold: Hold) -> asyncio.Future[Outc
     return held
 
 
-def _run_as(run: WriteHandler, caller: Identity, argument: bytes, tx: Writes) -> bytes:
-    return run(tx, caller, argument)
-
-
 def _receipt_for(request: WriteRequest, caller: Identity) -> Receipt | None:
     asker = request.asker
     return Receipt(request.origin, asker, caller.name, request.name) if asker else None
@@ -109,14 +103,18 @@ class RoutingStore:
         # Only for homes that have refused a stamp.
         self._told: dict[str, Told] = {}
         self._pauses: dict[asyncio.Future[None], None] = {}
+        self._may_share: dict[str, Callable[[bytes], bool]] = {}
         if replica:
-            self._forwarder = Forwarder(runtime, rpc, replica.deadlines)
+            self._forwarder = Forwarder(rpc)
+            self._gatherer = Gatherer(
+                runtime, replica, self._may_share, partial(self._send, rpc.group, PARTY)
+            )
+            self.serve_write(PARTY, self._decide_party, rpc.own_group)
             replica.on_leader_change.append(self._interrupt)
             # Each procedure has its own rule, which is checked where it runs.
             rpc.serve(READ, self._serve_read, lambda _: True)
             rpc.serve(WRITE, self._serve_write, lambda _: True)
             rpc.serve_promptly(FORWARD, self._serve_forwarded)
-            rpc.serve_promptly(FORWARD_BATCH, self._serve_batch)
 
     def serve_write(self, name: str, handler: WriteHandler, allow: Allow) -> None:
         self._writes[name] = _Procedure(handler, allow)
@@ -126,12 +124,50 @@ class RoutingStore:
     ) -> None:
         self._reads[name] = _Procedure(handler, allow)
 
+    def let_share(self, name: str, rule: Callable[[bytes], bool]) -> None:
+        assert self.replica and name not in self._holds
+        self._may_share[name] = rule
+
     def hold_results(self, name: str, hold: Hold) -> None:
         self._holds[name] = hold
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
+        deadline, sent = deadline_within(self._clock, min(timeout_s, MAX_TIMEOUT_S)), None
+        if name in self._may_share and group == self._rpc.group:
+            sent = await self._gatherer.join(name, argument, deadline)
+        if sent is None:
+            sent = await self._send(group, name, argument, deadline)
+        outcome = sent.outcome or await self._follow(sent, name, argument, deadline)
+        if times := spent.get():
+            times.parked_s += outcome.parked_s
+            times.commit_s += outcome.commit_s
+        if outcome.refusal and outcome.unbroken_s <= self._now() - sent.at:
+            raise OutcomeUnknown(
+                f"{group} lost writes while this one was under way, so it may have run."
+            )
+        return outcome.unwrap()
+
+    async def _follow(
+        self, sent: Sent, name: str, argument: bytes, deadline: float
+    ) -> TimedOutcome:
+        """A member that its party left parked. It has had its turn, so no project pays again."""
+        task, turn, replica = errand.get(), ticket.set(None), self.replica
+        assert replica is not None
+        request = WriteRequest(
+            name, argument, 0.0, sent.id, sent.stamp_ms, task.request_id, task.asker
+        )
+        try:
+            outcome = await self._write_here(replica, self._rpc.identity, request, deadline, True)
+        except OutcomeUnknown:
+            await outlast(self._clock, deadline)
+            raise
+        finally:
+            ticket.reset(turn)
+        assert isinstance(outcome, TimedOutcome)
+        return outcome
+
+    async def _send(self, group: str, name: str, argument: bytes, deadline: float) -> Sent:
         runtime, rpc, replica, task = self._runtime, self._rpc, self.replica, errand.get()
-        deadline = deadline_within(self._clock, min(timeout_s, MAX_TIMEOUT_S))
         for refusals in range(MAX_STAMPS):
             sent_at = self._now()
             if (left_s := deadline - sent_at) <= 0:
@@ -161,14 +197,7 @@ class RoutingStore:
                 self._told[group] = Told(offset_ms, present_ms, self._now())
             else:
                 assert isinstance(outcome, TimedOutcome)
-                if times := spent.get():
-                    times.parked_s += outcome.parked_s
-                    times.commit_s += outcome.commit_s
-                if outcome.refusal and outcome.unbroken_s <= self._now() - sent_at:
-                    raise OutcomeUnknown(
-                        f"{group} lost writes while this one was under way, so it may have run."
-                    )
-                return outcome.unwrap()
+                return Sent(request_id, stamp_ms, sent_at, outcome)
         raise Unavailable(f"The clock at {group} keeps jumping. Nothing was done; try again.")
 
     def _stamp_for(self, group: str, now: float, was_refused: bool) -> int:
@@ -275,29 +304,11 @@ class RoutingStore:
         deadline = deadline_within(self._clock, request.timeout_s)
         return self._submit(self._as_leader(), caller, request, deadline)
 
-    def _serve_batch(self, follower: Identity, batch: list[Batched]) -> asyncio.Future[Answers]:
-        transactions, last = self._as_leader(), deadline_within(self._clock, MAX_TIMEOUT_S)
-        now, paced = self._now(), self._runtime.charges.paced
-        within: Callable[..., bytes] = copy_context().run
-
-        def take(write: Batched) -> Submitted | None:
-            request, caller, payer = write.request, write.caller or follower, write.payer
-            deadline, procedure = last - write.sooner_s, self._writes.get(request.name)
-            if deadline <= now or (payer and payer[0] in paced) or request.name in self._holds:
-                return None
-            if procedure is None or not procedure.allow(caller):
-                return None
-            body = partial(within, self._run_batched, write, caller, deadline, now)
-            return body, deadline, request.id, request.stamp_ms, _receipt_for(request, caller)
-
-        return transactions.submit_batch(list(map(take, batch)))
-
-    def _run_batched(
-        self, write: Batched, caller: Identity, deadline: float, came_at: float, tx: Writes
-    ) -> bytes:
-        errand.set(Errand(deadline))
-        ticket.set((payer := write.payer) and Ticket(payer[0], payer[1], came_at))
-        return self._writes[write.request.name].run(tx, caller, write.request.argument)
+    def _decide_party(self, tx: Writes, caller: Identity, members: bytes) -> bytes:
+        # This node's own requests have had their turns already.
+        paced = () if caller is self._rpc.identity else self._runtime.charges.paced
+        find = partial(self._find, self._writes)
+        return decide(find, paced, self._now(), cast(Transaction, tx), caller, members)
 
     def _as_leader(self) -> Transactions:
         if self.replica and (transactions := self.replica.transactions):
@@ -311,8 +322,8 @@ class RoutingStore:
         caller: Identity,
         request: WriteRequest,
         deadline: float,
+        may_land: bool = False,
     ) -> Outcome:
-        may_land = False
         while (left_s := deadline - self._now()) > 0:
             try:
                 leader = replica.leader
@@ -321,9 +332,7 @@ class RoutingStore:
                     return await self._run(replica, transactions, caller, request, deadline)
                 if leader and leader != self._rpc.name:
                     request.timeout_s = left_s
-                    return await self._forwarder.forward(
-                        leader, caller, request, deadline, not may_land
-                    )
+                    return await self._forwarder.forward(leader, caller, request, deadline)
                 if replica.is_stranded and not may_land:
                     break
             except OutcomeUnknown:
@@ -371,7 +380,7 @@ class RoutingStore:
         run = self._find(self._writes, request.name, caller)
         # It may run later, from a timer, and is still charged to its own project.
         within: Callable[..., bytes] = copy_context().run
-        body = partial(within, _run_as, run, caller, request.argument)
+        body = partial(within, run_as, run, caller, request.argument)
         receipt = _receipt_for(request, caller)
         outcome = transactions.submit(body, deadline, request.id, request.stamp_ms, receipt)
         return _held(outcome, hold) if (hold := self._holds.get(request.name)) else outcome

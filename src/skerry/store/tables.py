@@ -11,6 +11,7 @@ from itertools import islice
 from weakref import ref
 
 from skerry.native import Draft, KeyIndex, Layers
+from skerry.store.outcomes import Decided
 from skerry.store.snapshot import chunks_of
 
 KeyWrites = dict[bytes, bytes | None]
@@ -133,6 +134,8 @@ class Transaction(Draft):
     now_ms: int
     random: random.Random
     was_postponed = has_long_turn = False
+    # Set by a party's transaction.
+    party: Decided | None = None
     # The keys that are in the index and have no value, as of so many edits.
     _deleted: tuple[int, list[bytes]] = (-1, [])
 
@@ -140,6 +143,12 @@ class Transaction(Draft):
         self, start: bytes, end: bytes, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
         return self.between(start, end, reverse)
+
+    def part(self) -> "Transaction":
+        """A step that can be taken back by itself. It ends with its `abort`, or with `absorb`."""
+        part = Transaction(self.layers, self.revision)
+        part.restored_at, part.now_ms, part.random = self.restored_at, self.now_ms, self.random
+        return part
 
     def count(self, start: bytes, end: bytes) -> int:
         layers, (edits, deleted) = self.layers, self._deleted

@@ -9,7 +9,6 @@ after the deadline therefore comes later in this log, or in another that has dro
 
 import asyncio
 import math
-from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
@@ -30,14 +29,11 @@ from skerry.store.interface import UNCONFIRMED, Heavy, Lagging, Parked, Postpone
 from skerry.store.leadership import Leadership
 from skerry.store.machine import NO_EFFECT, Effect, Machine, encode_effect
 from skerry.store.messages import Entry
-from skerry.store.outcomes import Outcome, Receipt, TimedOutcome
+from skerry.store.outcomes import Decided, Outcome, Receipt, TimedOutcome
+from skerry.store.parties import id_apart
 from skerry.store.raft import Raft
-from skerry.store.requests import Answers, Unanswered
 from skerry.store.tables import Transaction
 from skerry.store.waiting import TIMER_STEP_S, Alarm, fail
-
-# The arguments of `submit`.
-Submitted = tuple[Callable[[Writes], bytes], float, bytes, int, Receipt | None]
 
 MAX_IN_FLIGHT = 8192
 MAX_IN_FLIGHT_BYTES = 64 << 20
@@ -58,6 +54,12 @@ HEAVY_REST_FACTOR = 10.0
 
 def _too_late() -> Unavailable:
     return Unavailable("The request waited too long. Nothing was done; try again.")
+
+
+def _dated(
+    receipts: list[tuple[Receipt, Outcome]], stamp_ms: int, wall_ms: int
+) -> list[tuple[Receipt, Outcome]]:
+    return [(receipt.dated(stamp_ms, wall_ms), outcome) for receipt, outcome in receipts]
 
 
 class Request(msgspec.Struct, eq=False):
@@ -83,7 +85,6 @@ class Request(msgspec.Struct, eq=False):
     timer: asyncio.TimerHandle | None = None
     overdue: Refused | None = None
     waiters: list[asyncio.Future[Any]] = []
-    heard: TimedOutcome | Unanswered = Unanswered.TAKEN
 
     def is_late(self, now: float) -> bool:
         return now >= self.deadline
@@ -139,9 +140,6 @@ class Transactions:
         self._by_id: dict[bytes, Request] = {}
         self._is_running = self._is_gathering = False
         self._riders: list[Request] = []
-        # What waits for the riders to run, and then for the commit of the entry at an index.
-        self._after_riders: list[Callable[[], None]] = []
-        self._after_commits: deque[tuple[int, Callable[[], None]]] = deque()
         self._riders_alarm = Alarm(self._ring_for_riders)
         self._unpaced = Budget(runtime.clock, 1 / PACE_S, UNPACED_BURST)
 
@@ -167,39 +165,6 @@ class Transactions:
         request = self._request(now, body, deadline, request_id, stamp_ms, receipt)
         return self.start(request, self._pace_s())
 
-    def submit_batch(self, batch: list[Submitted | None]) -> asyncio.Future[Answers]:
-        """Like `submit` for each, with one answer. A parked write does not hold that up."""
-        outcomes, now, wall_ms = self._machine.outcomes, self._now(), int(self._wall() * 1000)
-        room, by_id, riders = self._room(), self._by_id, self._riders
-        taken: list[Request | TimedOutcome | Unanswered] = []
-        for each in batch:
-            if each is None:
-                taken.append(Unanswered.NOT_TAKEN)
-                continue
-            _, _, request_id, stamp_ms, _ = each
-            if outcome := outcomes.find(request_id):
-                taken.append(self._as_heard(outcome, now))
-            elif request_id in by_id:
-                taken.append(by_id[request_id])
-            elif room > 0 and outcomes.is_timely(stamp_ms, wall_ms, now):
-                by_id[request_id] = request = self._request(now, *each)
-                riders.append(request)
-                taken.append(request)
-                room -= 1
-            else:
-                taken.append(Unanswered.NOT_TAKEN)
-        answers: asyncio.Future[Answers] = self.loop.create_future()
-        self._after_riders.append(
-            lambda: answers.set_result([t.heard if isinstance(t, Request) else t for t in taken])
-        )
-        if not riders:
-            self._await_last_entry()
-        elif within_s := self._pace_s():
-            self._run_riders_within(within_s)
-        else:
-            self._run_riders()
-        return answers
-
     def _request(
         self,
         now: float,
@@ -217,14 +182,6 @@ class Transactions:
         """For how many more requests. Committed entries may still wait for this replica's disk."""
         backlog = max(len(self._in_flight), self._log.last - self._log.durable) + len(self._riders)
         return MAX_IN_FLIGHT - backlog if self._in_flight_bytes <= MAX_IN_FLIGHT_BYTES else 0
-
-    def _await_last_entry(self) -> None:
-        waiting, self._after_riders = self._after_riders, []
-        for then in waiting:
-            if self._in_flight:
-                self._after_commits.append((self._log.last, then))
-            else:
-                then()
 
     def _pace_s(self) -> float:
         """How long a request should wait for company. Those of one turn share a commit anyway."""
@@ -269,8 +226,7 @@ class Transactions:
             if self._is_gathering:
                 self._unpaced.take(permits=self._runtime.charges.stretch)
             self._riders, self._is_gathering = [], False
-            self.run(*riders, *more)
-            return self._await_last_entry()
+            return self.run(*riders, *more)
         self.run(*more)
 
     def run(self, *requests: Request) -> None:
@@ -338,7 +294,7 @@ class Transactions:
                 del self._by_id[request.id]
                 parked_s = request.parked_s
                 commit_s = now - request.began_at - parked_s
-                request.heard = result = TimedOutcome(
+                result = TimedOutcome(
                     outcome.result, outcome.refusal, parked_s, commit_s, unbroken_s
                 )
                 error = None
@@ -346,8 +302,6 @@ class Transactions:
                 request.settle(result, error)
             effects.append(effect)
         self._runtime.counts["store_transactions"] += len(effects)
-        while self._after_commits and self._after_commits[0][0] <= after + len(effects):
-            self._after_commits.popleft()[1]()
         return effects
 
     def _as_heard(self, outcome: Outcome, now: float) -> TimedOutcome:
@@ -362,8 +316,6 @@ class Transactions:
         for request in (*self._parked, *self._riders):
             self._close(request)
             request.settle(None, Unavailable("The leader changed. Nothing was done; try again."))
-        for then in (*self._after_riders, *(then for _, then in self._after_commits)):
-            then()
 
     def _park(self, request: Request, cause: Postponed | Heavy) -> None:
         if request not in self._parked:
@@ -420,12 +372,14 @@ class Transactions:
     def _propose(
         self, request: Request, tx: Transaction, result: Any, error: Refused | None
     ) -> None:
+        party = None if error else tx.party
         if not request.id:
             effect = Effect(tx.writes)
         else:
             outcome = Outcome(b"", PackedError.of(error)) if error else Outcome(result)
             receipt = request.receipt and request.receipt.dated(request.stamp_ms, tx.now_ms)
-            effect = Effect(tx.writes, request.id, request.stamp_ms, outcome, receipt)
+            receipts = _dated(party.receipts, request.stamp_ms, tx.now_ms) if party else ()
+            effect = Effect(tx.writes, request.id, request.stamp_ms, outcome, receipt, receipts)
         size = len(data := encode_effect(effect))
         if size > MAX_TRANSACTION_BYTES:
             tx.abort()
@@ -438,3 +392,15 @@ class Transactions:
                 request.parked_s = self._now() - request.postponed_at
         self._in_flight[self.leadership.propose(data)] = request, effect, result, error
         self._in_flight_bytes += size
+        if party and party.waiting:
+            self._park_apart(request, party)
+
+    def _park_apart(self, whole: Request, party: Decided) -> None:
+        """Only once the party has its place in the log, which is then before theirs."""
+        now, begin = self._now(), self._machine.tables.begin
+        for place, body, receipt, cause in party.waiting:
+            own_id = id_apart(whole.id, place)
+            request = self._request(now, body, whole.deadline, own_id, whole.stamp_ms, receipt)
+            self._by_id[own_id] = request
+            tx = begin(self._log.last + 1, int(self._wall() * 1000), self._runtime.random)
+            self._take_failure(request, tx, cause)

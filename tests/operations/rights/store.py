@@ -12,7 +12,6 @@ RIGHTS = {
     "raft.8": PEER,
     "raft.9": PEER,
     "store.forward": PEER,
-    "store.forward_batch": PEER,
     "store.witness": OWN_AGENT,
     # Carriers.
     "store.read": EVERYONE,

@@ -81,7 +81,7 @@ class RelayedStore:
     def __init__(self, replica: BorrowedReplica, questions: Questions) -> None:
         self.replica, self._ask = replica, questions.ask
 
-    serve_write = serve_read = hold_results = _leave_to_the_node
+    serve_write = serve_read = let_share = hold_results = _leave_to_the_node
 
     async def write(self, group: str, name: str, argument: bytes, timeout_s: float) -> bytes:
         details = group, name, argument, errand.get().asker
