@@ -23,6 +23,8 @@ HARMLESS_FROM_NEW = set()
 # A node and its own workers are always of one release.
 WITHIN_A_NODE = {"listing.kept", "listing.note_contact", "listing.is_crowded", "store.Piece"}
 NO_LONGER_SERVED = {
+    # A leader then takes its agents' reports itself, and a follower sends each write alone.
+    *("compute.rehearse_reports", "compute.next_rehearsal", "store.forward_batch"),
     # The caller refuses its upload of no stated size, and stores nothing.
     *("images.note_try", "images.forget_try", "images.saw_no_try"),
     # Only a node that runs beside 0.7.0 or older asks these.
