@@ -188,10 +188,11 @@ static bool add_to_totals(PyObject *totals, Py_ssize_t bytes) {
     return is_done;
 }
 
-/* Takes (followed, Change, revision, writes, before), as native.pyi says. */
+/* Takes (touched, followed, Change, revision, writes, before), as native.pyi says. */
 static PyObject *record_changes(PyObject *module, PyObject *const *given, Py_ssize_t count) {
-    if (!has_arguments(count, 5, 5) || !is_dictionary(given[0]) || !is_dictionary(given[3]))
-        return NULL;
+    if (!has_arguments(count, 6, 6)) return NULL;
+    PyObject *touched = *given++;
+    if (!is_dictionary(given[0]) || !is_dictionary(given[3])) return NULL;
     if (given[4]->ob_type != layers_type) return wrong_type("expected Layers");
     PyObject *followed = given[0], *change_type = given[1], *revision = given[2], *object, *after;
     for (Py_ssize_t at = 0; PyDict_Next(given[3], &at, &object, &after);) {
@@ -210,8 +211,8 @@ static PyObject *record_changes(PyObject *module, PyObject *const *given, Py_ssi
             if (old.size == new.size && !memcmp(old.data, new.data, old.size)) continue;
         } else if (!before && after == Py_None) continue;
         PyObject *changes = PyTuple_GetItem(feed, 0), *deleted = PyTuple_GetItem(feed, 1);
-        PyObject *totals = PyTuple_GetItem(feed, 2);
-        if (!changes || !deleted || !totals) return NULL;
+        PyObject *totals = PyTuple_GetItem(feed, 2), *number = PyTuple_GetItem(feed, 3);
+        if (!changes || !deleted || !totals || !number || PySet_Add(touched, number) < 0) return NULL;
         PyObject *change = PyObject_CallFunctionObjArgs(change_type, revision, object,
                                                         before ? before : Py_None, after, NULL);
         bool is_done = change && PyList_Append(changes, change) == 0 &&

@@ -13,7 +13,8 @@ def key(prefix: bytes, /, *parts: str | int | bytes) -> bytes:
     """The prefix, and then the parts in the format of `mapper.keys`."""
 
 def record_changes(
-    followed: dict[bytes, tuple[list[_Change], set[bytes], list[int]]],
+    touched: set[int],
+    followed: dict[bytes, tuple[list[_Change], set[bytes], list[int], int]],
     change: Callable[[int, bytes, bytes | None, bytes | None], _Change],
     revision: int,
     writes: dict[bytes, bytes | None],
@@ -22,7 +23,8 @@ def record_changes(
 ) -> None:
     """Add each write that changes a followed table to its list, and each deleted key to its set.
 
-    The last list is a running total of the changes' bytes, and must not be empty.
+    The last list is a running total of the changes' bytes, and must not be empty. The number that
+    follows it is added to `touched`.
     """
 
 def take_pairs(pairs: Iterator[tuple[bytes, bytes]], size: int, /) -> dict[bytes, bytes]:

@@ -67,7 +67,8 @@ def test_nothing_keeps_a_key_or_a_value_once_it_is_gone():
         later.abort()
         assert next(draft.between(stored, b"u", False)) == held
         if ending == "apply":
-            record_changes({b"table\0": ([], set(), [0])}, lambda *_: None, 5, draft.writes, layers)
+            followed = {b"table\0": ([], set(), [0], 0)}
+            record_changes(set(), followed, lambda *_: None, 5, draft.writes, layers)
             layers.apply(5, draft.writes)
             layers.apply(6, {stored: None})
         draft.abort() if ending == "abort" else layers.discard_in_flight()
@@ -88,7 +89,7 @@ def test_nothing_keeps_a_key_or_a_value_once_it_is_gone():
         lambda: Layers({}).apply(1, []),
         lambda: Layers({}).scan(b"", None, False),
         lambda: Layers({}).get("a"),
-        lambda: record_changes({}, tuple, 1, {}, {}),
+        lambda: record_changes(set(), {}, tuple, 1, {}, {}),
         lambda: take_pairs(iter([b"ab"]), 1),
         lambda: take_pairs(iter([(b"a", None)]), 1),
         lambda: take_pairs(None, 1),

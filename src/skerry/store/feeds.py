@@ -43,9 +43,12 @@ class _Feed:
 class Feeds:
     def __init__(self) -> None:
         self._feeds: dict[bytes, _Feed] = {}
-        self._followed: dict[bytes, tuple[list[Change], set[bytes], list[int]]] = {}
+        self._followed: dict[bytes, tuple[list[Change], set[bytes], list[int], int]] = {}
+        # Watchers hear in the order in which their feeds began. These are places in that order.
+        self._in_order: list[_Feed] = []
+        self._touched: set[int] = set()
         # Takes a revision, its writes, and the values before them.
-        self.record = partial(record_changes, self._followed, Change)
+        self.record = partial(record_changes, self._touched, self._followed, Change)
 
     def watch(self, prefix: bytes, notify: Notify, applied: int) -> None:
         self._feed(prefix, applied).watchers.append(notify)
@@ -60,7 +63,9 @@ class Feeds:
         return key in (self._feeds.get(prefix) or self._feed(prefix, applied)).deleted
 
     def notify(self) -> None:
-        for feed in list(self._feeds.values()):
+        places = sorted(self._touched)
+        self._touched.clear()
+        for feed in map(self._in_order.__getitem__, places):
             if feed.notified < len(feed.changes):
                 news, feed.notified = feed.changes[feed.notified :], len(feed.changes)
                 for notify in feed.watchers:
@@ -98,5 +103,6 @@ class Feeds:
     def _feed(self, prefix: bytes, applied: int) -> _Feed:
         if prefix not in self._feeds:
             self._feeds[prefix] = feed = _Feed(applied)
-            self._followed[prefix] = feed.changes, feed.deleted, feed.totals
+            self._followed[prefix] = feed.changes, feed.deleted, feed.totals, len(self._in_order)
+            self._in_order.append(feed)
         return self._feeds[prefix]
