@@ -302,7 +302,7 @@ class RoutingStore:
         """The follower stops waiting in time. Here the wait ends with the commit or the term."""
         caller, request = forwarded
         deadline = deadline_within(self._clock, request.timeout_s)
-        return self._submit(self._as_leader(), caller, request, deadline)
+        return self._submit(self._as_leader(), caller, request, deadline, is_prompt=True)
 
     def _decide_party(self, tx: Writes, caller: Identity, members: bytes) -> bytes:
         # This node's own requests have had their turns already.
@@ -376,14 +376,18 @@ class RoutingStore:
         caller: Identity,
         request: WriteRequest,
         deadline: float,
+        is_prompt: bool = False,
     ) -> asyncio.Future[Outcome]:
         run = self._find(self._writes, request.name, caller)
         # It may run later, from a timer, and is still charged to its own project.
         within: Callable[..., bytes] = copy_context().run
         body = partial(within, run_as, run, caller, request.argument)
         receipt = _receipt_for(request, caller)
-        outcome = transactions.submit(body, deadline, request.id, request.stamp_ms, receipt)
-        return _held(outcome, hold) if (hold := self._holds.get(request.name)) else outcome
+        if hold := self._holds.get(request.name):
+            return _held(
+                transactions.submit(body, deadline, request.id, request.stamp_ms, receipt), hold
+            )
+        return transactions.submit(body, deadline, request.id, request.stamp_ms, receipt, is_prompt)
 
     async def _pause(self, replica: Replica, until: float) -> None:
         """Sleep, but no longer than until the leader changes."""

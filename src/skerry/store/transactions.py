@@ -33,7 +33,7 @@ from skerry.store.outcomes import Decided, Outcome, Receipt, TimedOutcome
 from skerry.store.parties import id_apart
 from skerry.store.raft import Raft
 from skerry.store.tables import Transaction
-from skerry.store.waiting import TIMER_STEP_S, Alarm, fail
+from skerry.store.waiting import TIMER_STEP_S, Alarm, Prompt, fail
 
 MAX_IN_FLIGHT = 8192
 MAX_IN_FLIGHT_BYTES = 64 << 20
@@ -150,8 +150,12 @@ class Transactions:
         request_id: bytes,
         stamp_ms: int,
         receipt: Receipt | None = None,
+        is_prompt: bool = False,
     ) -> asyncio.Future[Outcome]:
-        """Run it unless this id has run or is running. A refusal raised here is not committed."""
+        """Run it unless this id has run or is running. A refusal raised here is not committed.
+
+        The callback of one that `is_prompt` runs just before its entry is applied, in that turn.
+        """
         outcomes = self._machine.outcomes
         if outcome := outcomes.find(request_id):
             known: asyncio.Future[Outcome] = self.loop.create_future()
@@ -163,7 +167,7 @@ class Transactions:
             return request.wait()
         outcomes.check_stamp(stamp_ms, int(self._wall() * 1000), now := self._now())
         request = self._request(now, body, deadline, request_id, stamp_ms, receipt)
-        return self.start(request, self._pace_s())
+        return self.start(request, self._pace_s(), Prompt() if is_prompt else None)
 
     def _request(
         self,
@@ -193,12 +197,14 @@ class Transactions:
         # A timer rings up to a step after it is due.
         return 0.0 if is_free else stretch * PACE_S - TIMER_STEP_S
 
-    def start(self, request: Request, within_s: float = 0.0) -> asyncio.Future[Any]:
+    def start(
+        self, request: Request, within_s: float = 0.0, future: asyncio.Future[Any] | None = None
+    ) -> asyncio.Future[Any]:
         """With `within_s` it may wait that long for another, to share its messages and syncs."""
         if self._room() <= 0:
             self._runtime.counts["store_overloaded"] += 1
             raise Overloaded("Too many writes are waiting for the disks. Try again shortly.")
-        request.waiters.append(future := self.loop.create_future())
+        request.waiters.append(future := future or self.loop.create_future())
         if request.id:
             self._by_id[request.id] = request
         if within_s:
