@@ -182,6 +182,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Agents' exchanges through followers](design/couriers.md)
 - [Memory that a node shares with its workers](design/commons.md)
 - [Prepared writes](design/prepared-writes.md)
+- [Parties: a burst as one write](design/parties.md)
+- [The audit entry after the reply](design/audit-after-the-reply.md)
 - [Warm workers](design/warm-workers.md)
 - [A large store that does not stall](design/large-store.md)
 - [A cheaper leader](design/cheaper-leader.md)

@@ -1,5 +1,7 @@
 # A follower's writes in batches
 
+**Superseded** by [parties](parties.md), which share the request id and the log entry too.
+
 A follower that forwards more than 250 writes a second sends those of 4 ms in one call. Each write keeps its own log
 entry. By itself this took 4-9% off the leader's CPU for a server's life, at 750 to 1,200 launches a second.
 

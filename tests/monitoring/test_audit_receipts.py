@@ -180,6 +180,25 @@ def test_a_restart_writes_no_receipt_twice(disks, make_fleet):
     assert file.read_text().count(server_id) == 1
 
 
+def test_each_member_of_a_party_has_a_receipt_though_a_crash_shelved_only_some(disks, make_fleet):
+    fleet = make_fleet(sites=1)
+    fleet.tenant.launch(4, "site-001", min_count=2).expect(202)
+    fleet.world.run_for(15)
+    node = fleet.followers("site-001")[0]
+    calls = [fleet.tenant.through(node).begin_launch(1, "site-001") for _ in range(5)]
+    ids = [call.result().expect(202).id for call in calls]
+    fleet.world.run_for(2)
+    search(fleet)
+    assert node.runtime.counts["store_writes_in_parties"] >= 4
+    node.kill()
+    (file,) = disks.of(node.name).glob("tenant_receipts-*")
+    file.write_text("".join(file.read_text().splitlines(keepends=True)[:-2]))
+    node.start()
+    fleet.world.run_for(10)
+    search(fleet)
+    assert [file.read_text().count(server_id) for server_id in ids] == [1] * 5
+
+
 def test_paging_shows_no_receipt_of_a_request_that_an_earlier_page_had(fleet):
     for _ in range(4):
         fleet.tenant.launch(site="site-001")

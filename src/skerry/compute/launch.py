@@ -123,6 +123,7 @@ class Launches:
         self._site = homes.site
         self._site_number = homes.topology.group(homes.site).number
         homes.serve_write(LAUNCH, self.launch_once, any_node)
+        homes.let_share(LAUNCH)
         homes.serve_write(RECALL, self._recall, any_node)
 
     def _recall(self, tx: Transaction, recall: Recall) -> Launched | None:

@@ -51,7 +51,6 @@ class Siting:
         self._sites, self._regions = canvass.of_sites(homes), canvass.of_regions(homes)
         canvass.serve_room(homes)
         serve_routes(homes)
-        homes.let_share(LAUNCH)
 
     async def launch(self, launch: Launch, project_id: str, hinted: Sequence[str]) -> Launched:
         """`hinted` are the sites to try first, in that order."""

@@ -147,6 +147,7 @@ class Actions:
         homes.serve_read(IMAGE_PROPERTIES, self._image_properties, any_node)
         homes.serve_read(HISTORY, self._history, any_node)
         homes.serve_write(ACT, self.act, any_node)
+        homes.let_share(ACT, lambda act: isinstance(act.action, Delete))
 
     def _show(self, reader: Reader, about: About) -> Server:
         return visible_server(reader, self._tokens.check(about.token), about.server_id)

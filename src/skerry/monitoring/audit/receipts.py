@@ -21,6 +21,8 @@ from skerry.store.outcomes import Outcome, Receipt
 BATCH = 64
 
 _LAUNCHES, _ACT = ("compute.launch", "compute.recall"), "compute.act"
+# The last revision on a shelf, and its requests there. A crash may have left part of a party.
+_Shelved = tuple[int, set[str | None]]
 
 
 class _Launched(msgspec.Struct, array_like=True):
@@ -36,8 +38,8 @@ class Receipts:
         self._homes, self._trail, self._node = homes, trail, homes.rpc.name
         self._own_nodes = f"{homes.group}/"
         self._held: list[tuple[int, int, Receipt, Outcome]] = []
-        # The last revision that each series had when this process first looked.
-        self._found: dict[Series, int] = {}
+        # What each series had when this process first looked.
+        self._found: dict[Series, _Shelved] = {}
         if not homes.is_worker:
             homes.replica.keep_receipts(self)
 
@@ -82,12 +84,15 @@ class Receipts:
             )
         for series, own in zip(RECEIPTS, (admins, tenants), strict=True):
             if own:
-                self._trail.append(series, own, partial(self._shelved_up_to, series))
+                self._trail.append(series, own, partial(self._unshelved, series))
 
-    def _shelved_up_to(self, series: Series) -> int:
+    def _unshelved(self, series: Series, entries: list[Entry]) -> list[Entry]:
         if series not in self._found:
-            self._found[series] = _last_revision(self._trail.shelf, series)
-        return self._found[series]
+            self._found[series] = _last_shelved(self._trail.shelf, series)
+        last, requests = self._found[series]
+        if entries[0].revision > last:
+            return entries
+        return [e for e in entries if (e.revision, e.request_id not in requests) >= (last, True)]
 
     async def secure(self) -> None:
         self.shelve()
@@ -95,9 +100,13 @@ class Receipts:
             await self._trail.sync(series)
 
 
-def _last_revision(shelf: Shelf, series: Series) -> int:
+def _last_shelved(shelf: Shelf, series: Series) -> _Shelved:
+    last, requests = 0, set[str | None]()
     with suppress(OSError):
         for line in reversed(shelf.tail(series).splitlines()):
             with suppress(ValueError):
-                return _decode_entry(line).revision
-    return 0
+                entry = _decode_entry(line)
+                if entry.revision != (last := last or entry.revision):
+                    break
+                requests.add(entry.request_id)
+    return last, requests

@@ -104,16 +104,15 @@ class Trail:
         await self._scribe.drain()
 
     def append(
-        self, series: Series, entries: list[Entry], after: Callable[[], int] | None = None
+        self,
+        series: Series,
+        entries: list[Entry],
+        sift: Callable[[list[Entry]], list[Entry]] | None = None,
     ) -> None:
-        """Only those past the revision `after`, which is called where it may read the shelf."""
+        """Only those that pass `sift`, which is called where it may read the shelf."""
 
         def write() -> None:
-            new = entries
-            if after:
-                revision = after()
-                new = [entry for entry in entries if entry.revision > revision]
-            if new:
+            if new := sift(entries) if sift else entries:
                 self.shelf.append(series, _encode(new))
 
         self._appends[series] += 1
