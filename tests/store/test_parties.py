@@ -77,7 +77,7 @@ def test_a_heavy_member_runs_once_in_a_turn_of_its_own(group):
 
 def test_nobody_outside_the_group_may_send_a_party(group):
     with pytest.raises(Forbidden):
-        group.do(PARTY, b"\x90")
+        group.do(PARTY.name, b"\x90")
 
 
 @pytest.mark.parametrize("after_ms", range(12))

@@ -22,7 +22,7 @@ from skerry.runtime.errors import OutcomeUnknown, PackedError, SkerryError
 from skerry.runtime.release import V0_9
 from skerry.store.interface import LocalReplica
 from skerry.store.outcomes import Outcome, TimedOutcome
-from skerry.store.parties import Apart, Member, decode_answers, id_apart
+from skerry.store.parties import PARTY, Apart, Member, id_apart
 from skerry.store.requests import FORWARD, WriteRequest
 from skerry.store.transactions import PACE_S, UNPACED_BURST
 from skerry.store.waiting import TIMER_STEP_S, fail
@@ -161,7 +161,7 @@ def _shares_of(sent: Sent, count: int) -> list[Sent | None]:
         return [None] * count  # It was too late or too large, and none of them has run.
     shares: list[Sent | None] = []
     times = whole.parked_s, whole.commit_s, whole.unbroken_s
-    for place, answer in enumerate(decode_answers(whole.result)):
+    for place, answer in enumerate(PARTY.decode_reply(whole.result)):
         if isinstance(answer, Outcome):
             outcome = TimedOutcome(answer.result, answer.refusal, *times)
             shares.append(Sent(party_id, stamp_ms, at, outcome))

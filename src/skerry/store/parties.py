@@ -14,7 +14,7 @@ from hashlib import blake2b
 
 import msgspec
 
-from skerry.net.channel import Payer, encode
+from skerry.net.channel import Method, Payer, encode
 from skerry.net.topology import Identity
 from skerry.runtime.charges import Ticket, ticket
 from skerry.runtime.errands import Asker
@@ -23,8 +23,6 @@ from skerry.store.interface import Lagging, Writes
 from skerry.store.outcomes import Decided, Outcome, Receipt
 from skerry.store.requests import REQUEST_ID_BYTES
 from skerry.store.tables import Transaction
-
-PARTY = "store.party"
 
 WriteHandler = Callable[[Writes, Identity, bytes], bytes]
 
@@ -46,8 +44,9 @@ class Apart(IntEnum):
     PARKED = 1
 
 
-_decode_members = msgspec.msgpack.Decoder(list[Member]).decode
-decode_answers = msgspec.msgpack.Decoder(list[Outcome | Apart]).decode
+Answers = list[Outcome | Apart]
+# A write, whose argument and result these are.
+PARTY: Method[list[Member], Answers] = Method("store.party", list[Member], Answers)
 
 
 def id_apart(party_id: bytes, place: int) -> bytes:
@@ -67,9 +66,9 @@ def decide(
     members: bytes,
 ) -> bytes:
     """A member whose project is `paced` is not run, so that it waits for its turn alone."""
-    answers: list[Outcome | Apart] = []
+    answers: Answers = []
     decided, payer, name = Decided(), None, None
-    for member in _decode_members(members):
+    for member in PARTY.decode_request(members):
         if member.payer != payer:
             ticket.set((payer := member.payer) and Ticket(payer[0], payer[1], now))
         if payer and payer[0] in paced:

@@ -107,9 +107,9 @@ class RoutingStore:
         if replica:
             self._forwarder = Forwarder(rpc)
             self._gatherer = Gatherer(
-                runtime, replica, self._may_share, partial(self._send, rpc.group, PARTY)
+                runtime, replica, self._may_share, partial(self._send, rpc.group, PARTY.name)
             )
-            self.serve_write(PARTY, self._decide_party, rpc.own_group)
+            self.serve_write(PARTY.name, self._decide_party, rpc.own_group)
             replica.on_leader_change.append(self._interrupt)
             # Each procedure has its own rule, which is checked where it runs.
             rpc.serve(READ, self._serve_read, lambda _: True)

@@ -12,6 +12,7 @@ RIGHTS = {
     "raft.8": PEER,
     "raft.9": PEER,
     "store.forward": PEER,
+    "store.party": PEER,
     "store.witness": OWN_AGENT,
     # Carriers.
     "store.read": EVERYONE,
