@@ -180,7 +180,7 @@ def test_another_site_cannot_make_the_calls_of_operators_and_peers(fleet, method
     with pytest.raises(Forbidden, match="does not allow"):
         if name in site.program.store._reads:
             rogue.run(homes.read("site-001", methods[name], None))
-        elif isinstance(methods[name], Procedure):
+        elif isinstance(methods[name], Procedure) or name in site.program.store._writes:
             rogue.run(homes.write(written_at, methods[name], None))
         else:
             at = SITE if name in site.program.homes.rpc._calls else "region-01/node-1"
