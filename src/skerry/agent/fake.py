@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -45,6 +45,7 @@ class FakeHypervisor:
         self.hosts = [msgspec.structs.replace(h, layout=self._layouts[h.name]) for h in hosts]
         self.faults = faults or Faults()
         self.overcommit_attempts: list[Event] = []
+        self.on_applied: Callable[[str, Guest], None] | None = None
         # What each guest was created with, by host and server. It is never written to the record.
         self.setups: dict[tuple[str, str], Setup] = {}
         self._physical = {host.name: host.shape for host in hosts}
@@ -137,6 +138,8 @@ class FakeHypervisor:
         if wanted.power != "absent":
             self._check_room(host, wanted)
         self._place(host, wanted)
+        if self.on_applied:
+            self.on_applied(host, wanted)
         if setup is not None:
             self.setups[host, wanted.server_id] = setup
         elif wanted.power == "absent" or not wanted.has_setup:

@@ -25,6 +25,7 @@ from skerry.agent import keepsakes, witness
 from skerry.agent.agent import Agent
 from skerry.agent.driver import Driver
 from skerry.agent.fake import FakeHypervisor
+from skerry.agent.fake_filters import FakeFilters
 from skerry.agent.identity import DirectoryIdentity
 from skerry.api.server import HttpServer
 from skerry.images.shelf import Shelf
@@ -262,7 +263,9 @@ async def _open_driver(config: AgentConfig, rpc: Rpc) -> Driver:
     ip = await _own_ip(config, rpc)
     hosts = [replace(host, ip=host.ip or ip) for host in config.hosts]
     if config.libvirt is None:
-        return FakeHypervisor(hosts, config.data_dir, config.faults)
+        fake = FakeHypervisor(hosts, config.data_dir, config.faults)
+        fake.on_applied = FakeFilters(rpc).note
+        return fake
     from skerry.agent.libvirt.hypervisor import LibvirtHypervisor
 
     hypervisor = LibvirtHypervisor(rpc.runtime, hosts, config.data_dir, config.libvirt)

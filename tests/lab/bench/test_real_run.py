@@ -6,7 +6,7 @@ from skerry.lab import launch
 from skerry.lab.absence import UNBUILT
 from skerry.lab.bench import calls
 from skerry.lab.bench.run import Plan, run_bench
-from skerry.lab.bench.tools import DEPLOYMENT
+from skerry.lab.bench.tools import DEPLOYMENT, MOVING
 from skerry.operator.install.register import Register
 
 
@@ -30,10 +30,10 @@ def test_the_bench_runs_beside_a_cut_site_and_an_unbuilt_one(make_real_fleet):
 
 @pytest.mark.slow
 def test_the_tools_load_looks_up_logs_in_and_makes_ports(make_real_fleet):
-    plan = Plan(seed=1, seconds=5, warmup_s=0, fullness=0.2, reads=False, tools=True, whole=True)
+    plan = Plan(seed=1, seconds=10, warmup_s=0, fullness=0.2, reads=False, tools=True, whole=True)
     figures = run_bench(make_real_fleet().lab.folder.path, plan, lambda _: None).figures
     assert figures.wrong_examples == []
-    assert all(map(figures.size, ("look-up", "login", "new port", DEPLOYMENT)))
+    assert all(map(figures.size, ("look-up", "login", "new port", DEPLOYMENT, MOVING)))
 
 
 @pytest.mark.slow

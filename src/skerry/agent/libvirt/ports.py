@@ -13,14 +13,13 @@ from skerry.agent.libvirt.domains import StoredPorts
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.compute.agents.protocol import HOLD_S, MAX_ERROR_LENGTH
 from skerry.compute.filters import FILTERS, FilterNews, FilterPoll
+from skerry.compute.filters.feed import CALL_TIMEOUT_S, LEAST_GAP_S
 from skerry.models.filters import server_of
 from skerry.models.hosts import Guest, GuestOptions
 from skerry.net.rpc import Rpc
 from skerry.runtime import Runtime
 from skerry.runtime.errors import SkerryError
 
-CALL_TIMEOUT_S = 3.0
-LEAST_GAP_S = 0.1
 RETRY_S = 0.5
 # Long enough for the guard to restart, or the site to elect a leader.
 PORT_WITHIN_S = 20.0

@@ -38,6 +38,8 @@ from skerry.networks.protocol import JOIN
 from skerry.runtime.errors import SkerryError
 
 CHORE_WITHIN_S = 0.5
+# For a host: how much longer than the hold it waits for an answer, and its pause between polls.
+CALL_TIMEOUT_S, LEAST_GAP_S = 3.0, 0.1
 
 
 class FilterPoll(msgspec.Struct, frozen=True):
