@@ -116,6 +116,7 @@ def test_a_site_with_no_agent_takes_writes_while_a_region_answers(make_fleet):
 def test_a_cut_site_that_awaits_a_dead_node_names_that_and_not_its_hosts(make_fleet):
     fleet = make_fleet(sites=4, hosts=2)
     *others, dead = fleet.nodes(SITE)
+    fleet.tenant.at(SITE).boot(1, SITE)
     fleet.cut(SITE)
     for node in (*others, dead):
         node.power_off()
