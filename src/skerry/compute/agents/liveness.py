@@ -98,6 +98,8 @@ class Silences:
         )
 
     def _silent_for(self, reader: Reader, least: int) -> list[Host]:
+        if max(self._ticks.values(), default=0) < least:
+            return []
         names = sorted(name for name, ticks in self._ticks.items() if ticks >= least)
         return [host for name in names if (host := reader.get(Host, name)) and host.up]
 
