@@ -1,5 +1,7 @@
 # Dating the directory's copy
 
+*A node no longer asks the homes. Where each log ends now comes with [the beat](directory-beat.md).*
+
 **Decision.** Every GET that may answer from a site's copy states that copy's age, and names the homes that it has not heard for 5 s. The router
 does it, so a route has to be named to be left out. A node learns the age by asking where each home's log ends, and only while clients read.
 

@@ -1,5 +1,7 @@
 # How the directory reaches every site
 
+*The polls have given way to [one beat a second](directory-beat.md). The log is as it is described here.*
+
 *Regions no longer keep a deleted record for ever: see [Forgetting deletions](forgetting-deletions.md).*
 
 **Decision.** Each home numbers its own changes, and every region keeps the last change to each record. Sites follow by

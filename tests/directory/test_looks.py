@@ -4,7 +4,7 @@ import pytest
 
 from experiments.listing.stand_ins import Wan
 from simulation.world.network import End
-from skerry.directory.feed import HOLD_S
+from skerry.directory.beat import BEAT_S
 from skerry.directory.nearby import LOOK_TIMEOUT_S
 from skerry.models.directory import Image
 from skerry.store.operations import download_backup
@@ -29,7 +29,7 @@ def test_a_site_that_wakes_with_its_region_does_not_take_its_word(wide, parted, 
     for node in asleep:
         node.pause()
     # Or the answer to a poll would wait in the region's socket.
-    wide.world.run_for(HOLD_S + 1)
+    wide.world.run_for(BEAT_S + 2)
     disable(wide.admin.at("site-008"), leaver)
     wide.world.run_for(15)
     wide.world.internet.partition(*([n.name for n in wide.nodes(r)] for r in (parted, "region-02")))

@@ -3,7 +3,7 @@
 import pytest
 
 from simulation.fleet import COMPUTE
-from skerry.directory.feed import POLL
+from skerry.directory.beat import BEAT
 from skerry.directory.placement import home_of
 from skerry.net.rpc import Rpc
 
@@ -91,7 +91,7 @@ def test_sites_go_around_their_region_only_while_it_is_deaf(make_fleet, monkeypa
     delete_a_user_across(fleet, fleet.nodes("region-02"))
     fleet.heal()
     fleet.world.run_for(15)
-    before = answered.count(way_round := ("site-008", "region-01", POLL.name))
+    before = answered.count(way_round := ("site-008", "region-01", BEAT.name))
     fleet.world.run_for(15)
     assert answered.count(way_round) == before > 0
 

@@ -7,8 +7,8 @@ import pytest
 from simulation.fleet import COMPUTE
 from simulation.fleet.images import IMAGES
 from skerry.directory import copied, log, unconfirmed
+from skerry.directory.beat import FeedSource
 from skerry.directory.copy import Copy
-from skerry.directory.feed import FeedSource
 from skerry.models.directory import Former, Project, ReplacedEntry
 from skerry.runtime.batches import BATCH_BYTES
 from skerry.runtime.errors import Unavailable

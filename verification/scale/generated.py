@@ -12,7 +12,7 @@ from functools import partial
 from msgspec import Raw
 
 from simulation.world import Process, World
-from skerry.directory import feed
+from skerry.directory.beat import BEAT, BEAT_S, Answer, Dating, Question
 from skerry.listing import rows
 from skerry.listing.copies.index import Index
 from skerry.listing.copies.site_copy import SiteCopy
@@ -69,7 +69,7 @@ class Surroundings:
         rpc = Rpc(process.runtime, process.network, self._topology)
         rpc._dialer.kept = list
         rpc.serve(RELAY, partial(_relay, rpc), any_node)
-        rpc.serve(feed.POLL, lambda *_: asyncio.sleep(feed.HOLD_S, []), any_node)
+        rpc.serve(BEAT, _quiet_beat, any_node)
         rpc.serve(SPREAD, lambda *_: asyncio.sleep(0), any_node)
         if sites or process.name in self._keepers.indexes:
             process.runtime.spawn(self._publish(rpc, sites, follows), "publish generated rows")
@@ -178,3 +178,9 @@ async def _provide_nothing(_peer: Identity, request: Provide) -> Provided:
 def _put(index: Index, copy: SiteCopy, servers: list[Server]) -> None:
     changed = tuple(rows.pack(replace(server, revision=copy.revision + 1)) for server in servers)
     index.change(copy, changed, [], copy.revision + 1, copy.digest_after(changed, []))
+
+
+async def _quiet_beat(_peer: Identity, question: Question) -> Answer:
+    """As from a region that hears every home, none of which has changed anything."""
+    await asyncio.sleep(BEAT_S)
+    return Answer(question.beat + 1, BEAT_S, [], Dating({}, [], BEAT_S / 2))

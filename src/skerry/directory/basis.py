@@ -24,11 +24,16 @@ class Basis:
 
     def age_at(self, now: float) -> tuple[int, list[str]]:
         """In milliseconds, and the homes to which that does not apply."""
-        names = self.homes or ([] if self._may_be_exact else self._shown)
-        ages = {name: now - self._dates.as_of(name, self._shown.get(name, 0)) for name in names}
+        if self.homes or self._may_be_exact:
+            moments = {name: self._dates.as_of(name, self._shown) for name in self.homes}
+        else:
+            moments, earliest = self._dates.all_as_of(self._shown)
+            if now - earliest <= OLDEST_S:
+                return max(1, at_most_ms(now - earliest)), []
+        ages = {name: now - moment for name, moment in moments.items()}
         silent = self.ahead | {name for name, age_s in ages.items() if age_s > OLDEST_S}
         recent = (at_most_ms(age_s) for name, age_s in ages.items() if name not in silent)
-        return max([int(bool(names)), *recent]), sorted(silent)
+        return max([int(bool(ages)), *recent]), sorted(silent)
 
     def afresh(self) -> "Basis":
         """That of the same answer, were the copy read now."""

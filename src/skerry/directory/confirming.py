@@ -14,6 +14,7 @@ from skerry.directory import log
 from skerry.directory.copied import keepers_of
 from skerry.directory.copy import Copy
 from skerry.directory.nearby import LOOK_TIMEOUT_S, abandon, other_regions, unfenced
+from skerry.directory.permits import PROMPT_S, Permits
 from skerry.directory.procedures import CONFIRMED, may_read
 from skerry.mapper import Homes, Procedure, Reader
 from skerry.models.directory import LogPosition
@@ -40,8 +41,9 @@ _COPIED_TO = Procedure[_Asker, _Holding]("directory.copied_to", _Asker, _Holding
 
 
 class Confirmer:
-    def __init__(self, homes: Homes, copy: Copy) -> None:
+    def __init__(self, homes: Homes, copy: Copy, permits: Permits) -> None:
         self._homes, self._copy, self._has_moved = homes, copy, asyncio.Event()
+        self._permits = permits
         homes.serve_read(_COPIED_TO, self._copied_to, may_read)
         if homes.topology.group(homes.group).kind == "site":
             homes.watch(LogPosition, lambda _: self._has_moved.set())
@@ -97,8 +99,10 @@ class Confirmer:
         async def ask(group: str) -> None:
             with suppress(SkerryError):
                 copied[group] = await homes.read(group, _COPIED_TO, asker, LOOK_TIMEOUT_S)
+                self._permits.give_back(homes.runtime.clock.monotonic() < prompt_by)
 
-        asked = [asyncio.ensure_future(ask(group)) for group in (*sorted(keepers), *regions)]
+        groups, prompt_by = (*sorted(keepers), *regions), homes.runtime.clock.monotonic() + PROMPT_S
+        asked = [asyncio.ensure_future(ask(group)) for group in groups if self._permits.take()]
         try:
             while asked and log.position(homes.local, home.number).confirmed < held.reach:
                 await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)

@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.directory.log import END, Cursor, confirm_own, position
-from skerry.directory.nearby import abandon, first_answer
+from skerry.directory.nearby import abandon, few_of, first_answer
 from skerry.directory.new_kinds import can_confirm
 from skerry.directory.procedures import CONFIRM, CONFIRMED, COPY_NOW, POSITION, READ_LOG
 from skerry.mapper import Homes
@@ -127,10 +127,8 @@ async def _await_holders(homes: Homes, region: str, ask: Callable[[str], Awaitab
 
     async def at_a_region() -> int:
         await asyncio.sleep(SLOW_AFTER_S if keepers else 0)
-        nearest = topology.nearest(region, others)
-        return await first_answer(
-            [partial(copy_at, each.name) for each in nearest], time_left(clock)
-        )
+        few = few_of(homes, [each.name for each in topology.nearest(region, others)])
+        return await first_answer([partial(copy_at, name) for name in few], time_left(clock))
 
     ways = [at_the_sites] * bool(keepers) + [at_a_region] * bool(others)
     try:

@@ -13,7 +13,6 @@ import msgspec
 from skerry.directory import endings, log, pacing, rules, sweeping
 from skerry.directory.caller import Caller
 from skerry.directory.copy import Copy
-from skerry.directory.dating import Dates
 from skerry.directory.editor import name_taken
 from skerry.directory.lease import Lease
 from skerry.directory.left_endings import adopt_left_endings, require_can_leave
@@ -58,7 +57,6 @@ class DirectoryHome:
         homes.serve_write(CHANGE, self._change, may_read)
         homes.serve_write(CLAIM, self._claim, may_read)
         homes.serve_write(CHALLENGE, self._challenge, may_read)
-        Dates(homes).serve_sites()
         adopt_left_endings(homes)
 
     def _read_log(self, reader: Reader, cursors: list[log.Cursor]) -> list[log.LogBatch]:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import partial
 
 from skerry.directory import log
-from skerry.directory.nearby import LOOK_TIMEOUT_S, first_answer, other_regions
+from skerry.directory.nearby import LOOK_TIMEOUT_S, few_regions, first_answer
 from skerry.directory.procedures import READ_LOG
 from skerry.mapper import Homes
 from skerry.models.directory import LogPosition, LogTrim
@@ -43,7 +43,7 @@ class MissedDeletions:
         while True:
             while self._missed:
                 with suppress(Unavailable):
-                    asks = [partial(self._ask, region) for region in other_regions(self._homes)]
+                    asks = [partial(self._ask, region) for region in few_regions(self._homes)]
                     await first_answer(asks, LOOK_TIMEOUT_S)
                 await asyncio.sleep(ASK_EVERY_S)
             self._has_any.clear()

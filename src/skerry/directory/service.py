@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from skerry.directory import beside_0_8
+from skerry.directory.beat import FeedSource
 from skerry.directory.belongings import KeyPairs, ServerGroups
 from skerry.directory.caller import Caller
 from skerry.directory.catalog import Flavors, Images
@@ -10,7 +12,7 @@ from skerry.directory.copied import confirm_own_log
 from skerry.directory.copy import Copy
 from skerry.directory.editor import Editor
 from skerry.directory.ending_editor import EndingEditor, carry_out_endings
-from skerry.directory.feed import FeedReader, FeedSource
+from skerry.directory.feed import FeedReader
 from skerry.directory.home import DirectoryHome
 from skerry.directory.lease import Lease, serve_leases
 from skerry.directory.membership import Memberships, keep_topology_current
@@ -20,10 +22,12 @@ from skerry.directory.moves.fencing import serve_fences
 from skerry.directory.moves.heir import serve_standing
 from skerry.directory.new_kinds import serve_new_kinds
 from skerry.directory.opening import Opener, serve_openings
+from skerry.directory.permits import Permits
 from skerry.directory.rereading import reread_when_elected
 from skerry.directory.restore import Restorer
 from skerry.directory.restored_site import RestoredSite
 from skerry.directory.spreading import Spreader
+from skerry.directory.stamps import Stamps
 from skerry.directory.ticks import Ticker
 from skerry.directory.trimming import Trimmer
 from skerry.mapper import Homes
@@ -42,17 +46,19 @@ class Directory:
         self.memberships = Memberships(homes, editor)
 
         keep_topology_current(homes)
-        FeedReader(homes, copy)
-        Confirmer(homes, copy)
+        stamps, permits = Stamps(homes), Permits(homes.runtime)
+        stamps.serve()
+        FeedReader(homes, copy, stamps, permits)
+        Confirmer(homes, copy, permits)
         reread_when_elected(homes)
         serve_fences(homes)
         serve_leases(homes)
         serve_standing(homes)
         tidy_copy(homes)
         if homes.rpc.identity.role == "region":
-            lease = Lease(homes)
+            lease = Lease(homes, permits)
             DirectoryHome(homes, copy, check, lease)
-            FeedSource(homes, lease)
+            beside_0_8.serve(homes, FeedSource(homes, lease, stamps), stamps)
             Spreader(homes)
             confirm_own_log(homes)
             serve_new_kinds(homes)
@@ -64,5 +70,6 @@ class Directory:
             migrate_region(homes)
             serve_openings(homes)
         else:
+            beside_0_8.ignore_warnings(homes)
             Opener(homes)
             RestoredSite(homes, copy)

@@ -1,22 +1,23 @@
 """A change that may end access is confirmed only once no connected site needs its home to learn it.
 
 The few sites that confirm other changes may fail with the home, whose nodes they house. So either
-another region has the change, or every site that answers its home. Those pass it on to the rest
+another region has the change, or each of many sites that answers. Those pass it on to the rest
 (`passing_on.py`, journal/bugs/revocation-stayed-at-its-homes-sites.md).
 """
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
 from skerry.directory.log import position
-from skerry.directory.nearby import first_answer, unfenced
+from skerry.directory.nearby import few_of, first_answer, unfenced
 from skerry.directory.procedures import COPY_NOW, POSITION
 from skerry.mapper import Homes, Procedure
 from skerry.net.rpc import HEDGE_AFTER_S, Method, any_node
-from skerry.net.topology import Identity
+from skerry.net.topology import Group, Identity
 from skerry.runtime.errands import time_left
 from skerry.runtime.errors import OTHER_VERSION, Elsewhere, SkerryError, Unavailable
 
@@ -28,6 +29,8 @@ COPY_WITHIN_S = 4.0
 """For a group that keeps answering, so that a stuck or stolen one stops nobody."""
 OLD_FEED_S = 1.0
 """A home of 0.6.0 cannot ask its sites, but its feed reaches them within this."""
+SPREAD_SITES = 50
+"""Besides its own. Regions that are only late must not make a home call the whole fleet."""
 ASK_EVERY_S = 0.2
 HEDGE_HOME_AFTER_S = 1.0
 
@@ -43,7 +46,7 @@ async def await_spread(homes: Homes, home: str) -> None:
     """
     call, left_s = homes.rpc.call_group, time_left(homes.runtime.clock)
     offer = COPY_NOW, home, left_s, HEDGE_AFTER_S
-    offers = [partial(call, region, *offer) for region in _regions_near(homes, home)]
+    offers = [partial(call, region, *offer) for region in few_of(homes, _regions_near(homes, home))]
 
     async def by_the_home() -> None:
         await call(home, _SPREAD, None, left_s, HEDGE_HOME_AFTER_S)
@@ -81,7 +84,7 @@ class Spreader:
 
     async def _spread(self, _peer: Identity, _: None) -> None:
         homes, end = self._homes, await self._end_as_leader()
-        regions, sites = _regions_near(homes, homes.group), homes.topology.served_sites()
+        regions, sites = _regions_near(homes, homes.group), self._sites()
 
         async def at_region(region: str) -> None:
             if not await self._reach(region, end):
@@ -91,7 +94,7 @@ class Spreader:
             await asyncio.gather(*(self._reach(site.name, end) for site in sites))
             await self._end_as_leader()  # Or this node may be the one that is cut off.
 
-        near = [region for region in regions if region not in self._cut]
+        near = few_of(homes, [region for region in regions if region not in self._cut])
         at_regions: list[Callable[[], Awaitable[None]]] = [partial(at_region, r) for r in near]
         if near:
             trip_s = homes.topology.round_trip_ms(homes.group, near[0]) / 1000
@@ -99,6 +102,12 @@ class Spreader:
             with suppress(SkerryError):
                 return await first_answer(at_regions, trip_s + more_s)
         await first_answer([at_sites, *at_regions], 2 * COPY_WITHIN_S, next_after_s=0)
+
+    def _sites(self) -> list[Group]:
+        """In a large fleet, its own sites and some from all over."""
+        sites, region = self._homes.topology.served_sites(), self._homes.group
+        spread = {site.name for site in sites[:: math.ceil(len(sites) / SPREAD_SITES) or 1]}
+        return [site for site in sites if site.region == region or site.name in spread]
 
     async def _end_as_leader(self) -> int:
         homes = self._homes

@@ -22,8 +22,8 @@ from skerry.directory.missed_deletions import MissedDeletions
 from skerry.directory.nearby import (
     LOOK_TIMEOUT_S,
     NEXT_AFTER_S,
-    every_home,
     first_answer,
+    look_around,
     other_regions,
     unfenced,
 )
@@ -185,7 +185,7 @@ class Standing:
         origins = [region.number for region in regions if region.name != homes.group]
         if not origins:
             return True
-        ahead, is_sure = await every_home(homes, origins)
+        ahead, is_sure = await look_around(homes, origins)
         held, give_up_at = None, math.inf
         while ahead := [
             b for b in ahead if not log.holds(homes.local, b, self._now() > backlog_at)

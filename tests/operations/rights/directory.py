@@ -16,6 +16,7 @@ RIGHTS = {
     "directory.adopt": PEER,
     "directory.drop": PEER,
     "directory.read_for_leader": PEER,
+    "directory.borrow_lease": PEER,
     "directory.host_heard_ago": PEER,
     # For an admin.
     "directory.claim": NODES | OPERATOR | ADMIN,
@@ -28,6 +29,8 @@ RIGHTS = {
     "directory.countersign": NODES,
     "directory.change_password": NODES,
     # Reading the directory, and a site's health and size.
+    "directory.beat": NODES,
+    "directory.stamps": NODES,
     "directory.poll": NODES,
     "directory.ends": NODES,
     "directory.pass_on": NODES,

@@ -1,0 +1,65 @@
+# The directory travels on one beat a second, and its fallbacks share a budget
+
+**Decision.** Each region dates its own log once a second, and that stamp travels with the changes over a grid of regions. No node asks a home how old its copy is.
+Whatever a node asks because of silence takes permits from one budget.
+
+**Result.** In 20 simulated regions, lists at every node no longer add a call between groups, where they multiplied the WAN's requests by 7.7.
+Regions that answer 3 s late multiply them by 2.1, where it was 22.
+
+## The problem
+
+A fleet of 1,000 real sites used 73 cores with nothing to do, and a burst of new projects left a storm that did not end. There were two causes.
+
+- **Ages.** After one list of flavors, a node asked for a minute where each home's log ended. It asked its region, and then every home that the region had not heard lately.
+  Each question was a round of Raft, and a follower that got one renewed its lease by asking every region.
+- **Silence.** A source that was half a second overdue started six fallbacks, each of which could ask every region or every keeper. So lateness made traffic, and traffic made lateness.
+
+## The design
+
+| Part | Rule |
+|---|---|
+| Grid (`beat.py`) | Above eight regions, each follows its row and its column: 30 sources in place of 249 among 250. Nearly every log comes two ways. |
+| Stamp (`stamps.py`) | A leader confirms its lead and its lease, and notes where its log ends. A region passes on only stamps that its own copy has reached. |
+| Held questions | A question is answered by a change at once, or else by the beat. Rows are answered first in each second, then columns, then sites. So only regions need a timer. |
+| Digest | A site names its last question by a hash, and sends the cursors that have moved. It is told one age for all logs that it has, and the exceptions. A region reads and signs once for all sites that ask the same. |
+| Late logs (`feed.py`) | A log is late if no source has a recent stamp for it. One kind of detour replaces the stand-in, the warning, the way around and the search for survivors. |
+| A node that wakes | It asks three regions and its own leader's stamps, and at most three homes that those lack. It used to ask every region. |
+| Permits (`permits.py`) | 24 at once, then one a second. Detours, keepers, confirmations, leases and reads for a leader all draw on them. A prompt answer gives its permit back while few homes are silent. |
+| Fixed bounds | What any region can answer is asked of the three nearest and one other. A change that ends access calls at most 50 sites of other regions, and not the whole fleet. |
+
+## Measured
+
+Simulated, with 60 sites in 20 regions, and one seed. The index sends about 2,500 of each figure.
+
+| WAN requests a second | 0.8.0 | The beat |
+|---|---|---|
+| Quiet | 2,988 | 3,122 |
+| For a minute after one list at each node | 22,964 | 3,103 |
+| Every region answers 3 s late, for 12 s | 65,699 | 6,565 |
+| Dials in those 12 s | 13,788 | 7,207 |
+| Dials while the fleet starts | 15,773 | 11,342 |
+| A quiet region leader's wake-ups a second | 95 | 63 |
+
+**The cost.** A quiet site gets an answer every second, where it got one every two, and each stamp is a read of its region's Raft group.
+So a quiet fleet of two sites sends six more messages a second ([the ceilings](counted-ceilings.md)).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Only give the old fallbacks a budget | In a prototype with 100 sites, it cut the traffic of lists and of late regions five to six times. It keeps every poll between regions, and each region still asks every home. |
+| Readers ask at fixed points of each second, and nothing is held | The prototype of the beat. A change took up to 1.9 s, and an ended token's 5 s rested on wall clocks. |
+| **Sources hold questions until a change or the beat** | Chosen. Wrong clocks only make ages older, and `tests/directory/test_beat.py` keeps them within the bound with every region's clock set apart. |
+| A tree of regions | Not built. It needs repair after each failure, and a grid needs none. |
+| Send sites ready-made rows | Not built. A prototype applied changes four times more cheaply. Sites still keep two versions of a record, so this should follow [the gate](directory-at-the-trustees.md). |
+
+## Wrong guesses
+
+- The pause after a batch was at the reader at first. A reader then missed its step of the beat, ages under load reached 3.2 s, and healthy homes looked late. The source now does the pausing, and the beat ends it.
+- Detours took a permit only to begin. When every region was late, each one still brought its own log, so a site ended up following them all. A late detour now pays for each question, and a group keeps at most four.
+
+## What is left
+
+- A site still takes part in confirming each change, which is most of a new project's cost. The gate ends that.
+- A stamp could ride on the next heartbeat of its region, which would save its four to eight messages.
+- `beside_0_8.py` goes once no fleet can have a node of 0.8.0.
