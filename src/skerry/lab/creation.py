@@ -26,7 +26,8 @@ from skerry.runtime.errors import Conflict
 
 Progress = Callable[[str], None]
 _UNFINISHED = ".unfinished"
-REPORT_EVERY = 200
+# Each founder's disk keeps a thread and a few descriptors until its batch's event loop ends.
+BATCH = 200
 
 
 def claim_directory(folder: Folder) -> None:
@@ -62,8 +63,8 @@ def enrol(
 ) -> None:
     source_ips = plan.source_ips()
 
-    async def enrol_each() -> None:
-        for done, machine in enumerate(machines, 1):
+    async def enrol_each(batch: list[Machine]) -> None:
+        for machine in batch:
             keys = MachineKeys()
             grant = redeem(register, keys.application(issue_secret(register, machine.name)))
             directory = folder.config(machine.name).parent
@@ -87,12 +88,12 @@ def enrol(
             if isinstance(config, NodeConfig):
                 # The directory may be copied elsewhere or never started, so leave no mark here.
                 boot_memory_path(config).unlink(missing_ok=True)
-            if done % REPORT_EVERY == 0 or done == len(machines):
-                tell(f"enrolled {done} of {len(machines)} nodes and agents")
 
     make_private_directory(folder.machines)
     with register.transaction():
-        asyncio.run(enrol_each())
+        for first in range(0, len(machines), BATCH):
+            asyncio.run(enrol_each(batch := machines[first : first + BATCH]))
+            tell(f"enrolled {first + len(batch)} of {len(machines)} nodes and agents")
         # No map of a new lab has shown these sites as unbuilt, so they have nobody to tell.
         # Its regions start together, so none has to keep the whole index meanwhile.
         for group in () if folder.fleet_map.exists() else register.groups():

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import threading
+import weakref
 from collections import deque
 from collections.abc import Awaitable, Iterable
 from pathlib import Path
@@ -59,6 +60,7 @@ class DirectoryDisk:
         self._syncer: Syncer | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         self._open: dict[str, int] = {}
+        _close_when_dropped(self, self._open.values())
         # One at a time, so that any partial file that a replacement finds is a crash's leftover.
         self._replacing = threading.Lock()
 
@@ -150,6 +152,7 @@ class FileBootMemory:
     def __init__(self, path: Path | str) -> None:
         Path(path).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._descriptor = private_opener(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW)
+        _close_when_dropped(self, [self._descriptor])
         # Where the system does not name its boots, no mark outlives its process.
         self._boot = BOOT_ID.read_bytes() if BOOT_ID.exists() else os.urandom(16)
 
@@ -160,6 +163,11 @@ class FileBootMemory:
 
     def write(self, data: bytes) -> None:
         os.pwrite(self._descriptor, self._boot + bytes((len(data),)) + data, 0)
+
+
+def _close_when_dropped(owner: object, descriptors: Iterable[int]) -> None:
+    """A lab founds thousands of replicas in one process. At exit, a write may be under way."""
+    weakref.finalize(owner, lambda: [os.close(each) for each in descriptors]).atexit = False
 
 
 def private_opener(path: Path | str, flags: int) -> int:

@@ -305,7 +305,8 @@ class Register:
         """
         self.db.execute(
             "INSERT OR REPLACE INTO machines (name, body, founds) "
-            "VALUES (:name, :body, :founds OR :name IN (SELECT name FROM machines WHERE founds))",
+            "VALUES (:name, :body, "
+            ":founds OR EXISTS (SELECT 1 FROM machines WHERE name = :name AND founds))",
             {"name": machine.name, "body": msgspec.json.encode(machine), "founds": founds},
         )
 
