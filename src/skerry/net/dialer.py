@@ -5,6 +5,7 @@ Each end of a kept pair dials one link, so there are two, and an urgent call is 
 A member that could not be reached is known to be down. Calls to it fail at once, while it is
 dialled again in the background for as long as anybody wants it. A member that is only slow
 must not be made slower by that, so neither its link nor a handshake with it is thrown away.
+A node's dials across the WAN share one budget (`dial_budget.py`).
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from msgspec import Raw
@@ -29,6 +31,7 @@ from skerry.net.channel import (
     Envelope,
     encode,
 )
+from skerry.net.dial_budget import FOR_A_CALL, FOR_A_REPEAT, DialBudget
 from skerry.net.link import Link, Network
 from skerry.net.revocation import turn_away
 from skerry.net.topology import Group, Identity, Topology, group_of
@@ -91,6 +94,7 @@ class Dialer:
         self._due_at: dict[str, float] = {}
         self._last_twin = 0
         self._dials: dict[str, _Dial] = {}
+        self._budget = DialBudget(runtime)
         runtime.gauges["connections"] = lambda: len(self._channels)
         runtime.gauges["lateness_seconds"] = lambda: runtime.strain.late_s
         runtime.keep("check connections", self._check_channels)
@@ -139,8 +143,7 @@ class Dialer:
         is_far = channels and channels[0].peer.site != self._network.identity.site
         if channels and is_far and self._due_at.get(target, -math.inf) <= now:
             for _ in range(links - len(channels)):
-                self._due_at[target] = math.inf
-                self._runtime.spawn(self._attempt_once(target), f"connect to {target}")
+                self._add_links(target, 1)
 
     def dial(self, target: str) -> _Dial:
         now = self._runtime.clock.monotonic()
@@ -212,13 +215,9 @@ class Dialer:
 
     async def _keep_dialling(self, target: str, dial: _Dial) -> None:
         """One slow attempt is left to finish, while fresh ones notice a heal in good time."""
-        clock = self._runtime.clock
         backoff = Backoff(self._runtime.random, MIN_BACKOFF_S, PATIENCE_S)
         try:
-            while self._dials.get(target) is dial:
-                if clock.monotonic() - dial.wanted_at > REDIAL_FOR_S and dial.fault:
-                    del self._dials[target]
-                    return
+            while await self._await_turn(target, dial):
                 dial.attempts = [attempt for attempt in dial.attempts if not attempt.done()]
                 is_patient = not dial.attempts and target not in self._set_aside
                 attempt = self._runtime.spawn(self._attempt(target, dial), f"connect to {target}")
@@ -229,12 +228,39 @@ class Dialer:
                         await asyncio.wait([attempt], timeout=PATIENCE_S)
                 if not attempt.done():
                     self._fail(target, dial, "no answer")
-                    if not is_patient:
+                    if not (is_patient or self._runtime.strain.was_late_lately):
                         attempt.cancel()
                 if self._dials.get(target) is dial:
                     await backoff.pause()
+            if self._dials.get(target) is dial:
+                del self._dials[target]
         finally:
             dial.end_attempts()
+
+    async def _await_turn(self, target: str, dial: _Dial) -> bool:
+        """False once it has a link, or nobody wants one."""
+        is_wanted = partial(self._is_wanted, target, dial)
+        # A late process may be the cause of a silence. What is really dead times out in the end.
+        while self._runtime.strain.was_late_lately and is_wanted():
+            if target not in self._set_aside and all(each.done() for each in dial.attempts):
+                break
+            await asyncio.sleep(PATIENCE_S)
+        if not self._is_budgeted(target):
+            return is_wanted()
+        return await self._budget.wait(FOR_A_REPEAT if dial.fault else FOR_A_CALL, is_wanted)
+
+    def _is_wanted(self, target: str, dial: _Dial) -> bool:
+        if self._dials.get(target) is not dial:
+            return False
+        is_recent = self._runtime.clock.monotonic() - dial.wanted_at <= REDIAL_FOR_S
+        return is_recent or not all(call.answer.done() for call in dial.calls)
+
+    def _is_budgeted(self, target: str) -> bool:
+        """A node's site and group are few, and it can do nothing without them."""
+        me, member = self._network.identity, self._topology.member(target)
+        if member is None or me.role not in ("site", "region"):
+            return False
+        return member.site != me.site and group_of(target) != group_of(me.name)
 
     async def _attempt(self, target: str, dial: _Dial) -> None:
         try:
@@ -261,12 +287,22 @@ class Dialer:
         if member is None:
             raise ConnectionError("not in the fleet map")
         is_near = member.site == self._network.identity.site
-        async with asyncio.timeout(SET_ASIDE_FOR_S):
-            link = await self._network.connect(member.lan if is_near else member.wan)
+        began_at = self._runtime.clock.monotonic()
+        try:
+            async with asyncio.timeout(SET_ASIDE_FOR_S):
+                link = await self._network.connect(member.lan if is_near else member.wan)
+        except ConnectionRefusedError:
+            self._note_end(target, began_at, has_linked=False)
+            raise
         if link.peer.name != target or not self._topology.admits(link.peer):
             turn_away(link, self._topology)
             raise ConnectionError(f"{link.peer.name} answered at its address")
+        self._note_end(target, began_at, has_linked=True)
         return link
+
+    def _note_end(self, target: str, began_at: float, has_linked: bool) -> None:
+        if self._is_budgeted(target):
+            self._budget.note_end(self._runtime.clock.monotonic() - began_at, has_linked)
 
     def _note_change(self, channel: Channel) -> None:
         name, self._lacking = channel.peer.name, None
@@ -338,10 +374,14 @@ class Dialer:
         missing = [name for name in missing if not (name in self._dials or name in self._set_aside)]
         due = {name: at for name in missing if (at := self._due_at.get(name, -math.inf)) <= now}
         for name in sorted(due, key=due.__getitem__)[:BACKGROUND_DIALS_A_CHECK]:
-            self._due_at[name] = math.inf
             # A lone link would take its calls from a carrier that has twins.
-            for _ in range(2 if name in wanted and name not in self.open else 1):
-                self._runtime.spawn(self._attempt_once(name), f"connect to {name}")
+            self._add_links(name, 2 if name in wanted and name not in self.open else 1)
+
+    def _add_links(self, target: str, links: int) -> None:
+        if not self._is_budgeted(target) or self._budget.take_spare(links):
+            self._due_at[target] = math.inf
+            for _ in range(links):
+                self._runtime.spawn(self._attempt_once(target), f"connect to {target}")
 
     async def _attempt_once(self, target: str) -> None:
         with suppress(OSError):
