@@ -4,7 +4,7 @@ import pytest
 from msgspec import Raw
 
 from skerry.net import mesh
-from skerry.net.channel import encode
+from skerry.net.channel import IDLE_CLOSE_S, encode
 from skerry.net.routes import FROM_AFAR, SEND_FAR, Relayed
 from skerry.net.rpc import HEDGE_AFTER_S, Rpc, any_node
 from skerry.net.topology import Group, Identity, Member, Topology
@@ -18,7 +18,6 @@ NAMES = [*(f"{site}/1" for site in PLACES), *(f"{r}/{n}" for r in PLACES.values(
 
 @pytest.fixture(autouse=True)
 def every_region_is_far(monkeypatch):
-    monkeypatch.setattr(mesh, "MAX_LINKED_REGIONS", 1)
     monkeypatch.setattr(mesh, "MAX_PEERS", 0)
 
 
@@ -62,6 +61,24 @@ def far_links(nodes):
 def test_the_target_sees_the_caller_and_only_the_doors_are_linked(nodes, caller, target):
     assert ask(nodes, caller, target) == caller
     assert far_links(nodes) == {("r/1", "s/1")}
+
+
+def test_each_hop_to_a_far_site_keeps_two_links(world, nodes):
+    for wait_s in (5, 3 * IDLE_CLOSE_S):
+        world.run_for(wait_s)
+        for one, other in (("a/1", "r/1"), ("r/1", "s/1"), ("s/1", "b/1")):
+            links = nodes[one].program._dialer.open[other]
+            assert sorted(link.is_own for link in links) == [False, True]
+
+
+@pytest.mark.parametrize("caller", ["a/1", "r/1", "r/2"])
+@pytest.mark.parametrize("target", ["b/1", "s/1", "s/2"])
+def test_a_call_passes_no_door_while_an_older_node_may_refuse_it(nodes, caller, target):
+    for name, node in nodes.items():
+        node.program.use_regions_doors_when(lambda: False)
+        if name != caller:
+            node.program._routes._mesh._is_large = False
+    assert nodes[caller].run(nodes[caller].program.call(target, WHO, None, 8)) == caller
 
 
 @pytest.mark.parametrize("door", ["r/1", "s/1"])

@@ -43,10 +43,11 @@ def test_both_doors_keep_each_other(count):
     assert pairs and pairs == {(peer, name) for name, peer in pairs}
 
 
-def test_a_site_of_1000_costs_no_more_links_than_one_of_300():
-    def links_a_site(count):
-        kept = kept_by_sites(fleet_of(count), every=41)
-        peers = [peer for peers in kept.values() for peer in set(peers)]
-        return 3 * sum(2 if peer[0] == "r" else 1 for peer in peers) / len(kept)
-
-    assert links_a_site(1000) < 1.1 * links_a_site(300)
+@pytest.mark.parametrize("count", [1000, 5000])
+def test_a_site_of_a_large_fleet_keeps_links_only_in_its_region(count):
+    topology = fleet_of(count)
+    kept = kept_by_sites(topology, every=count // 7)
+    for name, peers in kept.items():
+        regions = {topology.group(group_of(peer)).region for peer in peers}
+        assert regions == {topology.group(group_of(name)).region}
+    assert sum(map(len, kept.values())) / len(kept) <= 2 + 5 + 30 / 3

@@ -231,15 +231,3 @@ def test_a_call_tries_another_hub_when_the_one_that_it_dials_is_frozen(world, mo
     began = world.now
     assert ask(nodes, "b/1") == "a/1"
     assert world.now - began < 2.5
-
-
-def test_a_site_that_is_not_joined_is_first_called_over_two_links_to_its_relay(world, monkeypatch):
-    monkeypatch.setattr(Mesh, "_joined_regions", set())
-    nodes = start_nodes(world, [CALLER, HUB, Identity("site", "b", "b/1")])
-    for node in nodes.values():
-        topology = node.program.topology
-        node.call(topology.put, replace(topology.group("a"), region="elsewhere", version=1))
-    for wait_s in (15, 3 * IDLE_CLOSE_S):
-        world.run_for(wait_s)
-        links = nodes["a/1"].program._dialer.open["r/1"]
-        assert [(link.is_own, link.is_kept) for link in links] == [(True, True)] * 2

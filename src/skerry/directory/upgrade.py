@@ -11,7 +11,7 @@ from skerry.models.formats import GroupFormat, fleet_uses, group_uses
 from skerry.net.rpc import Method, any_node, regions
 from skerry.net.topology import Group
 from skerry.runtime.errors import SkerryError
-from skerry.runtime.release import FORMAT, V0_8
+from skerry.runtime.release import FORMAT, V0_8, V0_9
 
 ASK_EVERY_S = 2.0
 RECORD_WITHIN_S = 0.25
@@ -43,6 +43,7 @@ def keep_format(homes: Homes) -> None:
     homes.rpc.serve(_USES_FORMAT, answer, regions)
     # An older node that its own group shuts out would still serve its clients through others.
     homes.rpc.shuts_out.append(lambda peer: any_node(peer) and fleet_uses(homes.local, FORMAT))
+    homes.rpc.use_regions_doors_when(lambda: fleet_uses(homes.local, V0_9))
 
 
 def is_new_fleet(reader: Reader) -> bool:

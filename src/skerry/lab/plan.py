@@ -25,7 +25,8 @@ SMALLEST_FIVE_NODE_REGION = 7
 SMALL_SITES_HOSTS = tuple(hosts for most in (3, 4, 5, 6) for hosts in (1, 2, 1, most))
 SITES_A_RELAY = 60
 # A link takes two descriptors, and a process may be limited to 20,000.
-LINKS_A_RELAY = 7500
+LINKS_A_RELAY, LINKS_AND_NODES_A_RELAY = 7500, 9500
+LINKS_A_SITE_IF_LARGE = 80
 # Mostly those that nodes open to whoever they call often. Under faults, 48 sites had over 140 each.
 OTHER_LINKS_A_SITE = 250
 # Over several machines. Firewalls between them need to pass only these.
@@ -64,10 +65,13 @@ class Plan(Struct):
             return 0
         sites, regions = self.settings.sites, len(self.regions)
         # A site dials each site that it is joined to, and its nodes have two links to each region.
-        links_a_site = min(sites, MAX_PEERS) + 2 * self.settings.replicas * regions
-        links_a_site += OTHER_LINKS_A_SITE
+        links_a_site = sites + 2 * self.settings.replicas * regions
+        links_a_site = LINKS_A_SITE_IF_LARGE if links_a_site > MAX_PEERS else links_a_site
         share = sites / max(len(self.settings.machines), 1)
-        needed = max(share / SITES_A_RELAY, share * links_a_site / LINKS_A_RELAY)
+        # The relays of each machine share out the listening for every node of the fleet.
+        links = share * (links_a_site + OTHER_LINKS_A_SITE)
+        needed = max(share / SITES_A_RELAY, links / LINKS_A_RELAY)
+        needed = max(needed, (links + len(self.processes)) / LINKS_AND_NODES_A_RELAY)
         return self.settings.relays or min(math.ceil(needed), MAX_RELAYS)
 
     def on_machine(self, machine: int) -> list[Machine]:

@@ -2,21 +2,20 @@
 
 Everything here follows from the fleet map, so both ends of a link agree without being told. Two
 sites are joined at one node of each, its door to the other. Every node of a site is also joined to
-all members of its region, to the nearest index nodes, and to one member of each near region. Only
-sites of nearby regions are joined, and far regions are joined at a door of each region. So a site
-has about as many links in a fleet of any size (see journal/design/one-way-across.md).
+all members of its region, to the nearest index nodes, and to one member of each other region
+(journal/design/one-way-across.md).
+
+In a large fleet, other regions are far. A site keeps no link to them or to their sites, and regions
+are joined at a door of each (journal/design/fewer-links.md).
 """
 
-from collections import Counter
 from functools import cached_property
 
 from skerry.net.topology import Group, IndexPart, Topology, group_of
 
-# For a site, both to other sites and to regions. It joins every pair in a fleet of 330 sites.
-MAX_PEERS = 400
-# For a site's node. Fewer would spare links, but put a hop into most far calls of a fleet of 1,000
-# sites (journal/design/flat-costs.md).
-MAX_LINKED_REGIONS = 50
+# A fleet is large if a site would have more, counting other sites and each of its nodes' two ends
+# of a link to each region. That is from about 385 sites.
+MAX_PEERS = 500
 
 
 class Mesh:
@@ -32,14 +31,14 @@ class Mesh:
 
     def doors_to(self, site: Group) -> tuple[str, str]:
         """This site's door and that site's. Both are empty if the two are not joined."""
-        if site.region not in self._joined_regions or not site.members:
+        if self._is_far(site.region) or not site.members:
             return "", ""
         return _door(self._home, site), _door(site, self._home)
 
     def region_doors_to(self, region_name: str) -> tuple[str, str]:
         """This region's door and a far one's. Both are empty if that region is near."""
         own, far = map(self._topology.find, (self._home.region, region_name))
-        if not (own and far) or region_name in self._linked_regions:
+        if not (own and far and self._is_far(region_name)):
             return "", ""
         return _door(own, far), _door(far, own)
 
@@ -69,12 +68,11 @@ class Mesh:
                 *(member.name for site in sites for member in site.members),
                 *(theirs for ours, theirs in far if ours == self._name and theirs),
             ]
-        joined, near = self._joined_regions, self._linked_regions - {home.region}
-        sites = [site for site in topology.sites() if site.region in joined and site is not home]
+        sites = [s for s in topology.sites() if s is not home and not self._is_far(s.region)]
         sites.sort(key=lambda site: topology.distance_ms(home.name, site.name))
         doors = [(site.region == home.region, *self.doors_to(site)) for site in sites]
-        regions = [region.name for region in topology.regions() if region.name in near]
-        unjoined = [region for region in regions if region not in joined]
+        regions = [region.name for region in topology.regions() if region.name != home.region]
+        regions = [region for region in regions if not self._is_far(region)]
         return [
             *(name for name in topology.names_in(home.name) if name != self._name),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and is_near),
@@ -82,8 +80,6 @@ class Mesh:
             *(name for name in self._nearest_index if group_of(name) != home.region),
             *(name for region in regions for name in self.relays_in(region)[:1]),
             *(theirs for is_near, ours, theirs in doors if ours == self._name and not is_near),
-            # A relay dials nobody outside its region, so its link has no twin but this.
-            *(name for region in unjoined for name in self.relays_in(region)[:1]),
         ]
 
     @cached_property
@@ -97,37 +93,14 @@ class Mesh:
                 break
         return [name for keepers in by_part.values() for name in keepers]
 
-    @cached_property
-    def _linked_regions(self) -> set[str]:
-        """Two regions are near if each is among the other's nearest."""
-        topology, own, regions = self._topology, self._home.region, self._topology.regions()
-        if len(regions) <= MAX_LINKED_REGIONS or not topology.find(own):
-            return {region.name for region in regions}
-
-        def nearest_to(origin: str) -> list[str]:
-            return topology.regions_around(origin)[:MAX_LINKED_REGIONS]
-
-        return {name for name in nearest_to(own) if own in nearest_to(name)}
+    def _is_far(self, region_name: str) -> bool:
+        return self._is_large and region_name != self._home.region
 
     @cached_property
-    def _joined_regions(self) -> set[str]:
-        """Two regions are joined if each has room for the other, and for all that are nearer."""
-        topology, own = self._topology, self._home.region
-        sites, regions = topology.sites(), topology.regions()
-        sizes = Counter(site.region for site in sites)
+    def _is_large(self) -> bool:
+        sites, regions = self._topology.sites(), self._topology.regions()
         nodes_a_site = sum(len(site.members) for site in sites) / max(1, len(sites))
-        # A link to a region has two ends that only this site pays for.
-        most = MAX_PEERS - 2 * nodes_a_site * min(len(regions), MAX_LINKED_REGIONS)
-
-        def within_reach_of(origin: str) -> set[str]:
-            found, count = {origin}, 0
-            for region in topology.regions_around(origin):
-                if (count := count + sizes[region]) > most:
-                    break
-                found.add(region)
-            return found
-
-        return {name for name in within_reach_of(own) if own in within_reach_of(name)}
+        return len(sites) + 2 * nodes_a_site * len(regions) > MAX_PEERS
 
 
 def _door(group: Group, toward: Group) -> str:

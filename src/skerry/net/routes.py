@@ -7,7 +7,7 @@ that region's. A call waits for a handshake only if none of those is answering.
 
 import math
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Callable, Container
 from functools import lru_cache
 from typing import Annotated, Any
 
@@ -70,6 +70,8 @@ class Routes:
         self._clock, self._strain = runtime.clock, runtime.strain
         self._me, self._topology, self._dialer, self._retries = me, topology, dialer, retries
         self.slow = SlowMembers(runtime)
+        # A node of 0.8.0 takes most regions for near, and refuses what comes through their doors.
+        self.may_use_doors: Callable[[], bool] = lambda: True
         self._recent_calls: Counter[str] = Counter()
         self._counting_until = 0.0
         if me.role in ("site", "region"):
@@ -101,7 +103,12 @@ class Routes:
             return own_door
         # This node is itself the door, so the far region's carries it.
         door = self.region_doors_to(member)[1] if door == self._me.name else door
-        if door and door not in shunned and dialer.health(door) is Health.SOUND:
+        if (
+            door
+            and door not in shunned
+            and dialer.health(door) is Health.SOUND
+            and self.may_use_doors()
+        ):
             return door
         if site is None:
             return member

@@ -138,6 +138,9 @@ class Rpc(Server):
     def close(self) -> None:
         self._dialer.close()
 
+    def use_regions_doors_when(self, all_know_them: Callable[[], bool]) -> None:
+        self._routes.may_use_doors = all_know_them
+
     def on_disconnect(self, listener: Callable[[str], None]) -> None:
         """Tell `listener` the name of each member whose connection closes."""
         self._dialer.on_lost.append(listener)
