@@ -1,11 +1,18 @@
-"""Measures a node's costs in fleets of three sizes, and fails if one grows too fast."""
+"""Measures a node's costs in fleets of three sizes, and fails if one misses its target.
 
+With --allow-known, it fails only if the costs that miss are not exactly those of `NOT_MET_YET`.
+"""
+
+import argparse
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
 from simulation.world import World
 from verification.scale.trial import INDEX, RELAY, SITE, Costs, Trial
+from verification.scale.whole import directory_costs
+
+Cost = tuple[str, str]
 
 
 class Size(NamedTuple):
@@ -21,52 +28,65 @@ SIZES = (
     Size(1000, 1_000_000, 50_000, 1.25),
     Size(5000, 1_000_000, 50_000, 2),
 )
+# In the two larger fleets. The smallest joins every pair of sites, so it is no measure for these.
+MOST_LINKS = {SITE: (35, 35), RELAY: (200, 300), INDEX: (200, 300)}
 # It depends on what else the machine is doing.
 UNCHECKED = "CPU ms a second"
-# The costs that miss their target, each with the multiples that it must not pass meanwhile.
-# See journal/design/split-index.md.
-KNOWN_MISSES: dict[tuple[str, str], tuple[float, float]] = {
-    (INDEX, "lines for a changed group"): (1.35, 2),
-    (INDEX, "links"): (2.4, 5.6),
-    (RELAY, "links"): (4.8, 3.3),
-    # It pushes to each part of a split index.
-    (SITE, "WAN messages a second"): (1.35, 2),
-    # Its leader polls every other region's log.
-    (RELAY, "WAN bytes a second"): (1.25, 3.2),
-    (RELAY, "WAN messages a second"): (1.25, 4),
-    (RELAY, "lines run a second"): (1.25, 7.8),
-}
-# These misses meet their targets on some seeds, so one run cannot show that they have gone.
+NOT_MET_YET: set[Cost] = set()
+# These meet their targets on some seeds, so one run cannot show that they have stopped missing.
 SOMETIMES_MET = {(INDEX, "lines for a changed group"), (SITE, "WAN messages a second")}
 
 
-def measure(size: Size) -> Costs:
+def among_generated_peers(size: Size) -> Costs:
     with World(seed=1) as world:
         return Trial(world, size.sites, size.servers, size.projects).measure()
 
 
-def verdict(cost: tuple[str, str], values: list[float]) -> str:
-    def is_within(limits: tuple[float, ...]) -> bool:
-        return all(value <= values[0] * n for value, n in zip(values[1:], limits, strict=True))
+def in_a_whole_fleet(size: Size) -> Costs:
+    with World(seed=1) as world:
+        return directory_costs(world, size.sites)
 
-    if cost[1] == UNCHECKED:
-        return "not checked"
-    if is_within(tuple(size.allowed for size in SIZES[1:])):
-        has_gone = cost in KNOWN_MISSES and cost not in SOMETIMES_MET
-        return "FAILS: it is no longer a miss" if has_gone else "met"
-    return "a known miss" if cost in KNOWN_MISSES and is_within(KNOWN_MISSES[cost]) else "FAILS"
+
+def is_met(cost: Cost, values: list[float]) -> bool:
+    """By the sizes that were measured."""
+    limits = [values[0] * size.allowed for size in SIZES[1:]]
+    limits = MOST_LINKS[cost[0]] if cost[1] == "links" else limits
+    return all(value <= limit for value, limit in zip(values[1:], limits, strict=False))
+
+
+def by_cost(measured: list[Costs]) -> dict[Cost, list[float]]:
+    return {cost: [each[cost] for each in measured] for cost in measured[0]}
+
+
+def measure() -> dict[Cost, list[float]]:
+    with ProcessPoolExecutor(len(SIZES) + 1) as pool:
+        generated = pool.map(among_generated_peers, reversed(SIZES))
+        whole = list(pool.map(in_a_whole_fleet, SIZES[:-1]))
+        # While a cost grows with the fleet, the largest whole one would take hours to simulate.
+        if all(is_met(*row) for row in by_cost(whole).items()):
+            whole.append(in_a_whole_fleet(SIZES[-1]))
+        return by_cost(list(generated)[::-1]) | by_cost(whole)
 
 
 def main() -> int:
-    with ProcessPoolExecutor(len(SIZES)) as pool:
-        measured = list(pool.map(measure, SIZES))
-    print("| Node | Cost |", *(f"{size.sites:,} sites |" for size in SIZES), "Target |")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--allow-known", action="store_true")
+    allows_known, missed = parser.parse_args().allow_known, set()
+    print("| Node | Cost |", *(f"{size.sites:,} sites |" for size in SIZES), "Result |")
     print("|---" * (len(SIZES) + 3) + "|")
-    verdicts = []
-    for cost in sorted(measured[0]):
-        verdicts.append(verdict(cost, values := [each[cost] for each in measured]))
-        print(f"| {cost[0]} | {cost[1]} |", *(f"{v:,.0f} |" for v in values), verdicts[-1], "|")
-    return any(each.startswith("FAILS") for each in verdicts)
+    for cost, values in sorted(measure().items()):
+        result = "met" if len(values) == len(SIZES) else "met so far"
+        if cost[1] == UNCHECKED:
+            result = "not checked"
+        elif not is_met(cost, values):
+            result = "missed"
+            missed.add(cost)
+        cells = [f"{value:,.0f}" for value in values] + ["not run"] * (len(SIZES) - len(values))
+        print("|", " | ".join((*cost, *cells, result)), "|")
+    surprises = sorted((missed ^ NOT_MET_YET) - SOMETIMES_MET)
+    for cost in surprises:
+        print(f"{', '.join(cost)}: {'a new miss' if cost in missed else 'no longer a miss'}")
+    return bool(surprises if allows_known else missed)
 
 
 if __name__ == "__main__":

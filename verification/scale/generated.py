@@ -6,6 +6,7 @@ fleet map. If it is an index node, it publishes its sites' changes and follows t
 
 import asyncio
 import random
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -68,9 +69,11 @@ class Surroundings:
     async def _main(self, sites: list[Group], follows: list[str], process: Process) -> Rpc:
         rpc = Rpc(process.runtime, process.network, self._topology)
         rpc._dialer.kept = list
-        rpc.serve(RELAY, partial(_relay, rpc), any_node)
+        rpc._relay = partial(_relay, rpc._relay)
+        rpc.serve(RELAY, rpc._relay, any_node)
         rpc.serve(BEAT, _quiet_beat, any_node)
-        rpc.serve(SPREAD, lambda *_: asyncio.sleep(0), any_node)
+        for method in (SPREAD, NOTICE):
+            rpc.serve(method, lambda *_: asyncio.sleep(0), any_node)
         if sites or process.name in self._keepers.indexes:
             process.runtime.spawn(self._publish(rpc, sites, follows), "publish generated rows")
         await rpc.listen(process.name.replace("/", ".") + ":1")
@@ -95,8 +98,7 @@ class Surroundings:
             return reply
 
         rpc.serve(SUBSCRIBE, subscribe, any_node)
-        for method in (CONFIRM, NOTICE):
-            rpc.serve(method, lambda *_: asyncio.sleep(0), any_node)
+        rpc.serve(CONFIRM, lambda *_: asyncio.sleep(0), any_node)
         rpc.serve(PROVIDE, _provide_nothing, any_node)
         rpc.receive(PUSH, lambda *_: None, any_node)
         for name in follows:
@@ -161,10 +163,10 @@ class Surroundings:
         )
 
 
-async def _relay(rpc: Rpc, peer: Identity, call: Relayed) -> Raw:
+async def _relay(relay: Callable[..., Awaitable[Raw]], peer: Identity, call: Relayed) -> Raw:
     """Most of its sites have no process, so it signs for their posts and bulletins."""
     is_signed = call.method in (POST.name, SPREAD.name)
-    return Raw(encode(None)) if is_signed else await rpc._relay(peer, call)
+    return Raw(encode(None)) if is_signed else await relay(peer, call)
 
 
 async def _provide_nothing(_peer: Identity, request: Provide) -> Provided:

@@ -1,0 +1,69 @@
+"""What the directory costs a node, in a fleet with all of its regions and one small site in each.
+
+Every node is real, so this sees what generated peers cannot: other regions' changes and questions,
+lists that must be dated, and all that nodes do when others fall silent.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from unittest.mock import patch
+
+from simulation.fleet import COMPUTE, Fleet, Layout
+from simulation.world import World
+from skerry.net import mesh
+from skerry.net.topology import Topology
+from verification.scale.meter import metered
+from verification.scale.trial import REGION_NODES, RELAY, SITE, SITES_PER_REGION, Costs
+
+SETTLE_S, MEASURED_S, STALL_S = 10, 8, 4
+
+
+def directory_costs(world: World, sites: int) -> Costs:
+    regions = sites // SITES_PER_REGION
+    full = Topology(Layout(sites, regions, region_replicas=REGION_NODES).groups())
+    is_large = mesh.Mesh(full.sites()[0].members[0].name, full)._is_large
+    with patch.object(mesh, "MAX_PEERS", 0 if is_large else mesh.MAX_PEERS):
+        return _measure(Fleet(world, Layout(regions, regions, replicas=1, index_nodes=1)).start())
+
+
+def _measure(fleet: Fleet) -> Costs:
+    world, groups = fleet.world, fleet.groups.values()
+    members = [(group, member) for group in groups for member in group.members]
+    kinds = {m.name: SITE if g.kind == "site" else RELAY for g, m in members if not m.keeps_index}
+    in_regions = [fleet[member.name] for group, member in members if group.kind == "region"]
+    sites, nodes, calls = list(fleet.sites), Counter(kinds.values()), []
+
+    def make_projects() -> None:
+        for second in range(MEASURED_S):
+            body = {"project": {"name": f"project-{second}"}}
+            admin = fleet.admin.at(sites[second % len(sites)])
+            calls.append(admin.begin("POST", "/identity/v3/projects", body))
+            world.run_for(1)
+
+    def stall() -> None:
+        for node in in_regions:
+            node.pause()
+            world.after(STALL_S, node.resume)
+
+    def read_lists() -> None:
+        calls.extend(fleet.admin.at(site).begin("GET", f"{COMPUTE}/flavors") for site in sites)
+
+    phases: dict[str, Callable[[], None]] = {
+        "when quiet": lambda: None,
+        "with a new project a second": make_projects,
+        f"as all regions stall for {STALL_S} s": stall,
+        "after a list at each site": read_lists,
+    }
+    costs: Costs = {}
+    for when, begin in phases.items():
+        world.run_for(SETTLE_S)
+        ends_at = world.now + MEASURED_S
+        with metered(world, kinds, counts_lines=False) as counts:
+            begin()
+            world.run_for(max(ends_at - world.now, 0))
+        for kind, count in nodes.items():
+            per_s = counts[kind]["messages"] / count / MEASURED_S
+            costs[kind, f"WAN messages a second {when}"] = per_s
+    for call in calls:
+        call.result().expect(200, 201)
+    return costs
