@@ -162,6 +162,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 
 - [Measuring the peak](design/measuring-the-peak.md). *Partly superseded.*
 - [A run on many machines that nobody attends](design/many-machines.md)
+- [One budget for dials](design/dial-budget.md)
+- [Fewer links in a large fleet](design/fewer-links.md)
 - [A family of loads, and what 0.3.0 does on it](design/family-of-loads.md)
 - [Loads with keys, polls, and a fleet that is never whole](design/honest-loads.md)
 - [What broke only at 300 sites](design/full-peak.md). *Partly superseded.*
