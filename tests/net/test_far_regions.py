@@ -73,12 +73,20 @@ def test_each_hop_to_a_far_site_keeps_two_links(world, nodes):
 
 @pytest.mark.parametrize("caller", ["a/1", "r/1", "r/2"])
 @pytest.mark.parametrize("target", ["b/1", "s/1", "s/2"])
-def test_a_call_passes_no_door_while_an_older_node_may_refuse_it(nodes, caller, target):
-    for name, node in nodes.items():
+def test_a_call_passes_no_door_while_an_older_node_may_refuse_it(world, nodes, caller, target):
+    frames = []
+    world.internet.tap = lambda _sender, _receiver, frame: frames.append(frame)
+    for node in nodes.values():
         node.program.use_regions_doors_when(lambda: False)
-        if name != caller:
-            node.program._routes._mesh._is_large = False
-    assert nodes[caller].run(nodes[caller].program.call(target, WHO, None, 8)) == caller
+    assert ask(nodes, caller, target) == caller
+    assert frames and not any(FROM_AFAR.name.encode() in frame for frame in frames)
+
+
+@pytest.mark.parametrize("caller", ["a/1", "r/2"])
+def test_a_call_that_has_only_one_attempt_does_not_depend_on_a_far_door(world, nodes, caller):
+    nodes["s/1"].kill()
+    world.run_for(1)
+    assert nodes[caller].run(nodes[caller].program.call("b/1", WHO, None, 8)) == caller
 
 
 @pytest.mark.parametrize("door", ["r/1", "s/1"])

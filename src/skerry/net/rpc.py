@@ -217,7 +217,10 @@ class Rpc(Server):
         deadline: float = math.inf,
     ) -> Call[Reply]:
         """Like `call`, for a caller that may give up early. It must `forget` the call."""
-        call = self._start(member, method, request, timeout_s, deadline)
+        # It has one attempt, so it must not depend on two regions' doors.
+        is_direct = member in self._dialer.open or not any_node(self.identity)
+        doors = () if is_direct else self._routes.region_doors_to(member)
+        call = self._start(member, method, request, timeout_s, deadline, doors)
         call.arm_timeout()
         return call
 
