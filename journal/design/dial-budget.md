@@ -3,7 +3,8 @@
 **Decision.** A node's handshakes with other groups share a budget of 16 permits, which gains four a second. A prompt link earns two, and a dial by a late process costs seven.
 A late process replaces no silent link, and lets a slow handshake finish.
 
-**Result.** In a lab that storms from its start, dials fell from 250 a second to 50. **That alone did not end the storm,** which the directory's fallbacks kept up. @@RESULT@@
+**Result.** In a lab that storms from its start, dials fell from 250 a second to 50. **That alone did not end the storm,** which the directory's fallbacks kept up. A budget for those did not end it alone either.
+With both, the lab settled, and recovered from a stall of its regions within 10 s.
 
 ## The problem
 
@@ -20,9 +21,11 @@ The last two rows are 0.8.0 with a draft of one budget for the directory's fallb
 | No budget | 56,725 | 430 | 1.96 |
 | Four permits a second, late or not; no silent WAN link replaced while late | 39,244 | not taken | not taken |
 | The same, with seven permits while late, no link at all replaced, and no handshake abandoned | 12,063 | 77 | 1.99 |
-@@ROWS@@
+| The directory's budget alone | 26,815 | 125 | 1.97 |
+| Both budgets | 6,295 | 0 | 1.20 |
 
-The rates of 250 and 50 are from the next minute, on one core.
+The rates of 250 and 50 are from the next minute, on one core. `lab up` gave up in every run, though with both budgets every group had a leader after 37 s, and the lab was calm when it did.
+The regions were then stopped for 10 s. With both budgets, the lab used 1.8 cores in the next 5 s, 1.3 in the 5 after those, and then 1.1. With the directory's alone, it still filled both cores a minute later, and dialled 100 to 180 times a second.
 
 ## The simulator
 

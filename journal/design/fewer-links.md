@@ -31,6 +31,9 @@ Computing is free there. The doors' own work and queues were not measured on rea
 | A few near regions | Not built. At 1,000 sites each is a fiftieth of the far calls, and costs a site's node two links. |
 | None, from 330 sites | A fleet of 300 would soon grow into the longer way. So the step is at 500 peers. |
 
+The first version sent every far call through the doors. At 5,000 simulated sites, an index node then lacked 37 sites for over 10 s. We traced that to calls with a single attempt, which a door refuses until its own link is open, and for as long as the far door is dead.
+Such calls now dial. Their links are not in the counts above, which are of the links that the map keeps.
+
 A 0.8.0 node refuses a call through the doors from a region that it takes for near. So until the whole fleet runs 0.9.0, a node uses no region's door, and dials the far region instead.
 
 ## What is left
