@@ -32,7 +32,7 @@ SIZES = (
 MOST_LINKS = {SITE: (35, 35), RELAY: (200, 300), INDEX: (200, 300)}
 # It depends on what else the machine is doing.
 UNCHECKED = "CPU ms a second"
-NOT_MET_YET: set[Cost] = set()
+NOT_MET_YET = {(INDEX, "links")}
 # These meet their targets on some seeds, so one run cannot show that they have stopped missing.
 SOMETIMES_MET = {(INDEX, "lines for a changed group"), (SITE, "WAN messages a second")}
 

@@ -3,7 +3,7 @@
 import sys
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from types import FrameType
@@ -22,8 +22,16 @@ Counts = defaultdict[str, Counter[str]]
 
 
 @contextmanager
-def metered(world: World, kinds: dict[str, str], counts_lines: bool) -> Iterator[Counts]:
-    """`kinds` names the processes. Counting lines makes their CPU time meaningless."""
+def metered(
+    world: World,
+    kinds: dict[str, str],
+    counts_lines: bool,
+    place: Callable[[Identity], str] = lambda each: each.site,
+) -> Iterator[Counts]:
+    """`kinds` names the processes. Counting lines makes their CPU time meaningless.
+
+    Messages count if they go from one `place` to another.
+    """
     counts: Counts = defaultdict(Counter)
     wake, lines = Loop.wake, 0
 
@@ -49,7 +57,7 @@ def metered(world: World, kinds: dict[str, str], counts_lines: bool) -> Iterator
         tally["longest_step"] = max(tally["longest_step"], lines - before)
 
     def tap(sender: Identity, receiver: Identity, frame: bytes) -> None:
-        for end in (sender, receiver) if sender.site != receiver.site else ():
+        for end in (sender, receiver) if place(sender) != place(receiver) else ():
             if kind := kinds.get(end.name):
                 counts[kind].update(messages=1, bytes=len(frame))
 

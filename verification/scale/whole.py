@@ -11,7 +11,7 @@ from unittest.mock import patch
 from simulation.fleet import COMPUTE, Fleet, Layout
 from simulation.world import World
 from skerry.net import mesh
-from skerry.net.topology import Topology
+from skerry.net.topology import Topology, group_of
 from verification.scale.meter import metered
 from verification.scale.trial import REGION_NODES, RELAY, SITE, SITES_PER_REGION, Costs
 
@@ -58,12 +58,13 @@ def _measure(fleet: Fleet) -> Costs:
     for when, begin in phases.items():
         world.run_for(SETTLE_S)
         ends_at = world.now + MEASURED_S
-        with metered(world, kinds, counts_lines=False) as counts:
+        # A region's nodes stand at its one site here, and would mostly be elsewhere.
+        with metered(world, kinds, False, lambda each: group_of(each.name)) as counts:
             begin()
             world.run_for(max(ends_at - world.now, 0))
         for kind, count in nodes.items():
             per_s = counts[kind]["messages"] / count / MEASURED_S
-            costs[kind, f"WAN messages a second {when}"] = per_s
+            costs[kind, f"messages a second {when}"] = per_s
     for call in calls:
         call.result().expect(200, 201)
     return costs
