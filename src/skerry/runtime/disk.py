@@ -167,7 +167,7 @@ class FileBootMemory:
 
 def _close_when_dropped(owner: object, descriptors: Iterable[int]) -> None:
     """A lab founds thousands of replicas in one process. At exit, a write may be under way."""
-    weakref.finalize(owner, lambda: [os.close(each) for each in descriptors]).atexit = False
+    weakref.finalize(owner, lambda: list(map(os.close, descriptors))).atexit = False
 
 
 def private_opener(path: Path | str, flags: int) -> int:
