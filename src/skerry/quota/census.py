@@ -28,6 +28,8 @@ GAP_S = 0.08
 GAP_S_PER_SITE = 0.001
 MAX_OPEN, MAX_UNDECIDED = 3, 8
 STRETCH = 4
+# While holders seem to have this many times the need, a round recalls only that, from the richest.
+MARGIN = 2
 # After so many in a row that find room but not the rights, it asks every site to send its totals
 # again. That heals a lost payment. Only if all answer and rights are still missing does it recount.
 WIDE_AFTER, WIDE_EVERY_S = 2, 5.0
@@ -164,6 +166,10 @@ class Census:
         has_room = self._failures or _may_fit(least, room)
         wants = (want for asker in self._askers.values() for want in asker.wants)
         recall = sum(needs, NOTHING).at_least(sum(wants, NOTHING)) if has_room else NOTHING
+        parts = self._parts_of(recall)
+        if parts and not self._failures:
+            # Such a round can pay launches. It reads too little to refuse any.
+            awaited = dict.fromkeys([*parts, *self._uncounted, picture.centre])
         gap_s = max(GAP_S, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
         # A centre that is behind would take every holder for silent, and ask them all again.
         lag_s = STRETCH * picture.lag_s()
@@ -187,8 +193,25 @@ class Census:
             keeps = group in self._askers and (len(self._askers) == 1 or self._coming(group))
             # A ledger that mints any unit answers only once its trustees have stored that.
             amount = _in_scarce_units(recall, pool) if group == picture.ledger else recall
+            amount = parts.get(group, NOTHING) if parts else amount
             count = Count(self._number, incarnation, NOTHING if keeps else amount, is_wide)
             send(group, count, True)
+
+    def _parts_of(self, recall: Size) -> dict[str, Size]:
+        """What the richest should pay. Empty if rights are so scarce that every holder must.
+
+        Recalling from all would sweep a wide project's spare into the centre's queue of notes.
+        """
+        picture, parts, left = self._picture, {}, recall * MARGIN
+        if not (recall and picture.spare.covers(left)):
+            return {}
+        others = (entry for entry in picture.known() if entry.name not in self._askers)
+        richest = sorted(others, key=lambda entry: -entry.spare.at_most(left).share_of(left))
+        for entry in (*richest, picture.entry(picture.ledger)):
+            part = left.at_most(entry.spare.at_least(NOTHING))
+            if part and not self._atlas.is_out_of_reach(entry.name):
+                parts[entry.name], left = part, left - part
+        return {} if left else parts
 
     def _coming(self, site: str) -> Size:
         bookings = self._picture.entry(site).bookings.values()
