@@ -85,7 +85,7 @@ def show(label: str, row: dict[str, float]) -> None:
 
 
 def slow_down(giant: TimedRun, seed: int) -> None:
-    fleet, atlas = giant.fleet, giant.atlas
+    fleet, atlas = giant.fleet, giant.atlas.pools
     depots = [atlas.depot_of(region, giant.project) for region in atlas.regions]
     ledger = atlas.ledger_of(giant.project)
     named = {"centre": [giant.ledger.centre.site], "depots": depots[::3], "ledger": [ledger]}

@@ -281,7 +281,8 @@ class Run:
     def party(self, name: str):
         if name not in self.parties:
             site = Site(name, self.atlas, self.policy, self._runtime, lambda: True)
-            site = replace(site, idle_map=self.idle_map, announce=Herald(self, name).announce)
+            announce = Herald(self, name).announce
+            site = replace(site, may_pool=lambda: True, idle_map=self.idle_map, announce=announce)
             holder = Holder(site, lambda _, at: self._wake_by(name, at))
             self.parties[name] = Ledgers(name, self.atlas) if name == self._ledger else holder
         return self.parties[name]

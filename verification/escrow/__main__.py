@@ -8,6 +8,7 @@ import traceback
 import click
 
 from simulation.forks import Died, in_forks
+from verification.escrow.pooled_refusals import PooledRace
 from verification.escrow.refusals import Race
 from verification.escrow.rights import Bounds
 from verification.escrow.rules import DEPOSITED, RULES
@@ -61,6 +62,8 @@ SEARCHES = {
     "403: censuses overlap": Race(censuses=2, changes=2, elections=0),
     "403: room goes to others": Race(censuses=2, changes=2, elections=0, finds_room=True),
     "403: a leader changes": Race(censuses=1, changes=2, elections=1),
+    "403: a depot speaks and reads": PooledRace(censuses=2, changes=1, elections=0),
+    "403: a depot's leader changes": PooledRace(censuses=1, changes=1, elections=1),
 }
 WALKS_A_JOB = 25
 
@@ -78,14 +81,21 @@ def search_without(rule):
     return False, f"nothing breaks without: {rule.name}"
 
 
-def walk(seeds):
-    events = 0
+def walk(seeds, is_pooled=False):
+    events, proxied, name = 0, 0, "pooled walk" if is_pooled else "walk"
     for seed in seeds:
         try:
-            events += Walk(seed).run()
+            events += (each := Walk(seed, is_pooled)).run()
         except Exception:
-            return False, f"walk {seed}\n{traceback.format_exc()}"
-    return True, f"holds   {events:9,} events  walks {seeds.start}:{seeds.stop}"
+            return False, f"{name} {seed}\n{traceback.format_exc()}"
+        proxied += each.runtime.counts["quota_proxied_waits"]
+    if is_pooled and not proxied:
+        return False, f"no depot spoke for a launch in {name}s {seeds.start}:{seeds.stop}"
+    return True, f"holds   {events:9,} events  {name}s {seeds.start}:{seeds.stop}"
+
+
+def pooled_walk(seeds):
+    return walk(seeds, is_pooled=True)
 
 
 def do(job):
@@ -98,16 +108,18 @@ def do(job):
 
 
 @click.command()
-@click.argument("parts", nargs=-1, type=click.Choice(["searches", "rules", "walks"]))
+@click.argument("parts", nargs=-1, type=click.Choice(["searches", "rules", "walks", "pooled"]))
 @click.option("--walks", default="0:1000", help="The seeds of the walks, as FIRST:END.")
 @click.option("--jobs", type=click.IntRange(1), default=len(os.sched_getaffinity(0)))
 def main(parts, walks, jobs):
     """Search the quota protocol's states, again without each rule, and then walk it at random."""
     seeds = range(*map(int, walks.split(":")))
+    batches = [seeds[n : n + WALKS_A_JOB] for n in range(0, len(seeds), WALKS_A_JOB)]
     work = {
         "searches": [(search, name) for name in SEARCHES],
         "rules": [(search_without, rule) for rule in RULES],
-        "walks": [(walk, seeds[n : n + WALKS_A_JOB]) for n in range(0, len(seeds), WALKS_A_JOB)],
+        "walks": [(walk, some) for some in batches],
+        "pooled": [(pooled_walk, some) for some in batches[: 1 + len(batches) // 2]],
     }
     failures = 0
     # A process does one job, as a rule that is taken away stays away.

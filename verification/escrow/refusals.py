@@ -51,11 +51,11 @@ class Model:
         self._values, self._most_censuses, self._finds_room = Numbering(), censuses, finds_room
         self._changing = ("b",) if finds_room else ("b", "c", "limit")
         self._site = Site(
-            "c", stage.atlas_of(stage.topology_of("abc")), Policy(), stage.runtime_of(), bool
+            "c", stage.atlas_of(stage.topology_of("abcd")), Policy(), stage.runtime_of(), bool
         )
         self._centre, self._asker = cache(self._centre), cache(self._asker)
         self._note = cache(self._note)
-        census, line = self._centre(None, "elect", 0)[0], self._values.number(Line.begin(_Draws(0)))
+        census, line = self._centre(None, "elect", 0)[0], self._values.number(Line.begin(Draws(0)))
         self.start = census, line, (int(not finds_room), 1, 2), (), None, (2, changes, elections)
 
     def check(self, state):
@@ -80,7 +80,7 @@ class Model:
             left = launches, changes, elections - 1
             elected = self._centre(census, "elect", elections)[0]
             yield ("elect at c",), (elected, line, now, worst, held, left)
-            fresh = self._values.number(Line.begin(_Draws(elections)))
+            fresh = self._values.number(Line.begin(Draws(elections)))
             yield ("elect at a",), (census, fresh, now, (), held, left)
         for move, after, note in self._notes(state):
             yield move, after
@@ -122,12 +122,12 @@ class Model:
             return state[0], self._asker(state[1], note), *state[2:]
         return self._centre(state[0], "hear", note)[0], *state[1:]
 
-    def _asker(self, number, note):
+    def _asker(self, number, note, used=NOTHING):
         line = pickle.loads(pickle.dumps(self._values[number]))
         if note is None:
             line.add(ONE, 1, 1, PARKED, 0.0)
         else:
-            line.judge(self._values[note][1], NOTHING, PROJECT)
+            line.judge(self._values[note][1], "a", used, PROJECT)
         return self._values.number(line)
 
     def _centre(self, number, action, argument=None):
@@ -157,7 +157,7 @@ class Model:
         return self._values.number((fields, counts)), verdicts[0] if verdicts else None
 
 
-class _Draws:
+class Draws:
     """Random numbers that never come close to one another."""
 
     def __init__(self, serial):

@@ -3,9 +3,11 @@
 A storm loses, repeats and delays notes, cuts groups off and changes their leaders, while an
 operator changes limits and reserves, deletes the project, restores its region, and adds, restores
 and retires sites. Then it stops. The fleet must fall silent, let one site use all of the limit, and
-keep no row once the project is deleted.
+keep no row once the project is deleted. In a pooled walk, so little load pools the project that it
+begins and ceases to be pooled in the storm.
 """
 
+import dataclasses
 import heapq
 import itertools
 import math
@@ -58,7 +60,8 @@ class Node:
     def elect(self):
         walk, self._timer = self.walk, math.inf
         walk.launches = [launch for launch in walk.launches if launch.node is not self]
-        site = Site(self.name, self.atlas, Policy(), walk.runtime, lambda: self.knows_its_use)
+        site = Site(self.name, self.atlas, walk.policy, walk.runtime, lambda: self.knows_its_use)
+        site = dataclasses.replace(site, may_pool=lambda: walk.is_pooled)
         holder = Holder(site, lambda _, at: self.wake_by(at), lambda _, launch: launch.end())
         self.party = Ledgers(LEDGER, self.atlas) if self.name == LEDGER else holder
         self.wake_by(walk.now)
@@ -126,13 +129,17 @@ class Launch:
 
 
 class Walk:
-    def __init__(self, seed):
+    def __init__(self, seed, is_pooled=False):
         self.random, self.now, self.steps = Random(seed), 0.0, 0
         self.runtime = stage.runtime_of(seed, lambda: self.now)
         self._events, self._order = [], itertools.count()
         self.launches, self.taken, self._idle, self._cut, self._retired = [], {}, {}, {}, {}
         self._loss = self.random.choice((0.0, 0.05, 0.3))
-        self._sites = [f"site-{n}" for n in range(self.random.randint(2, 12))]
+        self.is_pooled, self.policy, sizes = is_pooled, Policy(), (2, 12)
+        if is_pooled:
+            load, sizes = self.random.choice((1, 4, 16)), (7, 15)
+            self.policy = Policy(pool_at_load=load, callers_a_depot=0)
+        self._sites = [f"site-{n}" for n in range(self.random.randint(*sizes))]
         names = (LEDGER, *self._sites)
         self.nodes = {name: Node(self, name, stage.topology_of(self._sites)) for name in names}
         self._highest = self._promised = limit = self._draw_limit()
@@ -350,6 +357,8 @@ class Walk:
     def _advise(self, node):
         rights = read_rights(node.store, PROJECT)
         note = self.random.choice((Recount(), Appoint(self.random.choice(self._sites))))
+        if self.is_pooled and isinstance(note, Appoint):
+            note.is_pooled = self.random.choice((None, True, False))
         self.send(node.name, LEDGER, Envelope(PROJECT, rights.era, rights.centre, [note]))
 
     def _cut_off(self, node):

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from zlib import crc32
 
 from skerry.models.size import Size
@@ -10,6 +10,8 @@ from skerry.net.topology import Group, Topology
 
 # In a fleet with more, neighbours count as one, so that a project's depots and deals stay few.
 MOST_REGIONS = 20
+# A pooled project needs no deal, and has rights enough for more depots.
+MOST_POOLS = 64
 TRIPS_KEPT = 4096
 
 
@@ -23,9 +25,10 @@ class Atlas:
         topology: Topology,
         ledger_of: Callable[[str], str],
         is_out_of_reach: Callable[[str], bool] = lambda _: False,
+        most_regions: int = MOST_REGIONS,
     ) -> None:
         self.ledger_of, self.is_out_of_reach = ledger_of, is_out_of_reach
-        self._topology = topology
+        self._topology, self._most_regions = topology, most_regions
         self._regions: dict[str, list[str]] | None = None
         self._near: dict[str, dict[str, float]] = {}
         self._serving: frozenset[str] | None = None
@@ -33,6 +36,11 @@ class Atlas:
         self._counted_as: dict[str, str] = {}
         self.round_trip_ms = lru_cache(TRIPS_KEPT)(self._topology.round_trip_ms)
         topology.watch(self._forget)
+
+    @cached_property
+    def pools(self) -> "Atlas":
+        """The same map, with a region for each pool of a pooled project."""
+        return Atlas(self._topology, self.ledger_of, self.is_out_of_reach, MOST_POOLS)
 
     @property
     def regions(self) -> dict[str, list[str]]:
@@ -110,7 +118,7 @@ class Atlas:
     def _merged(self, sites: dict[str, str]) -> dict[str, str]:
         """Given a site of each region, the nearest to each of some regions that lie far apart."""
         nearest = {region: (math.inf, region) for region in sites}
-        for _ in range(min(MOST_REGIONS, len(sites))):
+        for _ in range(min(self._most_regions, len(sites))):
             _, farthest = max((gap_ms, region) for region, (gap_ms, _) in nearest.items())
             for region, site in sites.items():
                 gap_ms = self._topology.round_trip_ms(site, sites[farthest])

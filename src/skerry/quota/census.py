@@ -16,7 +16,7 @@ from msgspec.structs import astuple
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
-from skerry.quota.notes import Ask, Count, Counted, Note, Recount, Standing
+from skerry.quota.notes import Ask, Count, Counted, Note, Reach, Recount, Standing, Verdict
 from skerry.quota.picture import ONE_OF_EACH, Picture
 from skerry.quota.tally import Tally
 
@@ -26,6 +26,8 @@ Send = Callable[[str, Note, bool], None]
 PATIENCE_S, MOST_PATIENCE_S = 0.8, 3.0
 GAP_S = 0.08
 GAP_S_PER_SITE = 0.001
+# After a round that has every depot read its region.
+POOLED_GAP_S = 0.25
 MAX_OPEN, MAX_UNDECIDED = 3, 8
 STRETCH = 4
 # While holders seem to have this many times the need, a round recalls only that, from the richest.
@@ -89,6 +91,7 @@ class Census:
         self._patience_s, self._logged_at = PATIENCE_S, -math.inf
         self._wide_at, self._healed_at = -math.inf, math.inf
         self._unreached: list[str] = []
+        self._to_read: dict[str, int] = {}
 
     @property
     def is_under_way(self) -> bool:
@@ -125,6 +128,8 @@ class Census:
                     self._take_standing(round_, answer)
                 else:
                     round_.tally.count(sender, answer.used)
+        if isinstance(answer, Counted) and (answer.readings or answer.unread):
+            self._take_readings(answer)
         if isinstance(answer, Counted) and (answer.wants or sender in self._askers):
             incarnation = self._picture.entry(sender).incarnation
             ask = Ask(sender, incarnation, NOTHING)
@@ -135,6 +140,9 @@ class Census:
 
     def wake(self, now: float, pool: Size, send: Send) -> None:
         """`pool` is what the centre's own site could pay."""
+        for site, number in self._to_read.items():
+            send(site, Count(number, 0, NOTHING), True)
+        self._to_read = {}
         if self._rounds:
             self._fund(pool, now, send)
         for round_ in self._undecided:
@@ -147,6 +155,19 @@ class Census:
         if not self._askers:
             self._undecided.clear()
 
+    def _take_readings(self, answer: Counted) -> None:
+        """It asks the sites that the depot did not hear from itself, and so learns why."""
+        rounds = [r for r in (*self._undecided, *self._rounds) if r.number <= answer.census]
+        for site, used in answer.readings.items():
+            self._asked_at.pop(site, None)
+            # An earlier round has at least what a later one has.
+            for round_ in reversed(rounds):
+                if not round_.tally.count(site, used):
+                    break
+        for site in filter(self._atlas.is_site, answer.unread if rounds else ()):
+            rounds[-1].awaited[site], self._to_read[site] = None, rounds[-1].number
+            self._asked_at.setdefault(site, rounds[-1].began)
+
     def _take_standing(self, round_: _Round, standing: Standing) -> None:
         reserves, tally = standing.reserves.items(), round_.tally
         tally.reserves = {site: size for site, size in reserves if not self._atlas.is_retired(site)}
@@ -157,11 +178,12 @@ class Census:
         is_wide = self._failures >= WIDE_AFTER and now >= self._wide_at
         if is_wide:
             self._wide_at, self._healed_at = now + WIDE_EVERY_S, math.inf
-        sites = self._atlas.sites() if is_wide else picture.possible_holders()
+        depots = picture.depots() if picture.is_pooled else []
+        sites = depots or (self._atlas.sites() if is_wide else picture.possible_holders())
         awaited = dict.fromkeys([*sites, *self._uncounted, picture.ledger, picture.centre])
         needs = [self._askers[site].ask.need + self._askers[site].idle for site in self._uncounted]
         # A project at its limit is refused without moving any rights.
-        room = picture.room()
+        room = None if depots else picture.room()
         least = sum(needs, NOTHING).at_most(ONE_OF_EACH) or ONE_OF_EACH
         has_room = self._failures or _may_fit(least, room)
         wants = (want for asker in self._askers.values() for want in asker.wants)
@@ -169,8 +191,9 @@ class Census:
         parts = self._parts_of(recall)
         if parts and not self._failures:
             # Such a round can pay launches. It reads too little to refuse any.
-            awaited = dict.fromkeys([*parts, *self._uncounted, picture.centre])
-        gap_s = max(GAP_S, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
+            awaited, depots = dict.fromkeys([*parts, *self._uncounted, picture.centre]), []
+        least_gap_s = POOLED_GAP_S if depots else GAP_S
+        gap_s = max(least_gap_s, GAP_S_PER_SITE * len(awaited), (self._patience_s - PATIENCE_S) / 2)
         # A centre that is behind would take every holder for silent, and ask them all again.
         lag_s = STRETCH * picture.lag_s()
         gap_s += lag_s
@@ -195,6 +218,7 @@ class Census:
             amount = _in_scarce_units(recall, pool) if group == picture.ledger else recall
             amount = parts.get(group, NOTHING) if parts else amount
             count = Count(self._number, incarnation, NOTHING if keeps else amount, is_wide)
+            count.reach = Reach.REGION if group in depots else Reach.SITE
             send(group, count, True)
 
     def _parts_of(self, recall: Size) -> dict[str, Size]:
@@ -293,11 +317,15 @@ class Census:
                 self._uncounted.setdefault(site, asker.ticket)
             is_pursued = is_in_a_round or site in self._uncounted
             if site in tally.tickets or not is_pursued:
-                verdict = tally.verdict(site, self._blamed)
+                verdict = self._verdict(tally, site)
                 send(site, replace(verdict, is_hopeless=is_hopeless, is_pursued=is_pursued), True)
             if not is_pursued:
                 del self._askers[site]
         return is_short
+
+    def _verdict(self, tally: Tally, site: str) -> Verdict:
+        verdict = tally.verdict(site, self._blamed)
+        return replace(verdict, kept=tally.kept) if self._picture.is_pooled else verdict
 
     def _judge_again(self, round_: _Round, send: Send) -> None:
         """Tell the sites whose launches have lost their room since the round ended."""
@@ -307,4 +335,4 @@ class Census:
             if site in tally.tickets and (room := tally.room(site)) is not None:
                 before = room + taken
                 if any(_may_fit(want, before) and not _may_fit(want, room) for want in asker.wants):
-                    send(site, replace(tally.verdict(site, self._blamed), is_pursued=True), True)
+                    send(site, replace(self._verdict(tally, site), is_pursued=True), True)

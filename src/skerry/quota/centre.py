@@ -17,8 +17,11 @@ from skerry.quota.census import Census, Send
 from skerry.quota.exposure import Exposure
 from skerry.quota.habits import generous
 from skerry.quota.notes import Appoint, Ask, Counted, Greeting, Recount, Report, Standing, Verdict
-from skerry.quota.picture import Picture
+from skerry.quota.picture import Entry, Picture
+from skerry.quota.pools import levelling
+from skerry.quota.pools.choice import Choice
 from skerry.quota.step import Site, only_advice
+from skerry.runtime.strain import LATE_S
 
 MAX_ROUTED_HOPS = 5
 # A recount clears every pair's totals, so a project never has many more pairs than this.
@@ -42,8 +45,10 @@ MAX_SITES_TO_MOVE = 150
 
 
 class Centre:
-    def __init__(self, site: Site, project_id: str) -> None:
-        self._picture = Picture(site, project_id)
+    def __init__(self, site: Site, project_id: str, is_pooled: bool, now: float) -> None:
+        self.is_pooled, self._may_pool = is_pooled, site.may_pool
+        self._picture = Picture(site, project_id, is_pooled)
+        self._choice = Choice(self._picture, now)
         self._census = Census(self._picture, site.runtime.random.getrandbits(61))
         self._atlas, self._policy = site.atlas, site.policy
         self._is_changed = False
@@ -59,7 +64,7 @@ class Centre:
     @property
     def due(self) -> float:
         rebalance_at = self._rebalance_at if self._may_rebalance else math.inf
-        return min(self._census.due, rebalance_at, self._shed_at)
+        return min(self._census.due, rebalance_at, self._shed_at, self._choice.due)
 
     @property
     def _may_rebalance(self) -> bool:
@@ -69,6 +74,11 @@ class Centre:
 
     def _is_ample(self, need: Size) -> bool:
         return self._picture.spare.covers(need * AMPLE)
+
+    def begin(self, peers: list[str], now: float, send: Send) -> None:
+        """`peers` are the sites that its own has traded with."""
+        picture = self._picture
+        self.greet([picture.ledger, *(picture.depots() if self.is_pooled else peers)], now, send)
 
     def greet(self, names: list[str], now: float, send: Send) -> None:
         """Ask those that it has not heard from where they stand."""
@@ -81,6 +91,7 @@ class Centre:
         self, sender: str, note: Ask | Report | Counted | Standing, now: float, send: Send
     ) -> None:
         picture = self._picture
+        self._note_load(sender, note, now)
         match note:
             case Report() if self._atlas.is_site(note.site):
                 before = picture.entry(note.site)
@@ -98,7 +109,7 @@ class Centre:
                 picture.hear_ledger(note, now)
                 self._census.hear(sender, note)
                 self._is_changed = True
-                strangers = [s for s in note.sites if s not in picture.entries]
+                strangers = [s for s in note.sites if not (s in picture.entries or self.is_pooled)]
                 for site in strangers:
                     picture.entry(site).may_hold = True
                 self.greet([site for site in strangers if self._atlas.is_site(site)], now, send)
@@ -118,6 +129,12 @@ class Centre:
 
     def wake(self, now: float, pool: Size, send: Send) -> None:
         self._census.wake(now, pool, send)
+        if self._choice.wants_change(now) and (self.is_pooled or self._may_pool()):
+            send(
+                self._picture.ledger,
+                Appoint(self._picture.centre, not self.is_pooled),
+                not self.is_pooled,
+            )
         if self._move_at == -math.inf:
             self._rebalance_at, self._move_at = now + SETTLE_S, now + 4 * SETTLE_S
         if now >= self._shed_at:
@@ -127,7 +144,7 @@ class Centre:
             gap_s = STRAINED_REBALANCE_S if picture.lag_s() else REBALANCE_S
             self._rebalance_at = now + max(gap_s, REBALANCE_S_PER_SITE * len(picture.entries))
             with only_advice(picture.runtime):
-                self._rebalance(now, send)
+                (self._level if self.is_pooled else self._rebalance)(now, send)
             if picture.orders > self._recount_after:
                 self._recount_after += ORDERS_AN_ERA
                 send(picture.ledger, Recount(), False)
@@ -140,6 +157,18 @@ class Centre:
             report = Report(e.name, e.incarnation, e.spare, e.used, demand, draws, [])
             send(successor, report, False)
             draws = []
+
+    def _note_load(self, sender: str, note: Ask | Report | Counted | Standing, now: float) -> None:
+        """Answers to its greetings are no load, or a new centre would find every project busy."""
+        picture = self._picture
+        match note:
+            case Report() if note.notes:
+                self._choice.note(sender, note.notes, now)
+            case Report() if not note.draws or sender in self._called or sender == picture.centre:
+                pass
+            case Report() | Ask() | Counted():
+                # A note is a greater load to a centre that is behind.
+                self._choice.note(sender, 1 + picture.lag_s() / LATE_S, now)
 
     def _may_be_paid(self, ask: Ask) -> bool:
         """One that comes back from an order has mostly been paid by others, and needs no census."""
@@ -197,6 +226,22 @@ class Centre:
         ]
         yield len(picture.entries)
 
+    def _level(self, now: float, send: Send) -> None:
+        picture = self._picture
+        self.greet(picture.depots(), now, send)
+        for payer, payee, amount in levelling.transfers(picture, now):
+            self._order(payer, payee, amount, now, send)
+
+    def _order(self, payer: Entry, payee: Entry, amount: Size, now: float, send: Send) -> None:
+        picture = self._picture
+        if payer.name != picture.centre or now < payee.heard_at + IN_TOUCH_S:
+            ask = picture.book(payer.name, Ask(payee.name, payee.incarnation, amount), now)
+            send(payer.name, ask, False)
+        elif now > self._called.get(payee.name, -math.inf) + IN_TOUCH_S:
+            # This site may be cut off, and would then pay away all that it has to live on.
+            self._called[payee.name] = now
+            send(payee.name, Greeting(), False)
+
     def _rebalance(self, now: float, send: Send) -> None:
         picture, policy = self._picture, self._policy
         spare, dealing, self._dealing = picture.spare.at_least(NOTHING), self._dealing, None
@@ -225,13 +270,7 @@ class Centre:
             send(picture.ledger, Appoint(better), False)
         orders = picture.orders
         for payer, payee, amount in placement.transfers(picture, self._unwanted):
-            if payer.name != picture.centre or now < payee.heard_at + IN_TOUCH_S:
-                ask = picture.book(payer.name, Ask(payee.name, payee.incarnation, amount), now)
-                send(payer.name, ask, False)
-            elif now > self._called.get(payee.name, -math.inf) + IN_TOUCH_S:
-                # This site may be cut off, and would then pay away all that it has to live on.
-                self._called[payee.name] = now
-                send(payee.name, Greeting(), False)
+            self._order(payer, payee, amount, now, send)
         if exposure.holds_too_much(picture.entry(picture.centre)):
             # It may be cut off, and nobody will tell it when the others can be paid again.
             self._shed_at = now + SHED_AGAIN_S

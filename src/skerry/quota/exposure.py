@@ -34,7 +34,10 @@ class Exposure:
 
     def __init__(self, picture: Picture, spare: Size) -> None:
         self._picture, self._spare = picture, spare.at_least(NOTHING)
-        used, draws = sum((e.used for e in picture.entries.values()), NOTHING), picture.draws
+        used, draws = (
+            sum((e.used + e.served for e in picture.entries.values()), NOTHING),
+            picture.draws,
+        )
         largest = reduce(Size.at_least, draws, ONE_OF_EACH) if draws else MOST_SPARE
         self._with_servers = used * USES_WITH_SERVERS + largest * DRAWS_WITH_SERVERS
         self._without = used * USES_WITHOUT + largest * DRAWS_WITHOUT

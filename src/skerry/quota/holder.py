@@ -23,7 +23,7 @@ from skerry.quota.notes import Envelope
 from skerry.quota.rights import Purse, last_restore
 from skerry.quota.step import Site, Step
 from skerry.quota.turn import Memory, Turn
-from skerry.quota.waiting import Line, Waiter, unreachable
+from skerry.quota.waiting import Line, Proxy, Waiter, unreachable
 from skerry.quota.warnings import Sign, draw_name
 from skerry.runtime.errors import Conflict, Overloaded
 
@@ -139,6 +139,9 @@ class Holder:
             return
         still_waiting = []
         for waiter in list(line.waiters):
+            if isinstance(waiter.parked, Proxy):
+                still_waiting += [waiter] * (waiter.refusal is None)
+                continue
             self._running, self._is_parked_again = waiter, True
             if waiter.refusal or idle.covers(waiter.size):
                 is_hopeless = not idle.covers(waiter.unit * waiter.least)

@@ -4,6 +4,8 @@ Those that move or count rights carry totals, and leave only after a commit. The
 they leave at once, and a wrong one can cost time but no right.
 """
 
+from enum import IntEnum
+
 import msgspec
 
 from skerry.models.quota import NOTHING, Appointment, Era
@@ -63,6 +65,52 @@ class Report(_Note):
     draws: list[Size]
     orders: list[int]
     """The booked payments, to it or from it, that are new in these figures."""
+    served: Size = NOTHING
+    """What a depot's customers use."""
+    notes: int = 0
+    """How many they have sent it since its last report."""
+
+
+class Want(msgspec.Struct, array_like=True, gc=False):
+    """A waiting launch, of between `least` and `most` times `unit`."""
+
+    ticket: int
+    unit: Size
+    least: int
+    most: int
+
+
+class Position(_Note):
+    """Where a customer stands, for its depot. It replaces the last one."""
+
+    incarnation: int
+    received: Size
+    """From the depot in this era, which so knows what is still on its way."""
+    spare: Size
+    """Its idle rights, less what it keeps for its reserve. They are too few for any of `wants`."""
+    used: Size
+    demand: float
+    stock: Size | None
+    has_news: bool
+    """A launch or a delete led to it."""
+    wants: list[Want] = []
+    surplus: Size = NOTHING
+    """What it would like besides."""
+    is_stuck: bool = False
+    """It has asked before, and must be answered."""
+
+
+class Stock(_Note):
+    """A depot's advice: keep so much idle, and pay me the rest now.
+
+    A customer pays only on this word, so one that is cut off keeps what its deletes free.
+    """
+
+    size: Size
+    incarnation: int
+    pool: Size
+    declines: bool = False
+    """The depot cannot speak for the site's launches."""
 
 
 class Greeting(_Note, tag="Hints"):
@@ -70,6 +118,14 @@ class Greeting(_Note, tag="Hints"):
 
     unused: list[tuple[str, Size]] = []
     wants_report: bool = True
+
+
+class Reach(IntEnum):
+    SITE = 0
+    REGION = 1
+    """The depot first reads its customers."""
+    READING = 2
+    """It comes from a depot, which wants only a `Reading`."""
 
 
 class Count(_Note):
@@ -80,6 +136,12 @@ class Count(_Note):
     recall: Size
     repeats: bool = False
     """Rights are missing, so send every total again, in case its note was lost."""
+    reach: Reach = Reach.SITE
+
+
+class Reading(_Note):
+    census: int
+    used: Size
 
 
 class Counted(_Note):
@@ -90,6 +152,10 @@ class Counted(_Note):
     """What its waiting launches need, oldest first."""
     ticket: int = 0
     """The newest of them. A census that begins after this note has come can speak for it."""
+    readings: dict[str, Size] = {}
+    """A depot gives its customers' use by name, so that none can be counted twice."""
+    unread: list[str] = []
+    """Those that did not answer it."""
 
 
 class Standing(_Note):
@@ -120,6 +186,10 @@ class Verdict(_Note):
     """Every other site has been asked, and the silent ones are known to be out of reach."""
     is_pursued: bool = False
     """Another round will speak for the site, so it need not ask again."""
+    kept: dict[str, Size] = {}
+    """In a pooled project, the unused part of every reserve."""
+    is_whole: bool = False
+    """A depot has passed it on, so `elsewhere` includes this site's use and all of `kept`."""
 
 
 class Notice(_Note):
@@ -187,8 +257,11 @@ Note = (
     | Statement
     | Recount
     | Appoint
+    | Position
+    | Stock
+    | Reading
 )
-BINDING = (Pay, Counted, Standing, Verdict, Notice, Statement)
+BINDING = (Pay, Counted, Reading, Standing, Verdict, Notice, Statement)
 
 
 class Envelope(msgspec.Struct, array_like=True, gc=False):

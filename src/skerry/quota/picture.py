@@ -26,6 +26,8 @@ class Entry:
     incarnation: int = 0
     spare: Size = NOTHING
     used: Size = NOTHING
+    served: Size = NOTHING
+    """What its customers use, if it is a depot."""
     demand: float = 0.0
     """As of `heard_at`."""
     share: float = 0.0
@@ -47,8 +49,8 @@ class Entry:
 
 
 class Picture:
-    def __init__(self, site: Site, project_id: str) -> None:
-        self.project_id, self.centre = project_id, site.name
+    def __init__(self, site: Site, project_id: str, is_pooled: bool = False) -> None:
+        self.project_id, self.centre, self.is_pooled = project_id, site.name, is_pooled
         self._ledger = site.atlas.ledger_of(project_id)
         self.atlas, self.policy, self.runtime = site.atlas, site.policy, site.runtime
         self.lag_s = site.lag_s
@@ -79,6 +81,11 @@ class Picture:
     def depot_of(self, region: str) -> str:
         return self.atlas.depot_of(region, self.project_id)
 
+    def depots(self) -> list[str]:
+        """Of a pooled project."""
+        pools = self.atlas.pools
+        return [pools.depot_of(region, self.project_id) for region in pools.regions]
+
     def hear(self, report: Report, now: float) -> Entry:
         entry = self.entry(report.site)
         spare = report.spare
@@ -90,7 +97,7 @@ class Picture:
         self._set_spare(entry, spare)
         entry.is_known, entry.incarnation, entry.used = True, report.incarnation, report.used
         entry.may_hold = bool(report.used or report.spare or entry.bookings)
-        entry.demand, entry.heard_at = report.demand, now
+        entry.demand, entry.heard_at, entry.served = report.demand, now, report.served
         for draw in report.draws:
             self._sample(draw)
         return entry

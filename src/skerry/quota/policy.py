@@ -57,3 +57,10 @@ class Policy:
     incumbency: float = 0.3
     # A site is good enough as the centre if its distances cost at most this many times the best.
     centre_slack: float = 1.25
+
+    # A project is pooled once launches have brought its centre so many notes in about ten seconds,
+    # from so many sites for each depot (journal/design/quota-pools.md).
+    pool_at_load: float = 150.0
+    callers_a_depot: float = 3.0
+    # A customer also asks the next depot, unless its own had this many times what it asks for.
+    hedge_below: float = 8.0

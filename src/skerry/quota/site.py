@@ -14,6 +14,7 @@ from skerry.directory.quota_class import copied_limit
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Parked, Reader, Transaction
 from skerry.models.directory import Project
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.quota import DEFAULT_LIMIT, Keeps, ReserveHolder, Rights
 from skerry.models.size import Size
 from skerry.net.rpc import nodes_and_operators
@@ -68,6 +69,7 @@ class SiteQuota:
             partial(is_open, homes),
             is_in_doubt,
             Forgetting(homes, lambda project_id: self._runner.wake_by(project_id)).may_forget,
+            lambda: fleet_uses(homes.local, V0_9),
             self._gossip.map,
             self._gossip.announce,
         )

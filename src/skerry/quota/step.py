@@ -35,6 +35,8 @@ class Site:
     """True while its hosts may yet show that it has forgotten what it spent and paid."""
     may_forget: Callable[[str], bool] = lambda _: True
     """Whether no restore can bring back that deleted project's ledger."""
+    may_pool: Callable[[], bool] = lambda: False
+    """Whether every node of the fleet knows the notes of a pooled project."""
     idle_map: IdleMap = field(default_factory=IdleMap)
     announce: Callable[[str, Size], None] = lambda *_: None
     """Is told of a project's spare rights at this site, for the other sites' maps."""

@@ -24,10 +24,12 @@ class Tally:
     total: Size = NOTHING
     """Of `used`."""
 
-    def count(self, site: str, used: Size) -> None:
+    def count(self, site: str, used: Size) -> bool:
+        """True if that is more than it had."""
         before = self.used.get(site, NOTHING)
         if more := used.beyond(before):
             self.used[site], self.total = before + more, self.total + more
+        return bool(more)
 
     def room(self, site: str) -> Size | None:
         """For that site's launches."""
@@ -39,6 +41,10 @@ class Tally:
         kept = self._kept_from(site)
         elsewhere = sum(kept.values(), self.total - self.used.get(site, NOTHING))
         return Verdict(self.tickets.get(site, 0), self.limit, elsewhere, list(kept), silent)
+
+    @property
+    def kept(self) -> dict[str, Size]:
+        return self._kept_from("")
 
     def _kept_from(self, site: str) -> dict[str, Size]:
         """The unused parts of other sites' reserves."""

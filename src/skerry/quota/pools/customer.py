@@ -1,0 +1,60 @@
+"""What a site of a pooled project remembers of its depot, and when it next writes to it."""
+
+import math
+from dataclasses import dataclass, field
+
+from skerry.models.quota import NOTHING, Rights
+from skerry.models.size import Size
+from skerry.quota.exposure import UNREPORTED_FALL, UNREPORTED_GROWTH
+from skerry.quota.habits import Habits
+from skerry.quota.step import Site
+
+# A site writes when it has under this part of its stock, or over the inverse.
+SLACK = 0.5
+# Deletes come in bursts too. A depot that grants no stock may have launches waiting.
+RETURN_AFTER_S, RETURN_ALL_AFTER_S = 0.5, 0.05
+DEPOTS_KNOWN, LOOK_AGAIN_S = 4, 1.0
+
+
+@dataclass(slots=True)
+class Customer:
+    stock: Size | None = None
+    """None until its depot has said."""
+    pool: Size | None = None
+    """What the depot had when it last said."""
+    may_refill: bool = True
+    _depots: list[str] = field(default_factory=list)
+    _looked_at: float = -math.inf
+
+    def depots(self, site: Site, project_id: str, now: float) -> list[str]:
+        """Its own region's, and then the nearest."""
+        atlas = site.atlas.pools
+        if now > self._looked_at + LOOK_AGAIN_S and atlas.serves(site.name):
+            own = atlas.region_of(site.name)
+            near = [region for region in atlas.regions_near(own) if region != own]
+            others = [atlas.depot_of(region, project_id) for region in near[: 2 * DEPOTS_KNOWN]]
+            others.sort(key=lambda depot: atlas.round_trip_ms(site.name, depot))
+            self._depots = [atlas.depot_of(own, project_id), *others][:DEPOTS_KNOWN]
+            self._looked_at = now
+        return self._depots
+
+    def excess(self, spare: Size) -> Size:
+        """What goes back to the depot."""
+        stock = self.stock or NOTHING
+        return NOTHING if stock.part(1 / SLACK).covers(spare) else spare.beyond(stock)
+
+    def patience_s(self, habits: Habits, rights: Rights) -> float:
+        """How long the depot may go without news. It tells `habits` when to look again."""
+        used, spare, stock = rights.used, rights.idle - rights.idle_reserve, self.stock or NOTHING
+        low, high, told = stock.part(SLACK), stock.part(1 / SLACK), habits.reported_use
+        least, most = told.part(UNREPORTED_FALL), told * UNREPORTED_GROWTH
+        habits.least_used = (used + spare - high).at_least(least)
+        habits.most_used = (used + spare - low).at_most(most)
+        # It asks once. If that brings too little, the next launch that waits asks again.
+        self.may_refill |= spare.covers(low)
+        if self.may_refill and low and not spare.covers(low):
+            return 0.0
+        # An offer that went unanswered is repeated only when there is more to give.
+        if not high.at_least(habits.believed).covers(spare):
+            return RETURN_AFTER_S if stock else RETURN_ALL_AFTER_S
+        return math.inf if most.covers(used) and used.covers(least) else RETURN_AFTER_S
