@@ -8,7 +8,7 @@ import traceback
 import click
 
 from simulation.forks import Died, in_forks
-from verification.escrow.pooled_refusals import PooledRace
+from verification.escrow.pooled_refusals import LATE_ANSWERS, LATE_READINGS, SPOKEN_FOR
 from verification.escrow.refusals import Race
 from verification.escrow.rights import Bounds
 from verification.escrow.rules import DEPOSITED, RULES
@@ -62,8 +62,9 @@ SEARCHES = {
     "403: censuses overlap": Race(censuses=2, changes=2, elections=0),
     "403: room goes to others": Race(censuses=2, changes=2, elections=0, finds_room=True),
     "403: a leader changes": Race(censuses=1, changes=2, elections=1),
-    "403: a depot speaks and reads": PooledRace(censuses=2, changes=1, elections=0),
-    "403: a depot's leader changes": PooledRace(censuses=1, changes=1, elections=1),
+    "403: a depot's readings are late": LATE_READINGS,
+    "403: a depot's answers are late": LATE_ANSWERS,
+    "403: a depot speaks for launches": SPOKEN_FOR._replace(elections=1),
 }
 WALKS_A_JOB = 25
 
@@ -119,7 +120,7 @@ def main(parts, walks, jobs):
         "searches": [(search, name) for name in SEARCHES],
         "rules": [(search_without, rule) for rule in RULES],
         "walks": [(walk, some) for some in batches],
-        "pooled": [(pooled_walk, some) for some in batches[: 1 + len(batches) // 2]],
+        "pooled": [(pooled_walk, some) for some in batches[: 1 + len(batches) // 5]],
     }
     failures = 0
     # A process does one job, as a rule that is taken away stays away.

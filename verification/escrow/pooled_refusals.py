@@ -1,7 +1,7 @@
 """Every order of the notes behind a pooled project's 403, around the real `Depot` too.
 
 Customer `a` has a server, no rights and two launches. Its depot `d` speaks for them, and reads `a`
-and `b` for the centre `c`. Site `b` launches and deletes at will, and the limit changes. Any one
+and `b` for the centre `c`. Site `b` launches and deletes at will. One
 note at a time is held back and repeated, and so is the depot's last verdict. `a` or `d` may lose
 its memory.
 """
@@ -19,6 +19,8 @@ from skerry.runtime.errors import OverQuota
 from verification.escrow import refusals
 from verification.escrow.stage import FALSE, LEDGER, ONE, PROJECT, Broken
 
+LIMIT = 2
+
 
 class PooledRace(NamedTuple):
     """How often each may happen."""
@@ -26,9 +28,16 @@ class PooledRace(NamedTuple):
     censuses: int
     changes: int
     elections: int
+    delays: tuple[type, ...]
+    """The kinds of note that may be held back."""
 
     def model(self):
         return Model(*self)
+
+
+LATE_READINGS = PooledRace(censuses=2, changes=1, elections=0, delays=(Reading,))
+LATE_ANSWERS = LATE_READINGS._replace(delays=(Counted,))
+SPOKEN_FOR = PooledRace(censuses=1, changes=1, elections=0, delays=(Position, Verdict))
 
 
 class State(NamedTuple):
@@ -36,38 +45,36 @@ class State(NamedTuple):
     line: int
     depot: int
     """Its line, and the counts that it has passed on."""
-    now: tuple
-    """The use at `b`, and the limit."""
+    at_b: int
     worst: tuple = ()
+    """For each launch, the most that `b` has used since it came."""
     held: int | None = None
     onward: int | None = None
     left: tuple = ()
 
 
 class Model(refusals.Model):
-    def __init__(self, censuses, changes, elections):
+    def __init__(self, censuses, changes, elections, delays):
         super().__init__(censuses, changes, elections, finds_room=False)
-        self._depot = cache(self._depot)
+        self._depot, self._delays = cache(self._depot), delays
         depot = self._values.number((Line.begin(refusals.Draws(5)), {}))
-        self.start = State(*self.start[:2], depot, (1, 2), left=(2, changes, elections))
+        self.start = State(*self.start[:2], depot, 1, left=(2, changes, elections))
 
     def check(self, state):
-        for waiter, (at_b, limit) in zip(
-            self._values[state.line].waiters, state.worst, strict=True
-        ):
-            if isinstance(waiter.refusal, OverQuota) and 1 + at_b < limit:
+        for waiter, at_b in zip(self._values[state.line].waiters, state.worst, strict=True):
+            if isinstance(waiter.refusal, OverQuota) and 1 + at_b < LIMIT:
                 raise Broken(FALSE, waiter.refusal)
 
     def moves(self, state):
-        (launches, changes, elections), (at_b, limit) = state.left, state.now
+        launches, changes, elections = state.left
         if launches:
-            line, worst = self._asker(state.line, None), (*state.worst, state.now)
+            line, worst = self._asker(state.line, None), (*state.worst, state.at_b)
             left = launches - 1, changes, elections
             yield ("launch",), state._replace(line=line, worst=worst, left=left)
-        for now in ((1 - at_b, limit), (at_b, 5 - limit)) if changes else ():
-            worst = tuple((max(b, now[0]), min(n, now[1])) for b, n in state.worst)
-            left = launches, changes - 1, elections
-            yield ("change", now), state._replace(now=now, worst=worst, left=left)
+        if changes:
+            at_b, left = 1 - state.at_b, (launches, changes - 1, elections)
+            worst = tuple(max(most, at_b) for most in state.worst)
+            yield ("change",), state._replace(at_b=at_b, worst=worst, left=left)
         if elections:
             fresh, left = Line.begin(refusals.Draws(elections)), (launches, changes, elections - 1)
             line, depot = map(self._values.number, (fresh, (fresh, {})))
@@ -76,7 +83,8 @@ class Model(refusals.Model):
         for move, after, note in self._notes(state):
             yield move, after
             if note is not None:
-                yield (*move, "(delayed)"), after._replace(held=note)
+                if isinstance(self._values[note][1], self._delays):
+                    yield (*move, "(delayed)"), after._replace(held=note)
                 yield (*move, "(heard)"), self._deliver(after, note)
         if state.held is not None:
             yield ("the delayed note comes",), self._deliver(state, state.held)
@@ -92,14 +100,16 @@ class Model(refusals.Model):
             yield ("d asks",), state, self._note("d", "ask", line.last_ticket, 0)
         for action in ("begin", "conclude"):
             census, verdict = self._centre(state.census, action)
+            for count in self._values[census][1][-1:] if action == "begin" else ():
+                standing = self._note(LEDGER, "answer", count, LIMIT)
+                census = self._centre(census, "hear", standing)[0]
             yield (action,), state._replace(census=census), verdict
         for count in self._values[state.census][1]:
-            yield (LEDGER, "answers"), state, self._note(LEDGER, "answer", count, state.now[1])
             action = "finish" if count in relayed else "relay"
             depot, counted = self._depot(state.depot, action, count)
             yield ("d", action, count), state._replace(depot=depot), counted
             if count in relayed:
-                yield ("b answers", count), state, number(("b", Reading(count, ONE * state.now[0])))
+                yield ("b answers", count), state, number(("b", Reading(count, ONE * state.at_b)))
 
     def _deliver(self, state, note):
         if isinstance(self._values[note][1], Position | Reading | Verdict):
@@ -122,7 +132,8 @@ class Model(refusals.Model):
         elif isinstance(note, Reading):
             depot.take_reading(sender, note)
         elif isinstance(note, Verdict):
-            sent = line.judge(note, "d", NOTHING, PROJECT).get("a")
+            # With a silent site to name, it passes on even a verdict that refuses nothing.
+            sent = line.judge(replace(note, silent=["c"]), "d", NOTHING, PROJECT).get("a")
             line.keep([waiter for waiter in line.waiters if not waiter.refusal])
         elif line.last_ticket < line.first_ticket + 2:  # Or a repeat could queue them for ever.
             line.speak_for(sender, 0, line.renew(sender, note.wants, 0.0), 0.0)

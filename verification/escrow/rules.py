@@ -5,7 +5,7 @@ import pkgutil
 import textwrap
 from typing import NamedTuple
 
-from verification.escrow.pooled_refusals import PooledRace
+from verification.escrow.pooled_refusals import LATE_ANSWERS, LATE_READINGS, SPOKEN_FOR, PooledRace
 from verification.escrow.refusals import Race
 from verification.escrow.rights import Bounds
 from verification.escrow.stage import ENDLESS, FALSE, LEDGER, LOST, MADE, OVERSPENT, TAKEN
@@ -54,7 +54,6 @@ REVIVE = Bounds(restores=(LEDGER,), is_revived=True, launches=0)
 DEPOSITED = Bounds(restores=(LEDGER,), is_deposited=True, takes_back=True, launches=0, delays=0)
 RACE = Race(censuses=2, changes=1, elections=0)
 ROOM = Race(censuses=2, changes=2, elections=0, finds_room=True)
-POOLED = PooledRace(censuses=2, changes=1, elections=0)
 
 # fmt: off
 RULES = [
@@ -170,14 +169,14 @@ RULES = [
          "waiting.Line.judge", "waiter.ticket > verdict.ticket", "False"),
     Rule("A new line has new tickets", Race(censuses=1, changes=1, elections=1), (FALSE,),
          "waiting.Line.begin", "random.getrandbits(61)", "0"),
-    Rule("A depot's verdict spares launches that it heard of later", POOLED, (FALSE,),
+    Rule("A depot's verdict spares launches that it heard of later", SPOKEN_FOR, (FALSE,),
          "waiting.Line.judge", "ticket=t,", "ticket=t + 1,"),
-    Rule("A customer does not add its own use to a depot's verdict", POOLED, (FALSE,),
+    Rule("A customer does not add its own use to a depot's verdict", SPOKEN_FOR, (FALSE,),
          "waiting.Line.judge", "NOTHING if verdict.is_whole else ", ""),
-    Rule("A depot takes no reading for an earlier count", POOLED, (FALSE,),
+    Rule("A depot takes no reading for an earlier count", LATE_READINGS, (FALSE,),
          "pools.depot.Depot.take_reading", "self._relayed.get(reading.census)",
          "next(iter(self._relayed.values()), None)"),
-    Rule("A census takes no depot's readings for an earlier one", POOLED, (FALSE,),
+    Rule("A census takes no depot's readings for an earlier one", LATE_ANSWERS, (FALSE,),
          "census.Census._take_readings", " if r.number <= answer.census", ""),
 ]
 # fmt: on

@@ -16,7 +16,7 @@ from msgspec.structs import astuple
 from skerry.mapper import replace
 from skerry.models.quota import NOTHING
 from skerry.models.size import Size
-from skerry.quota.notes import Ask, Count, Counted, Note, Reach, Recount, Standing, Verdict
+from skerry.quota.notes import Ask, Count, Counted, Note, Reach, Recount, Standing
 from skerry.quota.picture import ONE_OF_EACH, Picture
 from skerry.quota.tally import Tally
 
@@ -317,15 +317,11 @@ class Census:
                 self._uncounted.setdefault(site, asker.ticket)
             is_pursued = is_in_a_round or site in self._uncounted
             if site in tally.tickets or not is_pursued:
-                verdict = self._verdict(tally, site)
+                verdict = tally.verdict(site, self._blamed)
                 send(site, replace(verdict, is_hopeless=is_hopeless, is_pursued=is_pursued), True)
             if not is_pursued:
                 del self._askers[site]
         return is_short
-
-    def _verdict(self, tally: Tally, site: str) -> Verdict:
-        verdict = tally.verdict(site, self._blamed)
-        return replace(verdict, kept=tally.kept) if self._picture.is_pooled else verdict
 
     def _judge_again(self, round_: _Round, send: Send) -> None:
         """Tell the sites whose launches have lost their room since the round ended."""
@@ -335,4 +331,4 @@ class Census:
             if site in tally.tickets and (room := tally.room(site)) is not None:
                 before = room + taken
                 if any(_may_fit(want, before) and not _may_fit(want, room) for want in asker.wants):
-                    send(site, replace(self._verdict(tally, site), is_pursued=True), True)
+                    send(site, replace(tally.verdict(site, self._blamed), is_pursued=True), True)

@@ -19,10 +19,11 @@ from skerry.mapper import Parked, Postponed, Transaction, replace
 from skerry.models.directory import Project
 from skerry.models.quota import NOTHING, Rights
 from skerry.models.size import Size
+from skerry.quota.memory import Memory
 from skerry.quota.notes import Envelope
 from skerry.quota.rights import Purse, last_restore
 from skerry.quota.step import Site, Step
-from skerry.quota.turn import Memory, Turn
+from skerry.quota.turn import Turn
 from skerry.quota.waiting import Line, Proxy, Waiter, unreachable
 from skerry.quota.warnings import Sign, draw_name
 from skerry.runtime.errors import Conflict, Overloaded

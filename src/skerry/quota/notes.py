@@ -187,9 +187,9 @@ class Verdict(_Note):
     is_pursued: bool = False
     """Another round will speak for the site, so it need not ask again."""
     kept: dict[str, Size] = {}
-    """In a pooled project, the unused part of every reserve."""
+    """What `elsewhere` includes for each of `reserves`. A depot needs it to judge for others."""
     is_whole: bool = False
-    """A depot has passed it on, so `elsewhere` includes this site's use and all of `kept`."""
+    """A depot has passed it on, so `elsewhere` includes this site's own use and reserve."""
 
 
 class Notice(_Note):

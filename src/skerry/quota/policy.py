@@ -62,5 +62,3 @@ class Policy:
     # from so many sites for each depot (journal/design/quota-pools.md).
     pool_at_load: float = 150.0
     callers_a_depot: float = 3.0
-    # A customer also asks the next depot, unless its own had this many times what it asks for.
-    hedge_below: float = 8.0

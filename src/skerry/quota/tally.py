@@ -40,11 +40,9 @@ class Tally:
     def verdict(self, site: str, silent: list[str]) -> Verdict:
         kept = self._kept_from(site)
         elsewhere = sum(kept.values(), self.total - self.used.get(site, NOTHING))
-        return Verdict(self.tickets.get(site, 0), self.limit, elsewhere, list(kept), silent)
-
-    @property
-    def kept(self) -> dict[str, Size]:
-        return self._kept_from("")
+        return Verdict(
+            self.tickets.get(site, 0), self.limit, elsewhere, list(kept), silent, kept=kept
+        )
 
     def _kept_from(self, site: str) -> dict[str, Size]:
         """The unused parts of other sites' reserves."""

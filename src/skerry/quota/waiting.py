@@ -137,7 +137,7 @@ class Line:
         if not self.first_ticket <= verdict.ticket <= self.last_ticket:
             return {}
         self.silent, limit, kept = verdict.silent, verdict.limit, verdict.kept
-        own = NOTHING if verdict.is_whole else used + kept.get(site, NOTHING)
+        own = NOTHING if verdict.is_whole else used
         whole, tickets = verdict.elsewhere + own, dict[str, int]()
         for waiter in self.waiters:
             if waiter.ticket > verdict.ticket:
