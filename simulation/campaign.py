@@ -25,6 +25,7 @@ SCENARIOS = (
     "fleet",
     "witnessed_fleet",
     "quota",
+    "pools",
     "guests",
     "disks",
     "hosts",
@@ -66,6 +67,8 @@ class Seed(NamedTuple):
             return cls("sets", number)
         if number % FLEET_EVERY == FLEET_EVERY - 3:
             return cls("room", number)
+        if number % (2 * FLEET_EVERY) == FLEET_EVERY - 6:
+            return cls("pools", number)
         if number % RESUMPTION_EVERY == 3:
             return cls("resumption", number)
         return cls("failover" if number % FAILOVER_EVERY == 1 else "store", number)

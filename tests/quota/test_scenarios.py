@@ -260,6 +260,11 @@ def test_random_walk_breaks_no_promise(seed):
     assert Walk(seed).run() > 1000
 
 
+def test_random_walk_of_a_pooled_project_breaks_no_promise():
+    (walk := Walk(0, is_pooled=True)).run()
+    assert walk.runtime.counts["quota_proxied_waits"]
+
+
 def test_a_site_that_missed_the_end_of_a_restored_ledgers_recount_stops_burning():
     rights = replace(Rights(project_id=stage.PROJECT), era=Era(number=7), kept_before=Keeps.RESERVE)
     site, region = stage.Store(), stage.Store()

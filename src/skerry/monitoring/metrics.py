@@ -34,6 +34,7 @@ ALWAYS_COUNTED = (
     "quota_far_waits",
     "quota_fetches_ahead",
     "quota_map_bytes",
+    "quota_proxied_waits",
     "quota_spends",
     "store_replacements",
     "store_resumptions",

@@ -45,7 +45,9 @@ MAX_SITES_TO_MOVE = 150
 
 
 class Centre:
-    def __init__(self, site: Site, project_id: str, is_pooled: bool, now: float) -> None:
+    def __init__(
+        self, site: Site, project_id: str, is_pooled: bool = False, now: float = 0.0
+    ) -> None:
         self.is_pooled, self._may_pool = is_pooled, site.may_pool
         self._picture = Picture(site, project_id, is_pooled)
         self._choice = Choice(self._picture, now)
