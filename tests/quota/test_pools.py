@@ -1,7 +1,9 @@
 """A project whose centre is busy with many sites keeps its rights in pools, and its limit exact."""
 
+import subprocess
 from collections import Counter
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -122,3 +124,11 @@ def test_a_region_launches_on_without_its_depot(fleet, giant):
     depot = next(name for name in depots if name != appointment(giant).site)
     fleet.leader(depot).kill()
     assert {reply.status for reply in launch_at(giant, customers, 8)} == {202}
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+def test_a_burst_does_not_make_a_giant_on_300_modelled_sites_collapse():
+    check = Path(__file__).parents[2] / "experiments/quota/collapse"
+    done = subprocess.run([check], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr

@@ -19,7 +19,10 @@ from tests.operations.wire import shapes
 from tests.operations.wire.differences import differences
 
 HARMLESS_FROM_OLD = set()
-HARMLESS_FROM_NEW = set()
+HARMLESS_FROM_NEW = {
+    # No project is pooled until the upgrade has ended.
+    *(f"Envelope.notes: {note} is unknown" for note in ("Position", "Reading", "Stock")),
+}
 # A node and its own workers are always of one release.
 WITHIN_A_NODE = {"listing.kept", "listing.note_contact", "listing.is_crowded", "store.Piece"}
 NO_LONGER_SERVED = {
