@@ -45,6 +45,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [One query engine](design/one-query-engine.md)
 - [Lean transactions](design/lean-transactions.md)
 - [Two witnesses store, and a recovery hears them all](design/two-witnesses-store.md)
+- [Hosts keep the site's log](design/archives.md)
 
 ## Restores and lost groups
 

@@ -44,3 +44,4 @@ The hash seed is fixed, the real clocks are replaced, the garbage collector is o
 | Count | From | To | The fix, and why it needs that |
 |---|---|---|---|
 | Idle messages | 85.9 | 90.5 | [The directory's beat](directory-beat.md) dates every copy once a second. Without it, a fleet that was read sent 7.7 times as many requests, and a large one could not recover from lateness. |
+| A life's syncs | 13.65 | 14.7 | [A host syncs its archive](archives.md) before it obeys an order, so that a restore has that order's entry. A life has two orders. |

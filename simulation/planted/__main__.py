@@ -10,6 +10,7 @@ from simulation.campaign import Seed, Verdict, run_seeds
 from simulation.planted import (
     Bug,
     in_access,
+    in_archives,
     in_deadlines,
     in_disks,
     in_fleet,
@@ -32,6 +33,7 @@ BUGS = {
         *in_store.BUGS,
         *in_fleet.BUGS,
         *in_access.BUGS,
+        *in_archives.BUGS,
         *in_guests.BUGS,
         *in_disks.BUGS,
         *in_hosts.BUGS,

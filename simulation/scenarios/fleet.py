@@ -20,6 +20,7 @@ from typing import ClassVar
 from msgspec.structs import replace
 
 from simulation.checks.answers import Effects, Reads
+from simulation.checks.archives import check_archives
 from simulation.checks.limits import Limits, amounts, reserve_key
 from simulation.checks.records import Records
 from simulation.checks.replication import KeyChange, TrueLog
@@ -188,6 +189,8 @@ class FleetScenario:
         audit.eventually("every site reports its usage", partial(unreported_sites, fleet, records))
         audit.check_books(clients, effects)
         audit.check_replicas(self.true_logs)
+        for site in fleet.sites:
+            check_archives(fleet, site)
         counts = Counter({"servers": len(records.servers), f"{self.style} storms": 1})
         return load.tally + storm.counts + worker_faults.counts + counts
 

@@ -8,6 +8,7 @@ import logging
 from collections import Counter
 
 from simulation.checks import Violation
+from simulation.checks.archives import check_archives, gated_orders
 from simulation.checks.silence import check_marks_at
 from simulation.fleet import Fleet, Layout
 from simulation.fleet.client import COMPUTE, IMAGE_ID
@@ -60,7 +61,7 @@ class HostsScenario:
         }
         tally: Counter[str] = Counter()
         self._change(f"{SITE}-host-01", disabled=True)
-        with modelled_bmcs(self._rack):
+        with modelled_bmcs(self._rack), gated_orders(self._fleet, archives=2):
             for host in self._rack:
                 host.hypervisor.faults = PACE
                 host.set_bmc()
@@ -77,6 +78,7 @@ class HostsScenario:
                     self._mend(host)
                 self._wait(15)
             self._check_mended()
+            check_archives(self._fleet, SITE)
         tally["hosts switched off"] = sum(bool(host.told_off_at) for host in self._rack)
         return tally
 

@@ -33,6 +33,9 @@ def certified_key(name: str, generation: int = 0) -> Ed25519PrivateKey:
     return Ed25519PrivateKey.from_private_bytes(seed)
 
 
+AUTHORITY_KEY = certified_key("authority")
+
+
 @dataclass
 class Weather:
     """The chance that each frame meets each mishap."""
@@ -268,7 +271,11 @@ class SimulatedNetwork:
     def key(self) -> Ed25519PrivateKey:
         return certified_key(self.identity.name, self.identity.generation)
 
-    @property
+    @cached_property
+    def authority_keys(self) -> list[bytes]:
+        return [AUTHORITY_KEY.public_key().public_bytes_raw()]
+
+    @cached_property
     def credential(self) -> bytes:
         return msgspec.msgpack.encode(self.identity)
 

@@ -39,6 +39,13 @@ class Files:
     async def replace(self, name, chunks):
         self.files[name] = b"".join(chunks)
 
+    async def write_synced(self, name, offset, data):
+        before = await self.read(name)
+        self.files[name] = before[:offset] + data + before[offset + len(data) :]
+
+    async def remove(self, name):
+        self.files.pop(name, None)
+
 
 class Machine:
     """One with the certificate of RACK. It is a copy of `original`, or else empty."""

@@ -160,7 +160,10 @@ def test_a_new_leader_prefers_the_hosts_that_it_has_heard(site, doomed):
 @pytest.mark.parametrize("policy", ["soft-anti-affinity", "affinity"])
 def test_only_the_boots_that_a_dead_host_was_never_sent_go_elsewhere(site, doomed, policy):
     group = new_group(site.tenant, policy)
+    # Or its one open exchange could go to a piece of the archive, and no boot be sent at all.
+    doomed.agent.drive.full = True
     site.tenant.boot(1, site.name)
+    site.world.run_for(3)
     doomed.agent.pause()
     sent = site.tenant.launch(min_count=2).id
     unsent = begin_member(site.tenant, group, min_count=3).result().id

@@ -8,6 +8,7 @@ It also dates the data directory, so that the site can tell a copy from before a
 
 import asyncio
 import logging
+from contextlib import suppress
 
 import msgspec
 
@@ -29,7 +30,7 @@ class Witness:
         self._has_stepped, self._step = False, 0
         # What was noted first after the latest step, once the disk has that or a later revision.
         self.saved_step = 0
-        self._has_news = asyncio.Event()
+        self._has_news, self._has_new_step = asyncio.Event(), asyncio.Event()
 
     async def open(self) -> None:
         if (disk := self._disk) is None:
@@ -52,6 +53,8 @@ class Witness:
         """Only once every host has attached."""
         if revision != self._latest:
             self._step = revision if self._has_stepped else min(self._step, revision)
+            if self._has_stepped:
+                self._has_new_step.set()
             self._latest, self._has_stepped = revision, False
             self._has_news.set()
 
@@ -59,6 +62,8 @@ class Witness:
         while True:
             await self._has_news.wait()
             self._has_news.clear()
+            has_step = self._has_new_step.is_set()
+            self._has_new_step.clear()
             seen, step = self._stored | dict.fromkeys(self._hosts, self._latest), self._step
             try:
                 await disk.replace(self._site, [msgspec.json.encode(seen)])
@@ -66,4 +71,10 @@ class Witness:
             except OSError as error:
                 log.debug("cannot save the revision that %s last showed: %s", self._site, error)
                 self._has_news.set()
-            await asyncio.sleep(SAVE_GAP_S)
+            if has_step:
+                await asyncio.sleep(SAVE_GAP_S)
+                continue
+            # News without a step, such as a piece of the archive, must not hold back the next one.
+            with suppress(TimeoutError):
+                async with asyncio.timeout(SAVE_GAP_S):
+                    await self._has_new_step.wait()

@@ -104,7 +104,7 @@ class Compute:
         on_servers.serve(homes)
         SetChanges(homes, launches, on_servers, books)
         serve_status(homes, tokens, SetKeeper(homes))
-        sessions = Sessions(homes, tokens, books, Reconciler(books))
+        self.sessions = sessions = Sessions(homes, tokens, books, Reconciler(books))
         serve_blueprints(homes, tokens)
         FilterFeed(homes)
         serve_images(homes, gate, books)

@@ -47,6 +47,10 @@ class Network(Protocol):
     def credential(self) -> bytes:
         """Its certificate, to keep beside something that it signs."""
 
+    @property
+    def authority_keys(self) -> list[bytes]:
+        """The public keys of the fleet's authorities."""
+
     def holder_of(self, credential: bytes) -> tuple[Identity, Ed25519PublicKey]:
         """Raises Invalid unless the fleet's authority issued it. It may have been revoked since."""
 

@@ -55,6 +55,11 @@ class TlsNetwork:
         self._authorities = x509.load_pem_x509_certificates(self._files[0].read_bytes())
         self._client, self._server = client, server
 
+    @property
+    def authority_keys(self) -> list[bytes]:
+        keys = (authority.public_key() for authority in self._authorities)
+        return [key.public_bytes_raw() for key in keys if isinstance(key, Ed25519PublicKey)]
+
     def holder_of(self, credential: bytes) -> tuple[Identity, Ed25519PublicKey]:
         return holder_of(credential, self._authorities)
 

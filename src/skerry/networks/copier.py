@@ -11,6 +11,7 @@ from functools import partial
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
+from skerry.archive.gate import Gate
 from skerry.directory import project_region
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Reader, RecordChange, Transaction, replace
@@ -85,7 +86,8 @@ class _Batch:
 
 
 class Copier:
-    def __init__(self, homes: Homes, tokens: Tokens, holders: Holders) -> None:
+    def __init__(self, homes: Homes, tokens: Tokens, holders: Holders, gate: Gate) -> None:
+        self._gate = gate
         self._homes, self._tokens, self._holders = homes, tokens, holders
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._batches: dict[str, _Batch] = {}
@@ -306,6 +308,11 @@ class Copier:
             leaving(homes.local, share) if shares.is_confirmed(homes.local, share) else (),
             shares.deleted_at(homes.local, homes.site, copy),
         )
+        if copy and (share.confirmed < share.turn or share.returned or statement.deleted):
+            # A restored site must not take what it gives up here for its own.
+            await self._gate.wait(
+                homes.local.revision if statement.deleted else share.revision, STEP_S
+            )
         region = project_region(homes.topology, project_id)
         try:
             standing = await self._state(region, statement, copy)

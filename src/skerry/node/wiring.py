@@ -189,7 +189,7 @@ def _site_services(
     compute = Compute(homes, tokens, directory, quota, listing)
     image_data = ImageData(homes, tokens, directory, shelf)
     serve_withdrawals(homes)
-    serve_ports(homes, tokens)
+    serve_ports(homes, tokens, compute.sessions.gate)
     networks = Networks(homes, tokens)
     return Services(
         homes,

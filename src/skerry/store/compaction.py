@@ -56,6 +56,8 @@ class Compaction:
         self._files, self._wake = files, wake
         self.fault: str | None = None
         self.is_installing = False
+        # The index after which the log is still needed for the group's archives.
+        self.archived: Callable[[], float] = lambda: math.inf
         self._exports = Exports(runtime, rpc, self._capture)
         self._is_busy = False
         self._pinned: float = math.inf
@@ -177,7 +179,7 @@ class Compaction:
         needs = [applied, log.durable, self._pinned]
         receivers = self._exports.indexes(now)
         if log.size_bytes < MAX_LOG_MEMORY_BYTES:
-            needs += [log.last - min(kept, KEPT_ENTRIES), long_applied]
+            needs += [log.last - min(kept, KEPT_ENTRIES), long_applied, self.archived()]
             leadership = self._raft.leadership
             for follower in leadership.followers.values() if leadership else ():
                 is_live = follower.silent_beats <= self._raft.timing.silent_beats

@@ -6,6 +6,7 @@ RIGHTS = {
     "agent.give_back": OWN_AGENT,
     "agent.tell_deletes": OWN_AGENT,
     "agent.attach": OWN_AGENT,
+    "agent.archive": OWN_AGENT,
     "agent.exchange": OWN_AGENT,
     "agent.setup": OWN_AGENT,
     "agent.blueprint": OWN_AGENT,

@@ -1,4 +1,7 @@
-"""Answering agents' exchanges: each is held until its hosts have news, and answers are paced."""
+"""Answering agents' exchanges: each is held until its hosts have news, and answers are paced.
+
+An instruction is news only once it has passed the archives' gate. Their pieces ride on the answers.
+"""
 
 import asyncio
 import math
@@ -7,6 +10,8 @@ from functools import partial
 
 import msgspec
 
+from skerry.archive.gate import Gate
+from skerry.archive.pieces import Label, Piece
 from skerry.compute.agents.boots import Boots
 from skerry.compute.agents.protocol import (
     HOLD_S,
@@ -19,11 +24,11 @@ from skerry.compute.agents.session import Session, has_ended
 from skerry.compute.restores import keepsakes, recalled_deletes
 from skerry.compute.servers import left_copies
 from skerry.compute.site.settings import settings_of
-from skerry.compute.site.standing import ASKS_AGAIN_S
+from skerry.compute.site.standing import ASKS_AGAIN_S, Standing
 from skerry.listing import deletions
 from skerry.mapper import Homes, RecordChange
 from skerry.models.deletions import Deletion
-from skerry.models.hosts import Claim, Guest
+from skerry.models.hosts import Claim, Guest, Host
 from skerry.runtime import batches
 from skerry.runtime.budget import Budget
 
@@ -32,6 +37,8 @@ HOLD_SLACK_S = 0.2
 # An answer with news and the next exchange cost the leader about as much as a launch. Past this
 # many, agents wait their turn, and each answer carries more (journal/design/request-path.md).
 NEWS_PER_S, NEWS_BURST, NEWS_STEP_S = 1000, 500, 0.01
+# A removal waits this long for a call that the archives get anyway (journal/design/archives.md).
+REMOVALS_WAIT_S = 0.1
 
 
 class Feed:
@@ -41,17 +48,22 @@ class Feed:
         self,
         homes: Homes,
         boots: Boots,
+        standing: Standing,
         sessions: Mapping[int, Session],
         of_host: Mapping[str, Session],
         end_all: Callable[[], None],
     ) -> None:
         self._homes, self._boots, self._end_all = homes, boots, end_all
-        self._sessions, self._of_host = sessions, of_host
+        self._sessions, self._of_host, self._standing = sessions, of_host, standing
         self._now = homes.runtime.clock.monotonic
         self._is_watching = False
         self._news_budget = Budget(homes.runtime.clock, NEWS_PER_S, NEWS_BURST)
         # The sessions that may have news for a held exchange, in the order of their turns.
         self._due: dict[int, Session] = {}
+        # And those whose news waits for the gate.
+        self._gated: dict[int, Session] = {}
+        # And those whose archives it has called.
+        self._called: dict[int, Session] = {}
         self._is_pacing = False
         # Every held exchange, oldest first, with the time at which it gets an empty answer.
         self._held: dict[asyncio.Future[News], tuple[Session, float]] = {}
@@ -59,6 +71,7 @@ class Feed:
         self._timer: asyncio.TimerHandle | None = None
         self._is_waking = False
         self.safekeeping = Safekeeping(homes, sessions, self._wake)
+        self.gate = Gate(homes, self._call, self._expects_archives, self._note_passing)
 
     def start(self) -> None:
         """Called on leading, so that a replica that has never led keeps no feed of claims."""
@@ -73,13 +86,14 @@ class Feed:
         reply: asyncio.Future[News] = self._loop.create_future()
         if after is None:
             reply.set_result(self._news([], []))
-        elif not self._is_pacing and ((found := session.instructions(after)) or session.unkept):
-            reply.set_result(self._news_for(session, found))
-        elif session.serial_asks:
-            reply.set_result(self._news_for(session, session.instructions(after)))
+            return reply
+        has_news = self._has_news(session, after)
+        is_urgent = session.serial_asks or self.gate.is_called(session.number)
+        if is_urgent or (has_news and not self._is_pacing):
+            reply.set_result(self._news_for(session, after))
         else:
             session.contact.due_by, session.contact.is_attached = math.inf, True
-            if self._is_pacing and session.may_have_news(after):
+            if has_news:
                 self._due[session.number] = session
             session.held[reply] = after
             self._held[reply] = session, self._loop.time() + HOLD_S
@@ -87,10 +101,19 @@ class Feed:
         return reply
 
     def release_held(self, session: Session) -> None:
-        for reply, after in list(session.held.items()):
-            self._release(reply, session.instructions(after))
+        for reply in list(session.held):
+            self._release(reply)
+
+    def note_archive(self, session: Session, stored: Label | None) -> None:
+        if session.is_believed:
+            was_expected, session.owes_offer = session.owes_offer, False
+            self.gate.hear(session.number, stored)
+            if was_expected and stored is None:
+                self.gate.review()
 
     def fail_held(self, session: Session) -> None:
+        session.owes_offer = False
+        self.gate.drop(session.number)
         for reply in session.held:
             del self._held[reply]
             reply.set_exception(has_ended())
@@ -98,23 +121,63 @@ class Feed:
 
     def forget(self, session: Session) -> None:
         self._due.pop(session.number, None)
+        self._gated.pop(session.number, None)
         self.fail_held(session)
 
-    def _news_for(self, session: Session, instructions: list[tuple[str, Guest]]) -> News:
+    def _has_news(self, session: Session, after: int) -> bool:
+        """If all its instructions wait for the gate, it is looked at again as that opens."""
+        gate, latest, wait_s = self.gate, 0, REMOVALS_WAIT_S
+        for claim in session.changed.values():
+            if (revision := claim.instructed_at) > after and claim.is_for_agent:
+                if revision <= gate.passed or session.number == gate.sole:
+                    return True
+                latest, wait_s = max(latest, revision), wait_s if claim.is_removal else 0.0
+        if not latest:
+            return bool(session.unsent or session.unkept)
+        self._gated[session.number] = session
+        gate.want(latest, wait_s)
+        return bool(session.unsent)
+
+    def _expects_archives(self) -> bool:
+        is_silent, now = self._standing.is_silent, self._now()
+        if any(each.owes_offer and each.contact.due_by > now for each in self._sessions.values()):
+            return True
+        away = (host for host in self._homes.local.query(Host) if host.name not in self._of_host)
+        return any(host.up and not (host.fenced or is_silent(host.name)) for host in away)
+
+    def _call(self, number: int) -> None:
+        if session := self._sessions.get(number):
+            self._called[number] = session
+            self._release_soon()
+
+    def _note_passing(self) -> None:
+        if self._gated:
+            self._due |= self._gated
+            self._gated.clear()
+            self._release_soon()
+
+    def _news_for(self, session: Session, after: int) -> News:
         session.contact.due_by, session.contact.is_attached = self._now() + ASKS_AGAIN_S, True
+        piece, passed = self.gate.cut(session.number)
+        instructions = session.instructions(after, passed)
         self._boots.note_sent(instructions)
         asks, session.serial_asks = session.serial_asks, ()
-        return self._news(instructions, self._keepsakes_for(session), asks)
+        return self._news(
+            instructions, self._keepsakes_for(session), asks, piece, max(after, passed)
+        )
 
     def _news(
         self,
         instructions: list[tuple[str, Guest]],
         kept: list[Keepsake],
         asks: tuple[SerialAsk, ...] = (),
+        piece: Piece | None = None,
+        up_to: float = math.inf,
     ) -> News:
         homes, local = self._homes, self._homes.local
         ratios = settings_of(local, homes.site).ratios
-        return News(local.revision, instructions, ratios, homes.replica.last_written, kept, asks)
+        revision = local.revision if local.revision <= up_to else int(up_to)
+        return News(revision, instructions, ratios, homes.replica.last_written, kept, asks, piece)
 
     def _keepsakes_for(self, session: Session) -> list[Keepsake]:
         """As many of those that it lacks as suit one reply.
@@ -137,22 +200,20 @@ class Feed:
         session.unconfirmed += taken
         return taken
 
-    def _release(self, reply: asyncio.Future[News], found: list[tuple[str, Guest]]) -> None:
+    def _release(self, reply: asyncio.Future[News]) -> None:
         session, _ = self._held.pop(reply)
-        del session.held[reply]
-        reply.set_result(self._news_for(session, found))
+        reply.set_result(self._news_for(session, session.held.pop(reply)))
 
     def _release_overdue(self) -> None:
         self._timer, now = None, self._loop.time()
-        for reply, (session, due) in list(self._held.items()):
+        for reply, (_, due) in list(self._held.items()):
             if due > now + HOLD_SLACK_S:
                 self._timer = self._loop.call_later(due - now, self._release_overdue)
                 break
-            self._release(reply, session.instructions(session.held[reply]))
+            self._release(reply)
 
     def _pass_on(self, changes: list[RecordChange[Claim]] | None) -> None:
         """Only to each claim's own session: a site may have thousands, and they all wait."""
-        # One that has just been deposed must not send what its successor takes for unsent.
         if changes is None or not self._homes.is_leader:
             return self._end_all()
         for change in changes:
@@ -174,8 +235,7 @@ class Feed:
                     self._due[session.number] = session
                     if session.run and is_kept:
                         session.unkept[claim.host, claim.server_id] = None
-        if not self._is_pacing:
-            self._release_due()
+        self._release_soon()
 
     def _pass_on_deletes(self, changes: list[RecordChange[Deletion]] | None) -> None:
         """Those that have ended before any host had them in a keepsake."""
@@ -199,26 +259,41 @@ class Feed:
                 self._wake(own)
 
     def _wake(self, session: Session) -> None:
-        """Not at once. The reply's revision would pass over claims that have just changed."""
-
-        def release() -> None:
-            self._is_waking = False
-            self._pass_on([])
-
         self._due[session.number] = session
+        self._release_soon()
+
+    def _release_soon(self) -> None:
+        """Not at once. The reply's revision would pass over claims that have just changed, and
+        clients' replies would wait for it."""
         if not self._is_waking:
             self._is_waking = True
-            self._loop.call_soon(release)
+            self._loop.call_soon(self._release_now)
+
+    def _release_now(self) -> None:
+        # One that has just been deposed must not send what its successor takes for unsent.
+        if not self._homes.is_leader:
+            self._end_all()
+        elif not self._is_pacing:
+            self._release_due()
+        # The gate paces its own calls.
+        while self._called:
+            number, session = self._called.popitem()
+            if self.gate.is_called(number):
+                self.release_held(session)
+        self._is_waking = False
+        if self._due and not self._is_pacing:
+            self._release_soon()
 
     def _release_due(self) -> None:
         # A nearly full leader lets guests start later, rather than make launches queue.
         self._is_pacing, price = False, self._homes.runtime.charges.stretch
         for session in list(self._due.values()):
+            del self._due[session.number]
             for reply, revision in list(session.held.items()):
-                if session.may_have_news(revision) and not self._news_budget.take(permits=price):
-                    self._is_pacing = True
+                if not self._has_news(session, revision):
+                    continue
+                if not self._news_budget.take(permits=price):
+                    self._is_pacing, self._due = True, {session.number: session} | self._due
                     self._loop.call_later(NEWS_STEP_S, self._release_due)
                     return
-                if (found := session.instructions(revision)) or session.unkept:
-                    self._release(reply, found)
-            del self._due[session.number]
+                self._release(reply)

@@ -23,6 +23,9 @@ FINDING_TICKS = 7
 UNKNOWN_TICKS = 34
 # Or after this long, for elections and slow commits have no ticks.
 UNKNOWN_MS = 18_000
+# No tick is taken while a count is being written. So with slow disks the power is hidden earlier,
+# by the time of this write and the next, up to so much (journal/bugs/slow-commits-showed-power.md).
+MOST_EARLY_MS = 10_000
 ELECTION_MS = 1000
 
 
@@ -31,6 +34,8 @@ class Silences:
 
     def __init__(self, reader: Reader, now_ms: int) -> None:
         self.ticks_led, self._now_ms, self._heeds_clock = 0, now_ms, False
+        # How long the last count took to write.
+        self.write_ms = 0
         # For each host that has been silent since a break: the ticks since then.
         self._since_break = {
             q.name: FINDING_TICKS for q in reader.query(QuietHost) if q.hides_power
@@ -91,10 +96,11 @@ class Silences:
         return self._heard_ms.get(name, self._heard_by_ms)
 
     def _hides_power(self, name: str) -> bool:
+        unknown_ms = UNKNOWN_MS - min(2 * self.write_ms, MOST_EARLY_MS)
         return (
             self._since_break.get(name, 0) >= FINDING_TICKS
             or self._ticks[name] >= UNKNOWN_TICKS
-            or (self._heeds_clock and self._now_ms - self._since(name) >= UNKNOWN_MS)
+            or (self._heeds_clock and self._now_ms - self._since(name) >= unknown_ms)
         )
 
     def _silent_for(self, reader: Reader, least: int) -> list[Host]:

@@ -9,6 +9,7 @@ from typing import Annotated
 
 import msgspec
 
+from skerry.archive.pieces import Label, Piece
 from skerry.compute.orders import HostSpec
 from skerry.models.filters import Mac
 from skerry.models.hosts import Guest, HostImages, Ratios
@@ -37,6 +38,8 @@ class Greeting(HostSpec, frozen=True, omit_defaults=True):
     has_serial: bool = False
     # The latest format that it knows. An agent of 0.7.0 gives none, and shows by `has_serial`.
     format: int = 0
+    # It will offer to keep the site's archive. An agent of 0.8.0 cannot.
+    keeps_archive: bool = False
 
 
 class Welcome(msgspec.Struct, frozen=True):
@@ -53,6 +56,8 @@ class Welcome(msgspec.Struct, frozen=True):
     unheard: tuple[str, ...] = ()
     # With those, it wants the deletes after this revision.
     knows_deletes_to: int = 0
+    # It serves `ARCHIVE`, which a leader of 0.8.0 does not.
+    has_archives: bool = False
 
 
 class Deleted(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -137,6 +142,8 @@ class Exchange(msgspec.Struct, frozen=True, array_like=True):
     stepped_at: int = 0
     # Its disk has refused a `Deleted` or a `Keepsake`.
     has_unsaved: bool = False
+    # With `after`: the last piece that its archive has, unless it can store none.
+    archived: Label | None = None
 
 
 class SerialAsk(msgspec.Struct, frozen=True):
@@ -157,6 +164,8 @@ class News(msgspec.Struct, frozen=True, array_like=True):
     written: int = 0
     keepsakes: list[Keepsake] = []
     serial_asks: tuple[SerialAsk, ...] = ()
+    # The agent carries out none of the instructions unless it has stored this.
+    piece: Piece | None = None
 
 
 class Setup(msgspec.Struct, frozen=True):
@@ -250,6 +259,11 @@ TELL_DELETES = Method[tuple[int, list[Deleted]], None](
 ATTACH = Method[Inventory, list[Guest]]("agent.attach", Inventory, list[Guest])
 # Takes a host and a server's id, at any replica. User data is too bulky to ride on the feed.
 SETUP = Method[tuple[str, str], Setup | None]("agent.setup", tuple[str, str], Setup | None)
+# Takes the session and `Exchange.archived`. It stands in for exchanges while hosts attach, which
+# may have to wait for this very archive.
+ARCHIVE = Method[tuple[int, Label | None], Piece | None](
+    "agent.archive", tuple[int, Label | None], Piece | None
+)
 EXCHANGE = Method[Exchange, News]("agent.exchange", Exchange, News)
 # Takes a host, a server's id and whether the image is wanted, at any replica.
 BLUEPRINT = Method[tuple[str, str, bool], Blueprint](

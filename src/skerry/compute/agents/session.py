@@ -61,19 +61,17 @@ class Session:
     keeps_every_note: bool = False
     # For its next news.
     serial_asks: tuple[SerialAsk, ...] = ()
+    # Its agent greeted as one that keeps an archive, and has yet to say what that holds.
+    owes_offer: bool = False
+    # A host of its has shown no write that the site has lost, so its archive may be replaced.
+    is_believed: bool = False
 
-    def may_have_news(self, after: int) -> bool:
-        for claim in self.changed.values():
-            if claim.instructed_at > after:
-                return True
-        return bool(self.unsent or self.unkept)
-
-    def instructions(self, after: int) -> list[tuple[str, Guest]]:
+    def instructions(self, after: int, up_to: float) -> list[tuple[str, Guest]]:
         changed, unsent = self.changed, self.unsent
         for key, claim in list(changed.items()):
             if claim.instructed_at <= after:
                 del changed[key]
-            elif claim.guest and claim.is_for_agent:
+            elif claim.instructed_at <= up_to and claim.guest and claim.is_for_agent:
                 unsent[key] = claim.guest
         return self.send(list(unsent)) if unsent else []
 

@@ -10,12 +10,14 @@ import re
 from contextlib import suppress
 from functools import partial
 
+from skerry.archive.pieces import Label, Piece
 from skerry.compute import claims
 from skerry.compute.agents import host_identity
 from skerry.compute.agents.boots import Boots
 from skerry.compute.agents.feed import Feed
 from skerry.compute.agents.liveness import TICK_S, Silences
 from skerry.compute.agents.protocol import (
+    ARCHIVE,
     ATTACH,
     EXCHANGE,
     GIVE_BACK,
@@ -60,6 +62,8 @@ RECHECK_POLL_S = 0.05
 PROBE_S, PROBE_POLL_S = 2.5, 0.02
 # Kept for an agent that does not come for them. One that is still wanted is made again.
 MAX_SERIAL_ASKS = 64
+# Less than an agent waits for a host to attach.
+ARCHIVED_WITHIN_S = 2.5
 
 # Makes every agent attach again, so that the claims are compared with the guests afresh.
 # Returns the hosts that count as up but did not.
@@ -98,11 +102,15 @@ class Sessions:
         self._probed: dict[str, bool] = {}
         self._next_recheck = 0.0
         self._roll_call = RollCall(homes, self._latest)
-        self._feed = Feed(homes, self.boots, self._sessions, self._of_host, self._end_all)
+        self._feed = Feed(
+            homes, self.boots, self._standing, self._sessions, self._of_host, self._end_all
+        )
+        self.gate = self._feed.gate
         homes.rpc.serve(HELLO, self._hello, is_agent_of(homes.site))
         homes.rpc.serve(GIVE_BACK, self._take_back, is_agent_of(homes.site))
         homes.rpc.serve(TELL_DELETES, self._redo_deletes, is_agent_of(homes.site))
         homes.rpc.serve(ATTACH, self._attach, is_agent_of(homes.site))
+        homes.rpc.serve(ARCHIVE, self._archive, is_agent_of(homes.site))
         homes.rpc.serve_promptly(EXCHANGE, self._exchange, is_agent_of(homes.site))
         homes.rpc.serve(SETUP, self._setup, is_agent_of(homes.site))
         homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
@@ -245,12 +253,13 @@ class Sessions:
         self._sessions[number] = session
         self._of_host |= dict.fromkeys(sorted(names), session)
         self._latest |= dict.fromkeys(sorted(names), session)
+        session.owes_offer = specs[0].keeps_archive
+        self.gate.review()
         ratios = settings_of(homes.local, site.name).ratios
         unheard = tuple(name for name in sorted(names) if claims.is_unheard(homes.local, name))
         known = recalled_deletes.known_to(homes.local, unheard)
-        return Welcome(
-            homes.rpc.name, number, revision, ratios, unheard=unheard, knows_deletes_to=known
-        )
+        welcome = Welcome(homes.rpc.name, number, revision, ratios, has_archives=True)
+        return replace(welcome, unheard=unheard, knows_deletes_to=known)
 
     async def _redo_deletes(self, peer: Identity, told: tuple[int, list[Deleted]]) -> None:
         session, homes = self._session(peer, told[0]), self._homes
@@ -289,6 +298,7 @@ class Sessions:
             raise await self._refuse(
                 peer, [host, *sorted(session.hosts - {host})], "incomplete_disk"
             )
+        session.is_believed = True
         # Or it would be given a step that the site is about to carry out elsewhere.
         await hosts.finish_fence(self._homes, self._books, host)
         site = self._homes.topology.group(self._homes.site)
@@ -316,6 +326,9 @@ class Sessions:
         while pairs != []:
             guests, pairs = await self._homes.write_now(reconcile)
             due |= {(host, guest.server_id): guest for guest in guests}
+        if due:
+            await self.gate.wait(session.revision, ARCHIVED_WITHIN_S)
+            self._session(peer, session.number)
         session.reconciled.add(host)
         session.unsent |= due
         self.boots.note_due(host, due.values())
@@ -323,6 +336,11 @@ class Sessions:
             lacking = keepsakes.lacking(self._homes.local, host, inventory.keepsakes)
             session.unkept |= dict.fromkeys((host, server_id) for server_id in lacking)
         return [guest for _, guest in session.send(list(due))]
+
+    async def _archive(self, peer: Identity, asked: tuple[int, Label | None]) -> Piece | None:
+        session = self._session(peer, asked[0])
+        self._feed.note_archive(session, asked[1])
+        return self.gate.cut(session.number)[0] if self.gate.is_called(session.number) else None
 
     def _exchange(self, peer: Identity, exchange: Exchange) -> asyncio.Future[News]:
         """A site has thousands of these at once, so none has a task or a timer of its own."""
@@ -335,6 +353,7 @@ class Sessions:
             self.boots.note_reports(exchange.reports)
         if after is not None:
             session.polls += 1
+            self._feed.note_archive(session, exchange.archived)
             self._feed.safekeeping.note_poll(session, exchange.has_unsaved)
         if exchange.stepped_at > session.stepped_at:
             session.stepped_at = exchange.stepped_at
@@ -376,9 +395,9 @@ class Sessions:
             del self._sessions[session.number]
             for host in session.hosts:
                 del self._of_host[host]
-            self._feed.forget(session)
             if session.contact.due_by > self._now():
                 session.contact.due_by = self._now() + ASKS_AGAIN_S
+            self._feed.forget(session)
 
     def _end_all(self) -> None:
         self._end(list(self._sessions.values()))
@@ -387,8 +406,8 @@ class Sessions:
         """Its session stays, so that its last reports count, but is sent nothing more."""
         for session in self._sessions.values():
             if session.agent == agent and not self._homes.rpc.links_from(agent):
-                self._feed.fail_held(session)
                 session.contact.due_by = self._now()
+                self._feed.fail_held(session)
 
     async def _recheck(self, _peer: Identity, _request: None) -> list[str]:
         require_leader(self._homes)
@@ -455,7 +474,9 @@ class Sessions:
             down = await homes.write_now(partial(self._mark_down, down))
         has_unsaved = bool(silences.unsaved(homes.local))
         while has_unsaved:
+            began_at = self._now()
             has_unsaved = await homes.write_now(silences.save)
+            silences.write_ms = round((self._now() - began_at) * 1000)
 
     async def _do_chores(self) -> None:
         self._end([s for s in self._sessions.values() if any(map(self._has_settled, s.put_off))])

@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from skerry.archive.gate import Gate
 from skerry.compute.attachments.ports.changes import serve_changes
 from skerry.compute.attachments.ports.moving import settle
 from skerry.compute.attachments.ports.reads import serve_reads
@@ -16,7 +17,7 @@ from skerry.networks.doubts import await_moved_ports
 from skerry.networks.recovery import serve_shares
 
 
-def serve_ports(homes: Homes, tokens: Tokens) -> None:
+def serve_ports(homes: Homes, tokens: Tokens, gate: Gate) -> None:
     serve_changes(homes, tokens)
     serve_reads(homes, tokens)
     number = homes.topology.group(homes.site).number
@@ -28,6 +29,6 @@ def serve_ports(homes: Homes, tokens: Tokens) -> None:
 
     holders = Holders(require_ports_known, partial(relabel, number), partial(settle, homes.site))
     serve_shares(homes, partial(require_all_known, site=homes.site))
-    Copier(homes, tokens, holders)
+    Copier(homes, tokens, holders, gate)
     await_moved_ports(homes)
     serve_far_ports(homes)

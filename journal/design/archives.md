@@ -1,0 +1,78 @@
+# Hosts keep the site's log
+
+**Decision.** A site's leader streams its committed log, sealed, to up to six hosts, on the exchanges that agents make anyway. No order reaches an agent, and no
+address or port leaves the site, until two of those archives have its entry. [The manual](../../docs/internals/archives.md) has the rules.
+
+**Result.** With one agent for the site, a life costs 2.6% more bytecodes, 2.2 more syncs and no more messages. With an agent on each of 40 hosts, it costs 15% more bytecodes, and 11% more at the nodes.
+Keepsakes and notes still exist beside the archives, so that rise stays until they go.
+
+## The problem
+
+A restored site serves while it rebuilds each kind of record from its hosts' keepsakes and notes. That design bred 72 of the 555 recorded bugs, and every new kind of
+record needs its own way back. A site whose whole log is on its hosts needs only one.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How is an archive compacted? | A sweep of the keys rides in the same stream as the entries. | A separate snapshot would stop an archive from counting while it loads, or need two streams. |
+| One stream, or one for each holder? | One each, cut from the log in memory. A holder's request names its last piece, so nothing is resent or buffered. | Shared pieces are sealed once, but need a ring of them, and a second way for a holder that is behind a new leader. |
+| What is signed? | Each leader's key, once. A piece costs one AES-GCM call. | A signature on every piece proves no more, as no host has the key. |
+| To whom is the key sealed? | The nodes' token keys, and the fleet's authority, whose public key every node has already. | A key of its own would have to be published, and an upgraded fleet would have no archive until it was. |
+| Who are the holders? | The leader's own choice, kept nowhere. A new leader prefers those whose archives it can continue. | A stored set would let a restore hear only six hosts, but that set is in the state that was lost. |
+| How does a new leader know that an archive is of its history? | Its log has that run's random number, and the entry's term. | The term and index alone are used again after all disks have gone back. The model breaks without the run. |
+| An order for the only host in reach | It goes with its piece, and the agent stores that first. | Calling the archive first would double that site's exchanges. |
+| Orders that are due when a host attaches | The attach waits, and the agent polls for pieces meanwhile. | An agent cancels whatever the attach's reply leaves out, so orders cannot be held back from it. |
+| Compression | None. A life is about 4 kB, on a LAN. | A hub's parent may want it. |
+
+## Costs
+
+These are counts in the simulator ([counted ceilings](counted-ceilings.md)), for the whole fleet, with the site's nodes in brackets.
+
+| One agent for 40 hosts, three seeds | bytecodes | messages | syncs | wake-ups |
+|---|---|---|---|---|
+| A life before | 74,373 | 23.9 | 13.1 | 61.0 |
+| A life with archives | 76,333 | 24.2 | 15.3 | 64.6 |
+| A burst of 24 before | 884,189 | 204.0 | 36.5 | 201.6 |
+| A burst with archives | 886,926 | 204.3 | 42.6 | 208.1 |
+
+A lab runs one agent for each site, so its figures have this lower cost. A real site has the next one.
+
+| An agent on each of 40 hosts, one seed | a life's bytecodes | its messages | a burst's bytecodes | its messages |
+|---|---|---|---|---|
+| No archives | 76,758 (59,603) | 22.5 | 974,000 (794,172) | 270.7 |
+| As shipped | 88,642 (66,009) | 28.1 | 1,036,336 (848,297) | 287.4 |
+| Without the 0.1 s that a removal waits | 91,180 (67,997) | 30.4 | 1,054,141 (862,213) | 297.0 |
+| Calling all six archives, not two | 107,935 (76,039) | 41.5 | 1,058,727 (859,681) | 304.1 |
+| Without the 20 ms between calls | 88,876 (66,256) | 28.1 | 1,034,975 (844,473) | 284.6 |
+
+An idle site costs the same in every row. The gap between calls shows no gain in these jobs, as only a steady high rate reaches it.
+
+The least that the gate can cost is two exchanges and two syncs for each batch of orders. A lone life has two batches, so 8 messages and 4 syncs. It takes fewer only because a heartbeat sometimes brings a removal's entry.
+
+## The model
+
+`verification/recovery/archives.pml` takes the replicas as one sound log. One host may lose its disk or be given up.
+
+| Hosts | Entries | Faults | States |
+|---|---|---|---|
+| 3 | 1 | an election, cuts, a restore | 4.1 million |
+| 3 | 2 | two restores | 1.7 million |
+| 2 | 2 | an election, cuts, two restores | 1.3 million |
+| 3 | 2 | all nodes' disks go back, and a restore | 5.5 million |
+| 2 | 2 | the same, with cuts | 0.9 million |
+
+Three hosts with two entries, cuts and an election did not end within a minute. Ten variants must fail: one archive, no sync before the confirmation, obeying before storing, not hearing every host,
+dropping the whole archive at a fresh start, no epochs, owing what passed on one archive, no runs, and the two below.
+
+The model found two rules that the design lacked. **Neither is built,** and the two searches with rollbacks are of the design with them. Today keepsakes cover that case.
+
+1. After all disks have gone back, a site must stream to no host until it has compared every host's archive with its log. Otherwise the first host gets a second history of the same epoch, which can be
+   longer than the true one. My first rule compared each host only before streaming to that host.
+2. A site that goes on without a host after a power cut must outrank whatever that host holds. Otherwise a later restore can take that host's longer, abandoned history.
+
+## Wrong guesses
+
+- An archive's first piece made the agent's first news come earlier. That started the 2 s between saves of `.seen`, so a host that restarted just after its first boot was refused as an old copy by a restored
+  site. Any heartbeat could do the same. A save with no step in it no longer holds back the next step's.
+- I first let a waived gate stay passed. Then a moment with every agent away would have let all earlier orders through for good. What passes on too few archives now closes again when a host returns.

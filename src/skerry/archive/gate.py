@@ -1,0 +1,252 @@
+"""A leader's choice of holders for its archives, and the revision that enough of them have stored.
+
+Whatever must not be newer than a restored group's records waits until `passed` has reached it. That
+takes two whole archives, or as many as the group has in reach (verification/recovery/archives.pml).
+
+A holder gets its pieces whenever it is answered anyway. Only for something that waits are two of
+them *called*, which asks their carrier to answer them now.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from functools import partial
+
+from skerry.archive.pieces import Label, Piece, Sealer, readers_of
+from skerry.archive.stream import Source, Stream
+from skerry.mapper import Homes, Transaction
+from skerry.models.archives import ArchiveRuns
+from skerry.runtime.errors import SkerryError, Unavailable
+from skerry.store.replica import Replica
+from skerry.store.waiting import Alarm, fail
+
+MOST_HOLDERS, ENOUGH = 6, 2
+# An archive of an older run than these is sent the whole state again.
+KEPT_RUNS = 16
+# Calls are at least this far apart, so a busy leader makes no more of them than a quiet one.
+CALL_GAP_S = 0.02
+# If a called one has not stored it by then, the next is called in its place.
+HEDGE_S = 0.05
+# A holder that leaves a call unanswered for so long is out of reach.
+SILENT_S = 2.5
+# So long is a second archive awaited from a holder that is expected, or is being sent the state.
+PATIENCE_S = 8.0
+RETRY_S = 0.2
+
+
+class Gate:
+    def __init__(
+        self,
+        homes: Homes,
+        call: Callable[[int], None],
+        expects_holders: Callable[[], bool],
+        on_passing: Callable[[], None],
+    ) -> None:
+        """`expects_holders` says whether one is likely to offer that has not yet done so."""
+        self._homes, self._now = homes, homes.runtime.clock.monotonic
+        self._call, self._expects_holders, self._on_passing = call, expects_holders, on_passing
+        self._alarm, self._rekeyed = Alarm(self.review), asyncio.Event()
+        self._source: Source | None = None
+        # What each holder that could keep an archive has last stored.
+        self._offers: dict[int, Label] = {}
+        # Those that do, with the first to be called first.
+        self._streams: dict[int, Stream] = {}
+        # Each with the time of its call, until it has stored all that was cut for it.
+        self._called: dict[int, float] = {}
+        self._waiters: list[tuple[int, asyncio.Future[None]]] = []
+        self._reset()
+        homes.topology.watch(self._check_readers)
+        homes.while_leading(self._lead)
+
+    def _reset(self) -> None:
+        self.passed: float = 0
+        self._on_enough, self._needed = 0, ENOUGH
+        # The only holder in reach, which need not be called before it is told to act.
+        self.sole: int | None = None
+        self._wanted, self._wanted_by, self._called_at = 0, math.inf, -math.inf
+        self._patient_until = self._recruits_at = math.inf
+
+    @property
+    def archives(self) -> dict[int, Label]:
+        return {n: stream.held for n, stream in self._streams.items() if stream.held.is_whole}
+
+    def hear(self, holder: int, stored: Label | None) -> None:
+        """None if it cannot store anything just now."""
+        if stored is None:
+            return self.drop(holder)
+        before, self._offers[holder] = self._offers.get(holder), stored
+        if stream := self._streams.get(holder):
+            was_whole = stream.held.is_whole
+            stream.hear(stored)
+            if stream.has_more:
+                self._called[holder] = self._now()
+            elif holder in self._called and stored != before:
+                del self._called[holder]
+            if was_whole != stream.held.is_whole:
+                self.review()
+            elif self._wanted:
+                self._advance()
+        elif before is None or (self._source and len(self._streams) < MOST_HOLDERS):
+            self.review()
+
+    def drop(self, holder: int) -> None:
+        if self._offers.pop(holder, None) is not None:
+            self._streams.pop(holder, None)
+            self._called.pop(holder, None)
+            self.review()
+
+    def is_called(self, holder: int) -> bool:
+        return holder in self._called
+
+    def cut(self, holder: int) -> tuple[Piece | None, float]:
+        """For an answer that it is about to get, with what has passed once it has stored that."""
+        if (stream := self._streams.get(holder)) is None:
+            return None, self.passed
+        assert self._source is not None
+        if self._source.sealer.credential != self._homes.rpc.network.credential:
+            self._rekeyed.set()
+        if (piece := stream.cut()) is None:
+            self._called.pop(holder, None)
+        label = piece.label if piece else stream.held
+        return piece, label.revision if holder == self.sole and label.is_whole else self.passed
+
+    def want(self, revision: int, within_s: float = 0.0) -> None:
+        """Something waits for that applied revision, and is in no hurry for so long."""
+        if revision > self.passed:
+            self._wanted = max(self._wanted, revision)
+            self._wanted_by = min(self._wanted_by, self._now() + within_s)
+            self._advance()
+
+    async def wait(self, revision: int, timeout_s: float) -> None:
+        """At the leader, for an applied revision. Raises Unavailable if it has not passed."""
+        self.want(revision)
+        if revision > self.passed:
+            waiter = revision, asyncio.get_running_loop().create_future()
+            self._waiters.append(waiter)
+            try:
+                await asyncio.wait_for(waiter[1], timeout_s)
+            except TimeoutError:
+                raise self._not_archived() from None
+            finally:
+                self._waiters.remove(waiter)
+
+    def _not_archived(self) -> Unavailable:
+        return Unavailable(f"{self._homes.group} has yet to archive its latest changes. Try again.")
+
+    async def _lead(self) -> None:
+        homes, replica = self._homes, self._homes.replica
+        assert isinstance(replica, Replica)
+        self._recruits_at = self._now() + PATIENCE_S
+        replica.compaction.archived = self._least_index
+        try:
+            while True:
+                self._rekeyed.clear()
+                sealer = Sealer(homes.rpc)
+                try:
+                    runs = await homes.write_now(partial(_note_run, homes.site, sealer.run))
+                except SkerryError:
+                    await asyncio.sleep(RETRY_S)
+                    continue
+                self._source = Source(replica, sealer, runs)
+                self._streams.clear()
+                self._called.clear()
+                self.review()
+                self._check_readers()
+                await self._rekeyed.wait()
+        finally:
+            self._source = None
+            for table in (self._offers, self._streams, self._called):
+                table.clear()
+            self._alarm.set(math.inf, 0.0)
+            self._reset()
+            for _, waiter in self._waiters:
+                fail(waiter, self._not_archived())
+
+    def _check_readers(self, _: object = None) -> None:
+        if self._source and self._source.sealer.reader_keys != readers_of(self._homes.rpc):
+            self._rekeyed.set()
+
+    def _least_index(self) -> float:
+        held = (stream.held.index for stream in self._streams.values())
+        return min(filter(None, held), default=math.inf)
+
+    def review(self) -> None:
+        """After any change in who holds what or is expected, and while something waits for long."""
+        if (source := self._source) is None:
+            return
+        now = self._now()
+        for holder in [holder for holder, at in self._called.items() if now - at >= SILENT_S]:
+            del self._offers[holder], self._streams[holder], self._called[holder]
+        expects = len(self._streams) < MOST_HOLDERS and self._expects_holders()
+        # A new leader first gives those that have an archive the time to return.
+        takes_any = not expects or now >= self._recruits_at
+        for holder, stored in self._offers.items():
+            is_spare = holder not in self._streams and len(self._streams) < MOST_HOLDERS
+            if is_spare and (takes_any or source.passes_through(stored)):
+                self._streams[holder] = stream = Stream(source)
+                stream.hear(stored)
+                if not stream.held.is_whole or stream.held.readers != source.sealer.readers:
+                    self._call_now(holder, now)
+        archives = self.archives
+        self._needed = self._count_needed(len(archives), expects, now)
+        self.sole = next(iter(archives)) if self._needed == 1 else None
+        # What too few archives have does not stay passed when more come into reach.
+        self.passed = self._on_enough
+        self._advance()
+        self._on_passing()
+
+    def _count_needed(self, whole: int, expects: bool, now: float) -> int:
+        is_loading = len(self._offers) > whole
+        if whole >= ENOUGH or not (expects or is_loading):
+            self._patient_until = math.inf
+            return min(whole, ENOUGH)
+        self._patient_until = min(self._patient_until, now + PATIENCE_S)
+        return ENOUGH if now < self._patient_until or (is_loading and not whole) else whole
+
+    def _advance(self) -> None:
+        """Pass what enough archives have, and call holders for the rest."""
+        levels = [each.held.revision for each in self._streams.values() if each.held.is_whole]
+        if len(levels) >= ENOUGH:
+            self._on_enough = max(self._on_enough, sorted(levels)[-ENOUGH])
+            self._pass(self._on_enough)
+        elif self._needed < ENOUGH:
+            self._pass(levels[0] if levels else math.inf)
+        now = self._now()
+        if self._wanted <= self.passed:
+            self._wanted, self._wanted_by = 0, math.inf
+            return self._alarm.set(math.inf, now)
+        due = max(self._wanted_by, self._called_at + CALL_GAP_S)
+        if now >= due:
+            self._call_enough(now)
+            due = now + HEDGE_S
+        if due < self._alarm.due:
+            self._alarm.set(due, now)
+
+    def _call_enough(self, now: float) -> None:
+        streams, called = self._streams, self._called
+        late = [holder for holder, at in called.items() if now - at >= HEDGE_S]
+        for holder in late:
+            streams[holder] = streams.pop(holder)
+        prompt = [n for n, stream in streams.items() if stream.held.is_whole and n not in late]
+        for holder in prompt[:ENOUGH]:
+            if holder not in called and streams[holder].held.revision < self._wanted:
+                self._called_at = now
+                self._call_now(holder, now)
+
+    def _call_now(self, holder: int, now: float) -> None:
+        self._called[holder] = now
+        self._call(holder)
+
+    def _pass(self, revision: float) -> None:
+        if revision > self.passed:
+            self.passed = revision
+            for awaited, waiter in self._waiters:
+                if awaited <= revision and not waiter.done():
+                    waiter.set_result(None)
+            self._on_passing()
+
+
+def _note_run(site: str, run: int, tx: Transaction) -> tuple[int, ...]:
+    before = tx.get(ArchiveRuns, site)
+    runs = (*(before.runs if before else ()), run)[-KEPT_RUNS:]
+    return tx.put(ArchiveRuns(site=site, runs=runs)).runs
