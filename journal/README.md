@@ -151,6 +151,7 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [Forgetting the directory's deletions](design/forgetting-deletions.md)
 - [Tokens that a stolen site cannot turn into an admin's](design/tokens.md). *Partly superseded.*
 - [A token carries its user's own signature](design/signed-logins.md)
+- [No site can guess at an admin's password](design/hidden-salts.md)
 - [Another region takes a change that ends access](design/endings.md)
 - [Tokens end by counted time](design/counted-time.md)
 - [Nothing refuses a change that ends access](design/ending-access.md)

@@ -18,7 +18,8 @@ from skerry.net.topology import Group, Identity, Member, Topology, group_of
 from skerry.node.wiring import start_node
 from skerry.store import client_store, init_replica
 
-PASSWORD = "a simulated password"
+# In the form that `skerry fleet init` gives an admin's, which any site may check.
+PASSWORD = "5e1d0c7ba93f48626f0ad4c19b7e3852"
 PASSWORD_COST = 1
 FLAVOR_CORES = (1, 2, 4, 8, 16)
 RAM_MB_PER_CORE = 1024

@@ -2,6 +2,7 @@
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from simulation.fleet import PASSWORD
 from simulation.fleet.client import COMPUTE, IMAGE_ID
 from skerry.compute.idempotency.key_passwords import KeyPasswords
 from skerry.compute.idempotency.keys import fingerprint
@@ -28,7 +29,7 @@ def replace_token_keys(site, nodes):
                 for member in group.members
             )
             holder.call(topology.put, replace(group, members=members, version=group.version + 1))
-    site.tenant = site.tenant.login("demo", "a simulated password", "demo")
+    site.tenant = site.tenant.login("demo", PASSWORD, "demo")
 
 
 def test_no_disk_ever_holds_a_password(site):
@@ -72,7 +73,7 @@ def test_it_does_so_after_the_old_keys_are_gone_from_every_node(site):
         site.world.run_for(2)
         forget_former_keys(site)
     site.fleet.leader(site.name).kill()
-    site.tenant = site.tenant.login("demo", "a simulated password", "demo")
+    site.tenant = site.tenant.login("demo", PASSWORD, "demo")
     for key, server_id in ids.items():
         assert site.tenant.launch(key=key, adminPass=key).expect(202).id == server_id
         site.tenant.launch(key=key, adminPass="another").expect(409)

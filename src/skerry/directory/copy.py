@@ -327,6 +327,8 @@ class Copy:
             log.apply(tx, batch, keep_log=is_region, is_own=is_own)
             if before:
                 signed_batches.keep(self._homes, tx, batch, before)
+            if not is_region:
+                signed_batches.forget_open_salts(tx, batch)
 
     def _drop(self, tx: Transaction, gone: list[Casualty]) -> None:
         for each in gone:

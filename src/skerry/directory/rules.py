@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Any
 
-from skerry.directory import endings, image_rules, lapses, revocations, set_rules
+from skerry.directory import endings, image_rules, lapses, password_rules, revocations, set_rules
 from skerry.directory.caller import Caller
 from skerry.directory.placement import home_of
 from skerry.directory.quota_class import logged_limit
@@ -92,9 +92,9 @@ def vet(
     context.require("admin")
     if isinstance(either, Tick) and context.caller:
         raise Forbidden("Only a region counts time.")
-    held = before.password if isinstance(before, User) else None
-    if isinstance(after, User) and held and held.login_key and held.is_same(after.password):
-        after = replace(after, password=held)
+    if isinstance(after, User):
+        was = before if isinstance(before, User) else None
+        after = password_rules.as_stored(context.tx, was, after, is_own=context.caller is None)
     if isinstance(after, Project):
         # The site that makes it sends its copy of the class, so that it sees its own change of it.
         limit = logged_limit(context.tx) if after.limit is None else after.limit

@@ -10,8 +10,8 @@ import msgspec
 
 from skerry.directory import log
 from skerry.directory.log import Cursor, LogBatch, Signature
-from skerry.mapper import Homes, Reader, Transaction, replace
-from skerry.models.directory import LogEntry, LogPosition, SignedBatch
+from skerry.mapper import Homes, Reader, Transaction, decode_record, replace
+from skerry.models.directory import EarlyEntry, LogEntry, LogPosition, SignedBatch, User
 from skerry.net.channel import MALFORMED
 from skerry.net.signatures import signer_of
 from skerry.net.topology import Identity
@@ -21,6 +21,8 @@ KEPT_BYTES = 4 << 20
 KEPT_ELSEWHERE_BYTES = 256 << 10
 """Some hundreds of ordinary edits. A site stores that much for each region of the fleet."""
 DROPS_AT_ONCE = 250
+SEARCHED_BATCHES = 1000
+"""More than any site keeps, except one where a region's node stands."""
 
 
 class _Statement(msgspec.Struct, frozen=True, array_like=True, tag="skerry log batch"):
@@ -82,6 +84,19 @@ def keep(homes: Homes, tx: Transaction, batch: LogBatch, before: LogPosition) ->
             break
         tx.delete(oldest)
     tx.put(row)
+
+
+def forget_open_salts(tx: Transaction, batch: LogBatch) -> None:
+    """At a site. A kept batch may have the open form of a password that this one hides."""
+    entries: list[LogEntry | EarlyEntry] = [*batch.entries, *batch.early]
+    users = (decode_record(User, e.body) for e in entries if e.kind == User.schema.name and e.body)
+    # Hiding ends no token, and a password that was hidden from the first has no open form.
+    edited = (user.password for user in users if user.tokens_from < user.sequence)
+    if hidden := [password for password in edited if password and password.hidden_by]:
+        kept = tx.query(SignedBatch).where(origin=batch.origin).order_by("-settled")
+        for row in kept.limit(SEARCHED_BATCHES).all():
+            if any(row.statement.count(h.digest) > row.statement.count(h.salt) for h in hidden):
+                tx.delete(row)
 
 
 def size_of(row: SignedBatch) -> int:

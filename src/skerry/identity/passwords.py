@@ -11,6 +11,7 @@ who is known to ask for it. Such hashes have a thread of their own, on which use
 import asyncio
 import hashlib
 import hmac
+import re
 from collections import Counter
 from weakref import WeakValueDictionary
 
@@ -31,6 +32,13 @@ MAX_WAITING = 64
 MAX_WAIT_S = 3.0
 MAX_WAITING_PER_ACCOUNT = 8
 MAX_REMEMBERED = 4096
+_RANDOM = re.compile(r"[0-9a-f]{32,}")
+FEWEST_RANDOM_DIGITS = 8
+
+
+def is_random(password: str) -> bool:
+    """Whether it looks as Skerry's own do, and as `openssl rand -hex 16` prints one."""
+    return bool(_RANDOM.fullmatch(password)) and len(set(password)) >= FEWEST_RANDOM_DIGITS
 
 
 class Passwords:
@@ -54,7 +62,8 @@ class Passwords:
         salt, cost = self._runtime.secret_bytes(16), cost or self._cost
         derived = await self._derive(salt, password, salt, cost, urgent_for)
         key = Ed25519PrivateKey.from_private_bytes(derived[32:])
-        return SecretHash(cost, salt, derived[:32], key.public_key().public_bytes_raw())
+        login_key = key.public_key().public_bytes_raw()
+        return SecretHash(cost, salt, derived[:32], login_key, is_random(password))
 
     async def matches(
         self, password: str, stored: SecretHash | None, urgent_for: str | None = None

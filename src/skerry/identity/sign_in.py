@@ -4,13 +4,14 @@ A site signs ordinary tokens from its own copy of the directory, so login works 
 For an elevated token it passes the secret itself to a region, which repeats the whole check: what
 a site stores is a hash, and a hash is not accepted in place of a secret. It does the same for a
 secret that has no login key yet, and the region then stores that key. So only somebody who knows a
-secret can give it one.
+secret can give it one. A password that is hidden from the sites is checked by a region alone.
 """
 
 import asyncio
 import base64
-from collections.abc import Callable
-from contextlib import suppress
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -26,7 +27,8 @@ from skerry.directory.placement import home_of
 from skerry.directory.ticks import TOKEN_LIFE_S
 from skerry.directory.unconfirmed import confirmed_state
 from skerry.identity import image_passes, proofs
-from skerry.identity.passwords import Passwords
+from skerry.identity.hiding import Hiding
+from skerry.identity.passwords import Passwords, is_random
 from skerry.identity.tokens import REGIONS_TO_TRY, NotYetCopied, Tokens
 from skerry.identity.trusts import find_trust
 from skerry.mapper import Homes, replace
@@ -49,6 +51,7 @@ from skerry.runtime.errors import (
     Forbidden,
     NotFound,
     OutcomeUnknown,
+    Overloaded,
     SkerryError,
     Unauthenticated,
     Unavailable,
@@ -62,6 +65,8 @@ KEY_WITHIN_S = 3.0
 """An edit at the user's home, and the feed's two hops over the worst links."""
 PASSWORD_LOOKS = 2
 """Before and after the wait for a change of the user to be confirmed."""
+HIDDEN_CHECKS_A_USER = 8
+"""At once, from one node. Anybody can make a site send a guess to a region."""
 
 
 class Login(msgspec.Struct, frozen=True, array_like=True):
@@ -94,6 +99,13 @@ class _Proven(NamedTuple):
     """As it is stored, and its login key. None for an exchange."""
 
 
+class _Hidden(Exception):
+    """At a site: only a region can check that user's password."""
+
+    def __init__(self, user: User) -> None:
+        self.user = user
+
+
 _COUNTERSIGN = rpc.Method[_Countersign, str]("directory.countersign", _Countersign, str)
 _CHANGE_PASSWORD = rpc.Method[_NewPassword, None]("directory.change_password", _NewPassword, None)
 
@@ -115,6 +127,8 @@ class SignIn:
         self._is_region = homes.rpc.identity.role == "region"
         # How late it is at least, whatever this node's date. A site's node sets it.
         self.earliest_now: Callable[[], float] = lambda: 0.0
+        self._hiding = Hiding(homes, editor) if self._is_region else None
+        self._hidden_checks = Counter[str]()
         if self._is_region:
             homes.rpc.serve(_COUNTERSIGN, self._countersign, rpc.any_node)
             homes.rpc.serve(_CHANGE_PASSWORD, self._change_password_at_home, rpc.any_node)
@@ -127,6 +141,18 @@ class SignIn:
         return await self.issue(Login("password", user.id, password, project.id))
 
     async def issue(self, login: Login) -> Caller:
+        try:
+            token = await self._sign(login)
+        except _Hidden as hidden:
+            token = await self._sign_at_a_region(login, hidden.user)
+        self._homes.runtime.counts["tokens_issued"] += 1
+        if not self._copy.standing.is_level():
+            with suppress(NotYetCopied):
+                return self._tokens.check(token)
+            return await self._tokens.confirm(token)
+        return await self._tokens.authenticate(token)
+
+    async def _sign(self, login: Login) -> str:
         claims = await self._judge(login)
         token = None
         if claims.needs_region and not self._is_region:
@@ -137,13 +163,42 @@ class SignIn:
                 token = token if claims.needs_region else None
         if not (token or claims.needs_region or self._tokens.can_sign()):
             token = await self._ask_a_region(_Countersign(login, claims))
-        self._homes.runtime.counts["tokens_issued"] += 1
-        token = token or self._tokens.sign(claims)
-        if not self._copy.standing.is_level():
-            with suppress(NotYetCopied):
-                return self._tokens.check(token)
-            return await self._tokens.confirm(token)
-        return await self._tokens.authenticate(token)
+        if not token and claims.needs_region and not self._is_region:
+            self._homes.runtime.counts["local_tokens_issued"] += 1
+        return token or self._tokens.sign(claims)
+
+    async def _sign_at_a_region(self, login: Login, user: User) -> str:
+        local, project_id = self._homes.local, login.project_id or ""
+        scope = local.get(Project, project_id), local.get(Grant, project_id, user.id)
+        scoped_at = max((record.sequence for record in scope if record), default=0)
+        seen = replace(
+            self._unproven(login), user_sequence=user.sequence, project_sequence=scoped_at
+        )
+        with self._checking_hidden(user.id):
+            if token := await self._ask_a_region(_Countersign(login, seen)):
+                return token
+        raise Unavailable(
+            "Only a region can check this user's password, and none could. Log in at another site, "
+            "with an application credential, or as an admin whose password Skerry made."
+        )
+
+    @contextmanager
+    def _checking_hidden(self, user_id: str | None) -> Iterator[None]:
+        if user_id and self._hidden_checks[user_id] >= HIDDEN_CHECKS_A_USER:
+            self._homes.runtime.counts["logins_shed"] += 1
+            raise Overloaded("Too many passwords are being checked here. Try again shortly.")
+        self._hidden_checks += (one := Counter([user_id or ""]))
+        try:
+            yield
+        finally:
+            self._hidden_checks -= one
+
+    async def _checkable(self, user: User) -> SecretHash | None:
+        if self._hiding:
+            return await self._hiding.opened(user)
+        if user.password and user.password.hidden_by:
+            raise _Hidden(user)
+        return user.password
 
     async def to_revoke(self, token: str) -> Caller:
         """Unauthenticated only if no restore can revive it. Any site will do for a local token."""
@@ -183,7 +238,15 @@ class SignIn:
         with suppress(SkerryError):
             asker = self._tokens.check(token).user_id
         # Checking here first keeps a storm of guesses away from the region.
-        await self._check_original(user_id, original, asker)
+        try:
+            await self._check_original(user_id, original, asker)
+            may_be_a_guess = False
+        except _Hidden:
+            may_be_a_guess = asker != user_id
+        with self._checking_hidden(user_id if may_be_a_guess else None):
+            await self._ask_home_to_change(user_id, original, new)
+
+    async def _ask_home_to_change(self, user_id: str, original: str, new: str) -> None:
         home = home_of(self._homes.topology, user_id)
         hashed = await self._passwords.hash(new, urgent_for=user_id)
         request = _NewPassword(user_id, original, hashed)
@@ -198,7 +261,7 @@ class SignIn:
         homes = self._homes
         for _ in range(PASSWORD_LOOKS):
             with suppress(Unauthenticated):
-                stored = (await self._enabled_user(user_id)).password
+                stored = await self._checkable(await self._enabled_user(user_id))
                 if await self._passwords.matches(original, stored, urgent_for=asker):
                     return
             await self._copy.standing.confirm()
@@ -207,9 +270,9 @@ class SignIn:
             await self._copy.await_confirmed(user_id)
         raise Unavailable("The user's last change is not confirmed. Nothing was done. Try again.")
 
-    async def _judge(self, login: Login) -> Claims:
+    def _unproven(self, login: Login) -> Claims:
         now_s = int(self._homes.runtime.clock.wall())
-        claims = Claims(
+        return Claims(
             signer=self._homes.rpc.name,
             user_id=login.subject_id,
             user_sequence=0,
@@ -223,6 +286,9 @@ class SignIn:
             issued_at_s=now_s,
             expires_at_s=now_s + TOKEN_LIFE_S,
         )
+
+    async def _judge(self, login: Login) -> Claims:
+        claims = self._unproven(login)
         if login.method == "password":
             claims, secret = await self._prove_password(claims, login)
         elif login.method == "token":
@@ -233,7 +299,7 @@ class SignIn:
             claims = await self._entrust(claims, login.trust_id)
         claims = replace(await self._scope(claims), restored_at=self._homes.local.restored_at)
         if claims.elevated:
-            claims = _capped(claims, now_s + ELEVATED_TOKEN_LIFE_S)
+            claims = _capped(claims, claims.issued_at_s + ELEVATED_TOKEN_LIFE_S)
         if secret is None:
             return claims
         stored, key = secret
@@ -303,13 +369,27 @@ class SignIn:
                     lambda made: replace(made, secret=unless_changed(made.secret)),
                 )
 
+    async def _store_as_random(self, user_id: str, plain: SecretHash) -> None:
+        """A hash from before 0.9.0 does not say that it is. If this fails, the next login tries."""
+
+        def change(user: User) -> User:
+            if not (user.password and user.password.is_same(plain)):
+                raise Conflict("The password has changed.")
+            keyed = replace(plain, login_key=user.password.login_key, is_random=True)
+            return replace(user, password=keyed)
+
+        with suppress(SkerryError):
+            await self._editor.update(None, User, (user_id,), change)
+
     # Each of these names the user, and sets `elevated` if the secret is good enough for an admin.
 
     async def _prove_password(self, claims: Claims, login: Login) -> _Proven:
         user = await self._enabled_user(login.subject_id)
-        key = await self._passwords.login_key(login.secret, user.password)
-        if not (key and user.password):
+        key = await self._passwords.login_key(login.secret, plain := await self._checkable(user))
+        if not (key and plain and user.password):
             raise wrong_credentials()
+        if user.password.hidden_by and is_random(login.secret):
+            self._homes.runtime.spawn(self._store_as_random(user.id, plain), "open a password")
         claims = replace(claims, user_sequence=user.sequence, elevated=True)
         return _Proven(claims, (user.password, key))
 
@@ -455,7 +535,6 @@ class SignIn:
                 f"The clock of {behind} is hours behind that of {homes.rpc.name}, so the "
                 "token would have expired already. Set the clocks right, or log in at another site."
             )
-        homes.runtime.counts["local_tokens_issued"] += 1
         return None
 
     async def _countersign(self, peer: Identity, request: _Countersign) -> str:
@@ -478,7 +557,8 @@ class SignIn:
             raise wrong_credentials()
         if request.new.is_same(user.password):
             return  # An earlier attempt of this same request has landed.
-        if not await self._passwords.matches(request.original, user.password, urgent_for=user.id):
+        stored = await self._checkable(user)
+        if not await self._passwords.matches(request.original, stored, urgent_for=user.id):
             raise wrong_credentials()
 
         def change(current: User | None) -> User:
@@ -486,7 +566,8 @@ class SignIn:
                 s and s.is_same(current.password) for s in (user.password, request.new)
             ):
                 raise wrong_credentials()
-            return replace(current, password=request.new)
+            is_done = request.new.is_same(current.password)
+            return current if is_done else replace(current, password=request.new)
 
         await self._editor.edit(None, User, (user.id,), change)
 

@@ -56,10 +56,22 @@ class SecretHash(Struct, frozen=True, array_like=True):
     login_key: Annotated[bytes, Meta(max_length=32)] = b""
     """The public half of the key that signs its logins. A secret that was set before version 0.7.0
     has none until its next login."""
+    is_random: bool = False
+    """It is too long to guess, so any site may hold its hash."""
+    hidden_by: Annotated[str, Meta(max_length=16)] = ""
+    """The SaltKey without which `salt` is of no use, if any."""
 
     def is_same(self, other: "SecretHash | None") -> bool:
-        """Whether or not either has its login key, which a node of 0.6.0 drops."""
-        return other is not None and (self.salt, self.digest) == (other.salt, other.digest)
+        """Whether or not either has its login key, or is hidden."""
+        return other is not None and self.digest == other.digest
+
+
+@model("salt_key", home="region", key=("id",))
+class SaltKey(Record, kw_only=True, frozen=True):
+    """It hides the salts of admins' passwords. Regions pass it to each other, and to no site."""
+
+    id: Annotated[str, Meta(min_length=1, max_length=16)]
+    secret: bytes
 
 
 @model("project", home="any", key=("id",), indexes=[("name",)])

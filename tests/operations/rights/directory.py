@@ -11,6 +11,7 @@ RIGHTS = {
     "moves.rows": REGIONS,
     "moves.fence": REGIONS,
     "directory.has_fenced": REGIONS,
+    "identity.exchange_salt_keys": REGIONS,
     # Inside one group.
     "directory.apply": PEER,
     "directory.adopt": PEER,
