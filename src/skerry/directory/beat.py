@@ -45,7 +45,7 @@ class Step(IntEnum):
     LAST = 2
 
 
-class Question(msgspec.Struct, frozen=True, array_like=True):
+class Question(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     step: Step
     beat: int
     """That of the last answer. If there has been another since, this question is not held."""
