@@ -11,21 +11,29 @@ from simulation.world import Process
 from simulation.world.network import LAN_DELAY_S
 from skerry.api.server import HttpServer, _Connection
 
+# The requests on their way to one node, by when they were sent. One turn of its loop reads them all.
+_UnderWay = dict[float, list[tuple[asyncio.Protocol, bytes]]]
+
 
 def connect(client: Client, node: Process, count: int) -> list["Wire"]:
+    under_way: _UnderWay = {}
+
     def accept() -> list[Wire]:
         url, pool = f"http://{node.name.replace('/', '.')}", client.fleet.crews[node.name].pool
         server = HttpServer(pool.handle, url, None, node.program.api.project_of)
         connections = (_Connection(pool.handle, url, server._connections) for _ in range(count))
-        return [Wire(client, node, connection) for connection in connections]
+        return [Wire(client, node, connection, under_way) for connection in connections]
 
     return node.call(accept)
 
 
 class Wire(asyncio.Transport):
-    def __init__(self, client: Client, node: Process, connection: asyncio.Protocol) -> None:
+    def __init__(
+        self, client: Client, node: Process, connection: asyncio.Protocol, under_way: _UnderWay
+    ) -> None:
         super().__init__()
         self._node, self._connection, self._received = node, connection, b""
+        self._under_way = under_way
         self._then: Callable[[Reply], None] | None = None
         self._headers = (
             f"Host: {node.name.replace('/', '.')}\r\nAccept: application/json\r\n"
@@ -45,7 +53,13 @@ class Wire(asyncio.Transport):
         if key:
             head += f"Idempotency-Key: {key}\r\n"
         self._then, request = then, f"{head}\r\n".encode() + content
-        self._node.loop.after(LAN_DELAY_S, self._connection.data_received, request)
+        if (now := self._node.world.now) not in self._under_way:
+            self._node.loop.after(LAN_DELAY_S, self._arrive, now)
+        self._under_way.setdefault(now, []).append((self._connection, request))
+
+    def _arrive(self, sent_at: float) -> None:
+        for connection, request in self._under_way.pop(sent_at):
+            connection.data_received(request)
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         self._node.world.after(LAN_DELAY_S, self._receive, bytes(data))
