@@ -27,7 +27,7 @@ JOBS = {
     "TLS: Raft out": r"^TlsLink.*Replica._send",
     "TLS: answers out": r"^TlsLink.*Server._send_reply",
     "TLS: other out": r"^TlsLink._write",
-    "TLS: in": r"^(FrameReader.feed )?TlsLink._read",
+    "TLS: in": r"^TlsLink._read",
     "workers: pipes": r"^SocketPipe\.|Line\.flush",
     "workers: lending": r"Seat\._lend|Seat\._follow|Lender\.|Herald\.",
     "agents' sessions": r"Sessions\.|Homes.watch|Feed\._release|Reports\.",

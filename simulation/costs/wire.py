@@ -11,7 +11,7 @@ from simulation.world import Process
 from simulation.world.network import LAN_DELAY_S
 from skerry.api.server import HttpServer, _Connection
 
-# The requests on their way to one node, by when they were sent. One turn of its loop reads them all.
+# The requests on their way to one node, by when they were sent. One turn reads them all.
 _UnderWay = dict[float, list[tuple[asyncio.Protocol, bytes]]]
 
 

@@ -52,6 +52,8 @@ typedef struct {
 #define Py_TPFLAGS_LONG_SUBCLASS (1UL << 24)
 #define Py_TPFLAGS_UNICODE_SUBCLASS (1UL << 28)
 #define PYTHON_ABI_VERSION 3
+#define T_DOUBLE 4
+#define T_BOOL 14
 #define T_OBJECT_EX 16
 #define T_LONGLONG 17
 #define READONLY 1
@@ -61,6 +63,7 @@ extern PyObject _Py_NoneStruct;
 extern PyTypeObject PyBytes_Type, PyDict_Type, PyUnicode_Type;
 extern PyTypeObject PyTuple_Type;
 extern PyObject *PyExc_KeyError, *PyExc_OSError, *PyExc_RuntimeError, *PyExc_TypeError;
+extern PyObject *PyExc_ValueError;
 
 void Py_IncRef(PyObject *);
 void Py_DecRef(PyObject *);
@@ -70,7 +73,10 @@ PyObject *Py_BuildValue(const char *, ...);
 void PyBuffer_Release(Py_buffer *);
 
 void PyErr_Clear(void);
+void PyErr_Fetch(PyObject **, PyObject **, PyObject **);
+PyObject *PyErr_Format(PyObject *, const char *, ...);
 PyObject *PyErr_NoMemory(void);
+void PyErr_NormalizeException(PyObject **, PyObject **, PyObject **);
 PyObject *PyErr_Occurred(void);
 PyObject *PyErr_SetFromErrno(PyObject *);
 void PyErr_SetObject(PyObject *, PyObject *);
@@ -97,6 +103,7 @@ int PyDict_Next(PyObject *, Py_ssize_t *, PyObject **, PyObject **);
 int PyDict_SetItem(PyObject *, PyObject *, PyObject *);
 int PyList_Append(PyObject *, PyObject *);
 PyObject *PyList_GetItem(PyObject *, Py_ssize_t);
+PyObject *PyList_New(Py_ssize_t);
 Py_ssize_t PyList_Size(PyObject *);
 int PySet_Add(PyObject *, PyObject *);
 PyObject *PyTuple_GetItem(PyObject *, Py_ssize_t);
@@ -116,11 +123,13 @@ int PyObject_IsTrue(PyObject *);
 int PyObject_RichCompareBool(PyObject *, PyObject *, int);
 PyObject *PyObject_SelfIter(PyObject *);
 
+Py_ssize_t PyObject_Size(PyObject *);
 PyObject *PyModule_Create2(PyModuleDef *, int);
 int PyModule_AddFunctions(PyObject *, PyMethodDef *);
 int PyModule_AddType(PyObject *, PyTypeObject *);
 PyObject *PyType_FromSpec(PyType_Spec *);
 PyObject *PyType_GenericAlloc(PyTypeObject *, Py_ssize_t);
+PyObject *PyType_GenericNew(PyTypeObject *, PyObject *, PyObject *);
 unsigned long PyType_GetFlags(PyTypeObject *);
 void *PyType_GetSlot(PyTypeObject *, int);
 int PyType_IsSubtype(PyTypeObject *, PyTypeObject *);

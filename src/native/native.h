@@ -67,6 +67,7 @@ bool add_clock(PyObject *module);
 bool add_index(PyObject *module);
 bool add_keys(PyObject *module);
 bool add_layers(PyObject *module);
+bool add_pump(PyObject *module);
 bool add_records(PyObject *module);
 bool add_shared(PyObject *module);
 bool add_syncer(PyObject *module);

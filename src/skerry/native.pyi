@@ -27,6 +27,9 @@ def record_changes(
     follows it is added to `touched`.
     """
 
+def framed(frame: bytes, /) -> bytes:
+    """Four bytes of big-endian length, and then the frame."""
+
 def take_pairs(pairs: Iterator[tuple[bytes, bytes]], size: int, /) -> dict[bytes, bytes]:
     """The next ones, up to the first that brings them to so many bytes."""
 
@@ -53,6 +56,21 @@ class Layers:
     def scan(self, start: bytes, end: bytes, reverse: bool, /) -> Iterator[tuple[bytes, bytes]]: ...
     def apply(self, revision: int, writes: dict[bytes, bytes | None], /) -> None: ...
     def discard_in_flight(self) -> None: ...
+
+class Pump:
+    """The part of `net.tls_link.TlsLink` that runs for every frame, and calls the rest."""
+
+    most_bytes: int
+    _busy_within_s: float
+    _closed: bool
+    # Whether it is open, and no bytes wait to be written.
+    _is_clear: bool
+
+    def feed(self, data: bytes, /) -> list[bytes]:
+        """The frames that these bytes complete. ValueError before it buffers too large a one."""
+    def send(self, frame: bytes, /) -> None:
+        """A quiet link writes at once. A busy one gathers a turn's frames into one system call."""
+    def _read(self) -> None: ...
 
 class Draft:
     """Writes straight into the in-flight layer, and remembers how to take that back."""

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import uvloop
 
-from skerry.net.framing import framed
+from skerry.native import framed
 from skerry.net.tls_link import BUSY_WITHIN_S, TlsLink
 from skerry.net.topology import Identity
 

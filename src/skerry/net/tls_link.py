@@ -11,20 +11,15 @@ import ssl
 import struct
 from collections.abc import Callable
 from contextlib import suppress
-from time import monotonic
 from typing import Any, cast
 
-from skerry.net.framing import FrameReader, framed
+from skerry.native import Pump
+from skerry.net.link import MAX_FRAME_BYTES
 from skerry.net.topology import Identity
-from skerry.runtime.errors import TooLarge
 
-RECORD_BYTES = 16_384
 MAX_RECORDS_A_TURN = 64
 # A link that spoke this recently probably has more waiting, so it is worth a read that may fail.
 BUSY_WITHIN_S = 0.0005
-# In a process whose turns are long, no link seems busy. So after this many, a read looks for more.
-MAX_LONE_READS = 3
-MAX_LONE_FRAMES = 2
 DROP_UNSENT = struct.pack("ii", 1, 0)
 _NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 log = logging.getLogger(__name__)
@@ -48,7 +43,7 @@ async def until_ready(sock: socket.socket, *, is_reading: bool) -> None:
         (loop.remove_reader if is_reading else loop.remove_writer)(descriptor)
 
 
-class TlsLink:
+class TlsLink(Pump):
     def __init__(self, connection: ssl.SSLSocket, peer: Identity, began_at: float) -> None:
         self.peer, self.began_at = peer, began_at
         self.backlog_bytes = 0
@@ -57,37 +52,31 @@ class TlsLink:
         session = cast(Any, connection)._sslobj
         self._receive, self._transmit = session.read, session.write
         self._loop = asyncio.get_running_loop()
-        self._reader = FrameReader()
         self._backlog = bytearray()
         self._gathered: list[bytes] = []
-        self._read_at = self._sent_at = 0.0
-        self._sent_lately = self._lone_reads = 0
         self._on_close: Callable[[], None] | None = None
-        self._closed = False
+        self.most_bytes, self._busy_within_s = MAX_FRAME_BYTES, BUSY_WITHIN_S
+        self._is_clear = True
 
     def start(self, on_frame: Callable[[bytes], None], on_close: Callable[[], None]) -> None:
         self._on_frame, self._on_close = on_frame, on_close
         self._loop.add_reader(self._descriptor, self._read)
 
-    def send(self, frame: bytes) -> None:
-        """A quiet link writes at once. A busy one gathers a turn's frames into one system call."""
-        data = framed(frame)
+    def _gather(self, data: bytes) -> None:
         if not self._gathered:
-            now = monotonic()
-            if now - self._sent_at > BUSY_WITHIN_S:
-                self._sent_at, self._sent_lately = now, 0
-            self._sent_lately += 1
-            if self._sent_lately <= MAX_LONE_FRAMES:
-                written = 0 if self._backlog or self._closed else self._write(data)
-                return None if written == len(data) else self._hold(data[written:])
+            self._is_clear = False
             self._loop.call_soon(self._send_gathered)
         self._gathered.append(data)
-        self.backlog_bytes += len(frame)
+        self.backlog_bytes += len(data)
+
+    def _keep_unwritten(self, data: bytes, outcome: int | BaseException) -> None:
+        self._hold(data[outcome if isinstance(outcome, int) else self._after_failure(outcome) :])
 
     def _send_gathered(self) -> None:
         data, self._gathered = b"".join(self._gathered), []
         self.backlog_bytes = len(self._backlog)
-        written = 0 if self._backlog or self._closed or not data else self._write(data)
+        self._is_clear = not (self._backlog or self._closed)
+        written = self._write(data) if data and self._is_clear else 0
         if written < len(data):
             self._hold(data[written:])
 
@@ -97,12 +86,13 @@ class TlsLink:
         if not self._backlog:
             self._loop.add_writer(self._descriptor, self._write_backlog)
         self._backlog += data
+        self._is_clear = False
         self.backlog_bytes = len(self._backlog)
 
     def close(self) -> None:
         self._send_gathered()
         if not self._closed:
-            self._closed = True
+            self._closed, self._is_clear = True, False
             self._loop.remove_reader(self._descriptor)
             self._loop.remove_writer(self._descriptor)
             # A plain close would have the kernel deliver abandoned requests after a heal.
@@ -112,41 +102,30 @@ class TlsLink:
             if self._on_close:
                 self._loop.call_soon(self._on_close)
 
-    def _read(self) -> None:
-        """OpenSSL takes one record at a time from the socket, so any other keeps it readable."""
-        now = monotonic()
-        is_busy = now - self._read_at < BUSY_WITHIN_S or self._lone_reads >= MAX_LONE_READS
-        self._read_at, self._lone_reads = now, 0 if is_busy else self._lone_reads + 1
-        earlier = 0
-        while not self._closed:
-            try:
-                data = self._receive(RECORD_BYTES)
-                frames = self._reader.feed(data)
-            except _NOT_YET:
-                return
-            except (OSError, TooLarge) as error:
-                log.info("closing the connection to %s: %s", self.peer.name, error)
-                return self.close()
-            if not data:
-                return self.close()
-            if earlier:
-                self._lone_reads = MAX_LONE_READS
-            for frame in frames:
-                if not self._closed:
-                    self._on_frame(frame)
-            if not is_busy or (earlier := earlier + 1) == MAX_RECORDS_A_TURN:
-                return
+    def _end_reading(self, error: BaseException | None) -> None:
+        """With None, the peer has closed it."""
+        if isinstance(error, _NOT_YET):
+            return
+        if isinstance(error, OSError | ValueError):
+            log.info("closing the connection to %s: %s", self.peer.name, error)
+        elif error:
+            raise error
+        self.close()
 
     def _write(self, data: bytes | bytearray) -> int:
-        """OpenSSL wants a write that it could not finish to be offered again, unchanged."""
         try:
             written: int = self._transmit(data)
             return written
-        except _NOT_YET:
-            return 0
-        except OSError:
+        except OSError as error:
+            return self._after_failure(error)
+
+    def _after_failure(self, error: BaseException) -> int:
+        """OpenSSL wants a write that it could not finish to be offered again, unchanged."""
+        if not isinstance(error, OSError):
+            raise error
+        if not isinstance(error, _NOT_YET):
             self.close()
-            return 0
+        return 0
 
     def _write_backlog(self) -> None:
         for _ in range(MAX_RECORDS_A_TURN):
@@ -155,5 +134,6 @@ class TlsLink:
             self.backlog_bytes = len(self._backlog)
             if not self._backlog:
                 self._loop.remove_writer(self._descriptor)
+                self._is_clear = not (self._gathered or self._closed)
             if not (written and self._backlog):
                 return
