@@ -7,8 +7,7 @@
 import base64
 import binascii
 from collections.abc import Callable, Iterator
-from copy import copy
-from itertools import compress, count, filterfalse, islice
+from itertools import compress, count, filterfalse, islice, tee
 from operator import itemgetter
 from typing import Any, Generic, NamedTuple, Self, TypeVar
 
@@ -56,7 +55,7 @@ class Query(Generic[R]):
 
     def where(self, **conditions: KeyPart) -> Self:
         """`field=value`, and on one more field `field__gt`, `__gte`, `__lt` or `__lte`."""
-        query = copy(self)
+        query = self.__copy__()
         query._equal = dict(self._equal)
         for name, value in conditions.items():
             field, _, comparison = name.partition("__")
@@ -69,13 +68,13 @@ class Query(Generic[R]):
         return query
 
     def keep(self, test: Callable[[R], bool]) -> Self:
-        query = copy(self)
+        query = self.__copy__()
         query._tests += (test,)
         return query
 
     def stored_in(self, after: bytes, through: bytes) -> Self:
         """Of a whole table, the rows whose keys in the store lie in that range."""
-        query = copy(self)
+        query = self.__copy__()
         query._stored_in = after + b"\0", through + b"\0"
         return query
 
@@ -84,19 +83,19 @@ class Query(Generic[R]):
         directions = {field.startswith("-") for field in fields}
         if len(directions) != 1:
             raise UnindexedQuery("An index is read in one direction only.")
-        query = copy(self)
+        query = self.__copy__()
         query._order = tuple(field.removeprefix("-") for field in fields)
         query._reverse = directions.pop()
         return query
 
     def limit(self, count: int) -> Self:
-        query = copy(self)
+        query = self.__copy__()
         query._limit = count
         return query
 
     def __iter__(self) -> Iterator[R]:
         """Lazy: do not write or await before it ends."""
-        return map(itemgetter(1), islice(self._scan(*self._plan()), self._limit))
+        return islice(self._rows(*self._plan()), self._limit)
 
     def all(self) -> list[R]:
         return list(self)
@@ -148,10 +147,11 @@ class Query(Generic[R]):
         return str(Plan(index.name, [*equal, *self._bounds], self._reverse, then))
 
     def _plan(self) -> tuple[Index, bytes, bytes]:
-        for index in (self._schema.primary, *self._schema.indexes):
-            if self._is_answered_by(index):
-                break
-        else:
+        shape = tuple(self._equal), tuple(map(itemgetter(0), self._bounds)), self._order
+        if (index := self._schema.plans.get(shape)) is None:
+            indexes = self._schema.primary, *self._schema.indexes
+            index = self._schema.plans[shape] = next(filter(self._is_answered_by, indexes), None)
+        if index is None:
             asked = [*self._equal, *(field for field, _, _ in self._bounds)]
             raise UnindexedQuery(
                 f"No index of {self._schema.name} answers where {asked}, order by {self._order}."
@@ -183,17 +183,28 @@ class Query(Generic[R]):
         )
 
     def _pairs(self, start: bytes, end: bytes) -> Iterator[tuple[bytes, bytes]]:
-        return compress(self._view.scan(start, end, self._reverse), rows_scanned)
+        return compress(
+            self._view.scan(start, end, self._reverse) if start < end else (), rows_scanned
+        )
+
+    def _rows(self, index: Index, start: bytes, end: bytes) -> Iterator[R]:
+        rows = self._decoded(index, self._pairs(start, end))
+        for test in self._tests:
+            rows = filter(test, rows)
+        return rows
 
     def _scan(self, index: Index, start: bytes, end: bytes) -> Iterator[tuple[bytes, R]]:
-        if start >= end:
-            return
-        schema, view = self._schema, self._view
-        for key, value in self._pairs(start, end):
-            stored: Any = value if index is schema.primary else view.get(value)
-            row = schema.decode(stored)
-            if not self._tests or all(test(row) for test in self._tests):
-                yield key, row
+        """With each row's position."""
+        pairs, again = tee(self._pairs(start, end))
+        found = zip(map(itemgetter(0), pairs), self._decoded(index, again), strict=True)
+        tests = self._tests
+        return (each for each in found if all(test(each[1]) for test in tests)) if tests else found
+
+    def _decoded(self, index: Index, pairs: Iterator[tuple[bytes, bytes]]) -> Iterator[R]:
+        stored: Iterator[Any] = map(itemgetter(1), pairs)
+        if index is not self._schema.primary:
+            stored = map(self._view.get, stored)
+        return map(self._schema.decode, stored)
 
 
 def _decode_cursor(cursor: str) -> bytes:

@@ -5,7 +5,7 @@ a version that does not know them carries them through a rewrite.
 """
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import Any, ClassVar, Literal, TypeVar
 
@@ -73,6 +73,8 @@ class Schema:
     relations: Mapping[str, type[Record]]
     decode: Callable[[bytes], Any]
     key_of: Callable[[Record], bytes]
+    # The index that answers each shape of query that has been asked.
+    plans: dict[object, Index | None] = field(default_factory=dict, compare=False)
 
 
 def model(

@@ -73,15 +73,12 @@ class ReplicaFiles:
         self._unfinished: bytes | None = None
         self._loaded_frame: tuple[str, int, bytes] | None = None
         self.snapshot_bytes = 0
+        # Whether `begin_append` may stand in for `append`.
+        self.is_ready = False
 
     @property
     def log_bytes(self) -> int:
         return self._current.used if self._current else 0
-
-    @property
-    def is_ready(self) -> bool:
-        """Whether `begin_append` may stand in for `append`."""
-        return self._current is not None and self._loaded_frame is None
 
     async def is_empty(self) -> bool:
         return not await self._stored()
@@ -127,13 +124,13 @@ class ReplicaFiles:
             self._current = self._prepared
         await self.begin_append(write)
         self.finish_append(write)
+        self.is_ready = True
 
     def begin_append(self, write: Write) -> asyncio.Future[None]:
         file = self._prepared if write.base else self._current
         assert file is not None
-        if self._unfinished is None:
-            self._unfinished = file.writer.frame((self._count + 1, write))
-        data, frame_end = self._unfinished, file.used + len(self._unfinished)
+        data = self._unfinished = self._unfinished or file.writer.frame((self._count + 1, write))
+        frame_end = file.used + len(data)
         if frame_end > file.size:
             data += bytes(min(max(file.size, MIN_ZEROS_AHEAD_BYTES), MAX_ZEROS_AHEAD_BYTES))
             file.size = file.used + len(data)
@@ -146,11 +143,10 @@ class ReplicaFiles:
         file = self._prepared if write.base else self._current
         assert file is not None and self._unfinished is not None
         file.used += len(self._unfinished)
-        file.has_clean_tail = True
-        self._current, self._unfinished = file, None
-        self._count += 1
-        epoch = write.state.epoch or write.state.stop_note
-        self._boot_memory.write(_MARK.pack(epoch, self._count, self._count + 1))
+        file.has_clean_tail, self._current, self._unfinished = True, file, None
+        self._count = count = self._count + 1
+        state = write.state
+        self._boot_memory.write(_MARK.pack(state.epoch or state.stop_note, count, count + 1))
 
     @property
     def has_switched(self) -> bool:

@@ -207,7 +207,8 @@ class Leadership:
             follower.troubled_at = now
         if ack.is_late:
             follower.late_at = now
-        follower.is_late = now - follower.late_at < PROMPT_FOR_S
+        if ack.is_late or follower.is_late:
+            follower.is_late = now - follower.late_at < PROMPT_FOR_S
         if not (ack.recovering or is_carried):
             self._hear(follower)
         if not ack.accepted:
@@ -238,8 +239,9 @@ class Leadership:
             synced.append(follower.match)
         synced.sort()
         index = synced[-1 - self._others_needed]
-        if index > log.commit and index >= self.first_index:
-            index = self._on_every_awaited_disk(index, now)
+        if index <= log.commit or index < self.first_index:
+            return
+        index = self._on_every_awaited_disk(index, now)
         if index > log.commit and index >= self.first_index:
             log.commit, self.hedge_at = index, math.inf
             if self._asks_everybody:
@@ -413,7 +415,7 @@ class Leadership:
 
     def _send(self, follower: Follower, is_needed: bool, read_ticket: int, now: float) -> None:
         log = self._log
-        after = max(follower.sent, log.base.index)
+        after = follower.sent if follower.sent > log.base.index else log.base.index
         entries: list[Entry] = []
         if follower.sent < log.last and self._can_take_entries(follower):
             entries, size = log.batch_after(after)

@@ -28,6 +28,7 @@ class Log:
     def restart_at(self, base: Base) -> None:
         self.base = base
         self.last = self.commit = base.index
+        self.last_term = base.term
         self._entries: list[Entry] = []
         # A running total of their sizes: before the first, and after each.
         self._totals = [0]
@@ -39,7 +40,7 @@ class Log:
 
     @property
     def position(self) -> Position:
-        return self.term_at(self.last), self.last
+        return self.last_term, self.last
 
     @property
     def config(self) -> Config:
@@ -90,29 +91,37 @@ class Log:
     def batch_after(self, index: int, most_bytes: float = math.inf) -> tuple[list[Entry], int]:
         """As many entries as suit one message, and their size."""
         totals, start = self._totals, index - self.base.index
-        if start >= len(self._entries):
+        if (end := len(self._entries)) <= start:
             return [], 0
-        full = totals[start] + min(most_bytes, MAX_BATCH_BYTES)
-        end = bisect_left(totals, full, start, len(self._entries))
-        return self._entries[start:end], totals[end] - totals[start]
+        size = totals[end] - totals[start]
+        if size > MAX_BATCH_BYTES or size > most_bytes:
+            end = bisect_left(totals, totals[start] + min(most_bytes, MAX_BATCH_BYTES), start, end)
+            size = totals[end] - totals[start]
+        return self._entries[start:end], size
 
     def append(self, entry: Entry) -> None:
         self._entries.append(entry)
         self._totals.append(self._totals[-1] + len(entry.data) + ENTRY_OVERHEAD_BYTES)
         self.last += 1
+        self.last_term = entry.term
         if entry.config is not None:
             self._configs.append((self.last, entry.config))
 
     def merge(self, after: int, entries: list[Entry], commit: int) -> int:
         """Take another log's entries after a shared one. Returns how far the two now agree."""
-        shared, end = after, after + len(entries)
-        while shared < end and self.has(shared + 1, entries[shared - after].term):
-            shared += 1
-        if shared < end:
-            if shared < self.last:
-                self.truncate(shared)
-            self._extend(entries[shared - after :])
-        self.commit = max(self.commit, min(commit, end))
+        end = after + len(entries)
+        if after < self.last:
+            while after < end and self.has(after + 1, entries[after - end].term):
+                after += 1
+            entries = entries[after - end :] if after < end else []
+            if entries and after < self.last:
+                self.truncate(after)
+        if len(entries) == 1:
+            self.append(entries[0])
+        elif entries:
+            self._extend(entries)
+        if commit > self.commit:
+            self.commit = commit if commit < end else max(end, self.commit)
         return end
 
     def _extend(self, entries: list[Entry]) -> None:
@@ -123,6 +132,7 @@ class Log:
         self._totals += accumulate(sizes, initial=self._totals.pop())
         self._entries += entries
         self.last += len(entries)
+        self.last_term = entries[-1].term
 
     def discard_for(self, base: Base) -> None:
         """Keep nothing, as a snapshot that ends at `base` takes the place of all of it."""
@@ -135,7 +145,7 @@ class Log:
             raise BrokenInvariant(f"Entry {last + 1} is committed, so it cannot be replaced.")
         kept = last - self.base.index
         del self._entries[kept:], self._totals[kept + 1 :]
-        self.last = last
+        self.last, self.last_term = last, self.term_at(last)
         self.handed, self.durable = min(self.handed, last), min(self.durable, last)
         self._configs = [(at, config) for at, config in self._configs if at <= last]
 

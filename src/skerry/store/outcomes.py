@@ -156,8 +156,10 @@ class Outcomes:
         self._current_bytes += len(outcome.result) + OUTCOME_OVERHEAD_BYTES
         if stamp_ms > self.highest_ms:
             self.highest_ms = stamp_ms
-            self._slow_from_ms = max(self._slow_from_ms, stamp_ms - int(now * SLOW_MS_PER_S))
-            if (gain_ms := self._slow_from_ms - self._marked_ms) > SLOW_MS_PER_S:
+            if (slow_from_ms := stamp_ms - int(now * SLOW_MS_PER_S)) <= self._slow_from_ms:
+                return
+            self._slow_from_ms = slow_from_ms
+            if (gain_ms := slow_from_ms - self._marked_ms) > SLOW_MS_PER_S:
                 self._marked_ms = self._slow_from_ms
                 # More is the jump of a leader's clock.
                 if gain_ms <= MAX_STAMP_AHEAD_MS + SLOW_MS_PER_S:

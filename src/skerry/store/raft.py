@@ -214,7 +214,7 @@ class Raft:
     def written(self, now: float) -> None:
         stable = self.stable
         write, durable = stable.writing, self.log.durable
-        self._timer.note_sync(stable.stalled_s(now))
+        self._timer.note_sync(now - stable.writing_since)
         if self.leader is None and stable.holds_a_vote():
             self._timer.note_vote_synced(now)
         stable.written()
@@ -222,8 +222,13 @@ class Raft:
             return self.leadership.count_syncs(now)
         if durable < stable.sync_through and durable < self.log.durable:
             self._owes_ack = True
-        recovery, has_epoch = self.recovery, write and write.state.epoch == self.state.epoch
-        if recovery and recovery.phase is Phase.SEAL and has_epoch:
+        recovery = self.recovery
+        if (
+            recovery
+            and recovery.phase is Phase.SEAL
+            and write
+            and write.state.epoch == self.state.epoch
+        ):
             self.resumed_by = recovery.proof
             self.recovery, self._owes_ack, self.has_news = None, True, True
 
@@ -253,20 +258,21 @@ class Raft:
         state = self.state
         if message.incarnations != state.incarnations and not self._is_fresh(sender, message, now):
             return
-        if message.term > state.term:
+        if message.term != state.term:
+            if message.term < state.term:
+                return self._receive_unusual(sender, message, now)
             self._enter_term(message.term, now)
-        if message.term < state.term:
-            self._receive_unusual(sender, message, now)
-        elif leadership := self.leadership:
-            follower = leadership.followers.get(sender)
-            if follower and type(message) is ReadRequest:
+        if leadership := self.leadership:
+            if (follower := leadership.followers.get(sender)) is None:
+                self._receive_unusual(sender, message, now)
+            elif type(message) is Ack:
+                is_carried = self.detours.ways and self.detours.carrier_for(sender, now)
+                leadership.hear_ack(follower, message, now, bool(is_carried))
+            elif type(message) is ReadRequest:
                 leadership.confirm(follower, message.ticket, now)
-            elif follower and type(message) is Echo:
+            elif type(message) is Echo:
                 self.detours.close(sender)
                 leadership.hear_echo(follower, message.number, now)
-            elif follower and type(message) is Ack:
-                is_carried = self.detours.carrier_for(sender, now) is not None
-                leadership.hear_ack(follower, message, now, is_carried)
             else:
                 self._receive_unusual(sender, message, now)
         elif type(message) is Append:
@@ -474,17 +480,11 @@ class Raft:
             self._answer_reads(append.read_ticket, append.commit)
         if self._read_answered < self._read_sent and now - self._read_sent_at > READ_RETRY_S:
             self._read_sent = self._read_answered
-        self.is_behind = True
-        if self._diverges_from(append):
-            self.snapshot_source, self.has_news = leader, True
-            return self._acknowledge(0, now)
-        if not log.has(append.after, append.after_term):
-            if append.is_oldest:
-                self.snapshot_source, self.has_news = leader, True
-            resume_at = log.last if append.after > log.last else log.commit
-            self._acknowledge(resume_at, now, rejected_round=append.round)
+        is_next = append.after == log.last and append.after_term == log.last_term
+        if (self.has_diverged or not is_next) and self._rejects(leader, append, now):
             return
-        self._agreed = max(self._agreed, log.merge(append.after, append.entries, append.commit))
+        if (agreed := log.merge(append.after, append.entries, append.commit)) > self._agreed:
+            self._agreed = agreed
         self.is_behind = log.commit < append.commit
         if self.recovery:
             self.recovery.seal_if_copied()
@@ -494,6 +494,21 @@ class Raft:
             stable.sync_through = self._agreed
             if not is_new or stable.stalled_s(now) > ACK_WAIT_S:
                 self._owes_ack = True
+
+    def _rejects(self, leader: str, append: Append, now: float) -> bool:
+        """Whether it does not fit this log. The leader is then told so."""
+        log, self.is_behind = self.log, True
+        if self._diverges_from(append):
+            self.snapshot_source, self.has_news = leader, True
+            self._acknowledge(0, now)
+            return True
+        if log.has(append.after, append.after_term):
+            return False
+        if append.is_oldest:
+            self.snapshot_source, self.has_news = leader, True
+        resume_at = log.last if append.after > log.last else log.commit
+        self._acknowledge(resume_at, now, rejected_round=append.round)
+        return True
 
     def _note_leader(self, leader: str) -> None:
         state = self.state

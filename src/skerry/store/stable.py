@@ -67,9 +67,9 @@ class Stable:
         return now - self.writing_since if self.writing else 0.0
 
     def needs_write(self) -> bool:
-        log = self.log
-        is_wanted = log.handed < self.sync_through and log.handed < log.last
-        return self.writing is None and (self.is_dirty or is_wanted)
+        if self.writing:
+            return False
+        return self.is_dirty or self.log.last > self.log.handed < self.sync_through
 
     def take_write(self, now: float) -> Write:
         log, base = self.log, self._new_base
@@ -86,5 +86,6 @@ class Stable:
     def written(self) -> None:
         self.writing = None
         self.log.durable = self.log.handed
-        self.outbox += self._held_for_this_write
-        self._held_for_this_write.clear()
+        if self._held_for_this_write:
+            self.outbox += self._held_for_this_write
+            self._held_for_this_write.clear()

@@ -224,10 +224,10 @@ class Safekeeping:
 
     def _hand_out_overdue(self) -> None:
         now, listeners = self._now(), self._listeners()
-        are_all = len(listeners) < NOTE_KEEPERS and self._are_all(listeners)
-        for note_id, owed in list(self._owed.items()) if listeners else ():
-            if owed.due_at <= now:
-                self._hand_out(note_id, owed, listeners, are_all)
+        due = [each for each in self._owed.items() if each[1].due_at <= now] if listeners else []
+        are_all = bool(due) and len(listeners) < NOTE_KEEPERS and self._are_all(listeners)
+        for note_id, owed in due:
+            self._hand_out(note_id, owed, listeners, are_all)
         self._timer = None
         self._large_edits = {
             id for id in self._large_edits if free_ports.id_of_edit(id) in self._owed
