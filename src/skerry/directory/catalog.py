@@ -16,6 +16,7 @@ from skerry.models.directory import Flavor, Image
 from skerry.runtime.errors import Conflict, Forbidden, Invalid
 
 T = TypeVar("T")
+Listed = TypeVar("Listed", Flavor, Image)
 
 _SHARED = ("public", "community")
 
@@ -26,6 +27,9 @@ class Flavors:
 
     async def get(self, caller: Caller, flavor_id: str) -> Flavor:
         """A flavor that the caller may launch."""
+        flavor = _at_hand(self._copy, Flavor, flavor_id)
+        if flavor and not flavor.deleted and _may_use(caller, flavor):
+            return flavor
 
         async def look() -> Flavor:
             flavor = await self._copy.find(Flavor, flavor_id)
@@ -102,6 +106,8 @@ class Images:
         )
 
     async def get(self, caller: Caller, image_id: str) -> Image:
+        if (image := _at_hand(self._copy, Image, image_id)) and _may_see(caller, image):
+            return image
         return await self.part(caller, image_id, lambda image: image)
 
     async def part(self, caller: Caller, image_id: str, pick: Callable[[Image], T]) -> T:
@@ -194,6 +200,11 @@ def is_shared(image: Image) -> bool:
 
 def is_image_for(project_id: str, image: Image) -> bool:
     return is_shared(image) or image.owner == project_id
+
+
+def _at_hand(copy: Copy, kind: type[Listed], key: str) -> Listed | None:
+    """The usual case of `Copy.find`, which every launch meets twice. None decides nothing."""
+    return copy.current(copy.local.get(kind, key)) if copy.standing.is_level() else None
 
 
 def _may_use(caller: Caller, flavor: Flavor) -> bool:
