@@ -45,14 +45,14 @@ class Step(IntEnum):
     LAST = 2
 
 
-class Question(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+class Question(msgspec.Struct, frozen=True, array_like=True):
     step: Step
     beat: int
     """That of the last answer. If there has been another since, this question is not held."""
     base: bytes
     """The digest of an earlier question's cursors, if only those that have moved follow."""
     cursors: list[Cursor]
-    pause_s: float = 0.0
+    pause_ms: int = 0
     """Changes wait so long, or for the beat. So a burst of them costs a reader few transactions."""
 
 
@@ -126,8 +126,8 @@ class FeedSource:
         cursors = self._asked[digest]
         if self._origin in cursors:
             self._lease.note_poll(peer.name)
-        if question.pause_s and question.beat == self._beats[step] and self._homes.is_leader:
-            await asyncio.wait([self._wait(step, _NO_NEWS)], timeout=question.pause_s)
+        if question.pause_ms and question.beat == self._beats[step] and self._homes.is_leader:
+            await asyncio.wait([self._wait(step, _NO_NEWS)], timeout=question.pause_ms / 1000)
         batches = await self._read(peer, digest, cursors)
         if not batches and question.beat == self._beats[step]:
             await self._wait(step, digest)
