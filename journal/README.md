@@ -198,6 +198,8 @@ failed. An entry describes the product as it was then, and says at its top if a 
 - [One hot site: 2,000 launches a second on one core](design/hot-site.md). *From before a node had workers, or a leader paced its commits.*
 - [Counted ceilings](design/counted-ceilings.md)
 - [Where a node's CPU goes](design/wake-ups.md)
+- [Slow jobs on the heartbeat](design/one-beat.md)
+- [What a site's snapshot keeps of ended servers](design/snapshot-growth.md)
 - [Shortening a cold node's paths](design/cold-paths.md)
 - [What a site's store costs, and how it compares with etcd](design/store-wake-ups.md)
 - [Rendering a server](design/rendering.md)

@@ -16,6 +16,7 @@ from typing import Any, Protocol, TypeVar, TypeVarTuple
 
 from skerry.native import SteadyClock
 from skerry.runtime.backoff import Backoff
+from skerry.runtime.beat import Beat
 from skerry.runtime.charges import Charges
 from skerry.runtime.commons import Commons
 from skerry.runtime.errors import SkerryError, TooLarge
@@ -63,6 +64,10 @@ class Runtime:
     @cached_property
     def failed_jobs(self) -> FailedJobs:
         return FailedJobs(self.clock.monotonic)
+
+    @cached_property
+    def beat(self) -> Beat:
+        return Beat(self.clock.monotonic)
 
     @cached_property
     def long_work(self) -> LongWork:

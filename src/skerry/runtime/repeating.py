@@ -29,6 +29,8 @@ async def repeat(
 ) -> None:
     """Run `step` now, and again when `every_s` has passed or `wake` is set. With neither, once.
 
+    With no `wake` it rests until a heartbeat, so each rest may be a little longer (`beat.py`).
+
     A step that fails is tried again, after a pause that doubles from the first of `retry_s` to
     the second. No waking shortens that pause, so a failure never makes more traffic. The doctor
     is told of any failure that is not an ordinary refusal.
@@ -55,6 +57,6 @@ async def repeat(
                 async with asyncio.timeout(every_s):
                     await wake.wait()
         elif every_s is not None:
-            await asyncio.sleep(every_s)
+            await runtime.beat.sleep(every_s)
         else:
             return

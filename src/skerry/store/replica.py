@@ -532,6 +532,7 @@ class Replica:
             self._witness_polls.announce()
         self._note_work(now)
         self.compaction.check(now)
+        self._runtime.beat.ring(now)
         self._is_held_up = raft.leadership is not None and raft.is_held_up(now)
         self.is_unfit = not raft.leadership and (
             raft.recovery is not None

@@ -6,7 +6,6 @@ and nothing is erased or revoked. So if the dead replica returns, it catches up 
 spare.
 """
 
-import asyncio
 import logging
 from contextlib import suppress
 
@@ -34,8 +33,9 @@ class Spares:
         replica.while_leading(self._keep_the_voters_alive)
 
     async def _keep_the_voters_alive(self) -> None:
+        sleep = self._rpc.runtime.beat.sleep
         while True:
-            await asyncio.sleep(NEXT_STEP_S if self._half_replaced() else LOOK_EVERY_S)
+            await sleep(NEXT_STEP_S if self._half_replaced() else LOOK_EVERY_S)
             # A step that is refused, as when the spare has not caught up, is tried again.
             with suppress(SkerryError):
                 self._step(await self._running_outsiders())

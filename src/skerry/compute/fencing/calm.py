@@ -4,7 +4,6 @@ That is stored with every BMC. It is assumed of any time in which the site had n
 as in a power cut.
 """
 
-import asyncio
 import math
 
 from skerry.mapper import Homes, Transaction
@@ -34,7 +33,7 @@ class Breaks:
 
     async def _watch(self) -> None:
         while True:
-            await asyncio.sleep(LOOK_EVERY_S)
+            await self._homes.runtime.beat.sleep(LOOK_EVERY_S)
             if self._homes.replica.working_since < math.inf:
                 self._worked_at = self._now()
 

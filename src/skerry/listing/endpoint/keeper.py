@@ -212,7 +212,7 @@ class Keeper:
             if self._lapsed_at < math.inf:
                 names = rpc.topology.names_in(rpc.group)
                 reached = await ask_each(rpc, names, REACHES_INDEX, self.part, 2 * SILENT_S)
-            await asyncio.sleep(began_at + SILENT_S - self._now())
+            await rpc.runtime.beat.sleep(began_at + SILENT_S - self._now())
             now = self._now()
             heard = self._indexes.sites_heard_within(now - began_at, self.part)
             heard_far_at = began_at if any(reached) or heard - {rpc.site} else heard_far_at

@@ -175,7 +175,7 @@ class Dates:
             if disk and (is_new or loss.sureness > saved.sureness):
                 self._saved = loss
                 await files.save(disk, FILE, loss)
-            await asyncio.sleep(BOUND_S / 2)
+            await self._homes.runtime.beat.sleep(BOUND_S / 2)
 
     def _loss_now(self) -> _Loss:
         if (fleets := self._fleet_time.now()) and fleets.is_bounded:

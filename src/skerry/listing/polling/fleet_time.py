@@ -8,7 +8,6 @@ A node that restarts has it from its neighbours. If all have restarted in a cut,
 how late it is at least, and the latest time that any poller can have been given before.
 """
 
-import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -97,7 +96,7 @@ class FleetTime:
                 given = (span.latest if span.is_bounded else span.earliest) + 2 * SAVE_S
                 given = given if span.is_bounded else max(given, self.given_before)
                 await files.save(disk, FILE, Span(span.earliest, given))
-            await asyncio.sleep(SAVE_S if self._is_known else BOUND_S / 2)
+            await self._rpc.runtime.beat.sleep(SAVE_S if self._is_known else BOUND_S / 2)
 
     async def _serve(self, _peer: Identity, _request: None) -> Span:
         if span := self.now():

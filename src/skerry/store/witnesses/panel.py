@@ -48,6 +48,8 @@ class Panel:
         self.latest_since: Position = (0, 0)
         self.latest_host = ""
         self._retired_since: Position | None = None
+        # With its key. Nearly every poll of every witness repeats it.
+        self._last_genuine: tuple[Statement, bytes] | None = None
         # Kept by the caller: until when each host that could be a witness counts as present.
         self.present_until: dict[str, float] = {}
 
@@ -62,10 +64,12 @@ class Panel:
 
     def is_forged(self, stored: Statement, logged: Witnessing) -> bool:
         """What it holds for any set but those two cannot be checked, and is never used."""
-        return any(
-            stored.since == known.since and not is_genuine(stored, known.key)
-            for known in (logged, self._asked)
-        )
+        for known in (logged, self._asked):
+            if stored.since == known.since and (stored, known.key) != self._last_genuine:
+                if not is_genuine(stored, known.key):
+                    return True
+                self._last_genuine = stored, known.key
+        return False
 
     def ask(self, witnessing: Witnessing, left_out: dict[str, int] | None = None) -> None:
         state = self._state

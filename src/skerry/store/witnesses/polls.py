@@ -101,7 +101,7 @@ class WitnessPolls:
             self._hear(seat, poll.nonce, poll.stored)
         if not self._question_for(seat, poll):
             self._held[seat] = held = asyncio.get_running_loop().create_future()
-            await asyncio.wait([held], timeout=hold_s)
+            await self._rpc.runtime.beat.sleep(hold_s, held)
             if self._held.get(seat) is not held:
                 return None
             del self._held[seat]
