@@ -13,7 +13,7 @@ from benchmarks.many_machines.meeting import Meeting, host_meeting
 from benchmarks.many_machines.records import Record, recording
 from skerry.cli.bench import bench
 from skerry.lab import launch
-from skerry.lab.absence import import_unbuilt_site
+from skerry.lab.absence import UNBUILT, import_unbuilt_site
 from skerry.lab.control import Lab
 from skerry.lab.plan import Plan
 from skerry.runtime.errors import Invalid, Unavailable
@@ -73,9 +73,11 @@ class Script:
             # Without relays, the load adds the unbuilt site itself.
             if self.machine == 0 and self._plan.relays:
                 import_unbuilt_site(self._lab)
+                self.tell(f"added and published {UNBUILT}")
             self._meeting.hear_all()
             if spare := _spare_site(self._plan):
                 self._lab.cut(spare)
+                self.tell(f"cut {spare}")
             self._meeting.hear_all()
             psutil.cpu_times_percent()
             self._agree_on_the_start()

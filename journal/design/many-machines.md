@@ -2,7 +2,7 @@
 
 **Decision.** `benchmarks/many_machines` makes a lab as one file beforehand, and every machine then runs one command. The machines meet at each stage through one port of the first.
 
-**Result.** Five machines, each a network namespace with its own relays, started, filled, loaded and ended a fleet of eight sites with no wrong answer. It has not yet run on separate machines.
+**Result.** Its first run on separate machines had 300 sites on 44 of them, and the load on six. The fleet served after 22 s and was full after 281 s. The timed load then ran with no wrong answer.
 
 ## The problem
 

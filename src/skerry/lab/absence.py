@@ -40,7 +40,7 @@ def sites_missing(
     if cut_by_hand is not None and (cut_by_hand not in sites or len(sites) == 1):
         raise Invalid(f"--cut takes one of several sites, which are {sites[0]} to {sites[-1]}.")
     if plan.settings.machines and plan.relays and not lab.is_running:
-        say(f"This machine has no relay to publish {UNBUILT} through, so that site is not added.")
+        say(f"This machine has no relay, so it leaves {UNBUILT} to one of the lab's own to add.")
     else:
         import_unbuilt_site(lab)
     if cut_by_hand is not None:
