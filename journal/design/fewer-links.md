@@ -36,6 +36,14 @@ Such calls now dial. Their links are not in the counts above, which are of the l
 
 A 0.8.0 node refuses a call through the doors from a region that it takes for near. So until the whole fleet runs 0.9.0, a node uses no region's door, and dials the far region instead.
 
+## The scale check
+
+It no longer caps a cost that misses its target, and holds links to the targets themselves. Generated peers could not show the directory's traffic, so it also runs whole fleets with one site in each region.
+Those first counted messages between sites, and found none at a site after a list, as its region's nodes stood beside it. They now count messages between groups.
+Before the directory's beat, a region's node had 38 WAN messages a second after a list among 15 regions, and 169 among 50. It now has 9 and 21 between groups.
+
+The check had also been failing unseen. Generated nodes did not take notices, and had passed for nodes of 0.6.0 until that code was deleted.
+
 ## What is left
 
 - An index node still has a link from each site's node that reads from it, which misses the target.

@@ -1,6 +1,6 @@
 # A node's cost in a larger fleet
 
-*What this says of an index node is superseded by [the split index](split-index.md).*
+*What this says of an index node is superseded by [the split index](split-index.md), and what it says of links and of the check's caps by [fewer links](fewer-links.md).*
 
 **Decision.** `python -m verification.scale` counts each kind of node's costs at 300, 1,000 and 5,000 sites, and CI fails if one grows faster than its target: by 25% at
 1,000 sites, and by 100% at 5,000. A site's node is now flat. An index node is not, and neither are the links of a region's other nodes. The check lists those five costs as

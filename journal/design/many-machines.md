@@ -24,6 +24,11 @@ Making projects from 2,048 clients at once collapsed that fleet, while 48 a seco
 
 A host steals only from a busy machine, so a reading at rest says nothing. `check` keeps the cores busy for 3 s, and the run reports the share that was stolen during its set-up.
 
+## Making 5,000 sites
+
+The first try took 159 s before it had enrolled 200 processes, and later ran out of descriptors. Each new machine scanned the whole register, and each founded replica left its files open.
+With both mended, making and packing 21,254 processes took 228 s on one core, part of the time shared, and the file has 18 MB. Enrolment is still serial. That lab has not been started.
+
 ## What is left
 
 - The stated load chooses its hottest site without regard to size, and shortens every life until that site has room. With `--large-sites`, it should choose among the large ones.

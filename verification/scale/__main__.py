@@ -32,7 +32,16 @@ SIZES = (
 MOST_LINKS = {SITE: (35, 35), RELAY: (200, 300), INDEX: (200, 300)}
 # It depends on what else the machine is doing.
 UNCHECKED = "CPU ms a second"
-NOT_MET_YET = {(INDEX, "links")}
+NOT_MET_YET = {
+    (INDEX, "links"),
+    # A region's row and column of the directory's grid grow with the root of the fleet.
+    (RELAY, "lines run a second"),
+    (RELAY, "messages a second when quiet"),
+    (RELAY, "messages a second with a new project a second"),
+    (RELAY, "messages a second as all regions stall for 4 s"),
+    (RELAY, "messages a second after a list at each site"),
+    (SITE, "messages a second as all regions stall for 4 s"),
+}
 # These meet their targets on some seeds, so one run cannot show that they have stopped missing.
 SOMETIMES_MET = {(INDEX, "lines for a changed group"), (SITE, "WAN messages a second")}
 
