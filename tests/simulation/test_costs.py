@@ -34,7 +34,7 @@ def test_two_runs_count_the_same(monkeypatch):
 
 
 @pytest.mark.slow
-def test_a_planted_cost_of_each_kind_fails_the_check(monkeypatch, capsys):
+def test_a_planted_cost_of_each_kind_fails_the_check(monkeypatch, capsys, tmp_path):
     receive, send = _Connection.data_received, Channel.message
 
     def receive_dearly(connection, data):
@@ -47,9 +47,14 @@ def test_a_planted_cost_of_each_kind_fails_the_check(monkeypatch, capsys):
         send(*arguments)
         return send(*arguments)
 
+    # Its own ceilings, as the recorded ones may have room left from a gain.
+    monkeypatch.setattr(ceilings, "FILE", tmp_path / "ceilings.toml")
+    monkeypatch.setattr(command, "SEEDS", 1)
+    monkeypatch.setattr(sys, "argv", ["costs", "lower", "status", "idle"])
+    ceilings.write({})
+    assert command.main() == 0
     monkeypatch.setattr(_Connection, "data_received", receive_dearly)
     monkeypatch.setattr(Channel, "message", send_twice)
-    monkeypatch.setattr(command, "SEEDS", 1)
     monkeypatch.setattr(sys, "argv", ["costs", "check", "status", "idle"])
     assert command.main() == 1
     lines = capsys.readouterr().out.splitlines()
