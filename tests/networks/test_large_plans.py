@@ -185,7 +185,11 @@ def test_ports_come_from_another_site_in_small_pages(fleet, neutron):
 @pytest.mark.parametrize("is_edit", [False, True])
 def test_large_records_are_paced_however_many_endpoints_send_them(fleet, is_edit):
     data, size = base64.b64encode(bytes(22_500)).decode(), 22_500
-    server = {"flavorRef": "c1", "imageRef": IMAGE_ID, "user_data": data}
+    # An edit rewrites all of a set but its user data.
+    bulk = (
+        {"metadata": {f"k{n}": "x" * 250 for n in range(120)}} if is_edit else {"user_data": data}
+    )
+    server = {"flavorRef": "c1", "imageRef": IMAGE_ID, **bulk}
     clients = [fleet.tenant.through(n) for site in fleet.sites for n in fleet.nodes(site)] * 3
 
     def begin(client, name):

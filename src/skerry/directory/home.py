@@ -112,7 +112,9 @@ class DirectoryHome:
                 _take(tx, Claim(None, kind.schema.name, new_name, holder, change.lapsed))
         key = log.key_of(after) if after else key  # A revocation may have joined a share.
         body = log.append(tx, self._origin, kind, key, after)
-        pacing.charge_at_home(self._homes, context.caller, kind, body)
+        # What was sent can be the larger, as a set's user data is stored apart.
+        larger = body and max(body, change.body or b"", key=len)
+        pacing.charge_at_home(self._homes, context.caller, kind, larger)
         cascades = self._copy.cascades
         for record in rules.casualties(context, before, after)[: rules.MAX_CASUALTIES]:
             cascades.erase(tx, record)
