@@ -44,3 +44,12 @@ The fleet used 111 cores: 84 in site nodes, 22 in index nodes, 2 in other region
 3. **The load's own machines are part of that.** The idlest of them saw a status call's median at 4.6 ms, and the busiest at 23.
 4. **The index is near its limit.** An index node's loop was 71% busy, where the outside load, which sent no polls, gave 24%. One poll in ten was
    refused, and 737 got 400 because a site had deleted more than the index keeps.
+
+## Questions at 1,000 sites
+
+The directory's beat, the budgets for dials and fallbacks, and the fewer links have run only on small labs, and the last begins at 385 sites.
+
+1. Does a fleet of 1,000 real sites now start without a storm, and what does it cost when empty?
+2. Does it carry the peak with a giant, and what is the next bottleneck?
+
+About 60 machines of 8 cores hold its 4,300 processes, as 0.8.0 needed 177 cores there.
