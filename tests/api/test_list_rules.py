@@ -114,7 +114,7 @@ def crowd():
             if at % 2 == 0:
                 begin_upload(tenant, image_id, bytes(3 - at)).result().expect(204)
             if at == 1:
-                tenant.put(f"{IMAGES}/{image_id}/file").expect(204)
+                tenant.put(f"{IMAGES}/{image_id}/file", b"", {"content-length": "0"}).expect(204)
                 tenant.post(f"{IMAGES}/{image_id}/actions/deactivate").expect(204)
             key_pair = {"name": f"{name} key", "public_key": PUBLIC_KEY}
             tenant.post(f"{COMPUTE}/os-keypairs", {"keypair": key_pair}).expect(201)
