@@ -1,7 +1,7 @@
 # Hosts keep the site's log
 
 **Decision.** A site's leader streams its committed log, sealed, to up to six hosts, on the exchanges that agents make anyway. No order reaches an agent, and no
-address or port leaves the site, until two of those archives have its entry. [The manual](../../docs/internals/archives.md) has the rules.
+address or port leaves the site, until two of those archives have its entry. `skerry group restore SITE` replays the newest of them. [The manual](../../docs/internals/archives.md) has the rules.
 
 **Result.** With one agent for the site, a life costs 2.6% more bytecodes, 2.2 more syncs and no more messages. With an agent on each of 40 hosts, it costs 15% more bytecodes, and 11% more at the nodes.
 Keepsakes and notes still exist beside the archives, so that rise stays until they go.

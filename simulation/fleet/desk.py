@@ -19,7 +19,7 @@ from unittest.mock import patch
 from simulation.fleet.fleet import Fleet
 from simulation.fleet.layout import signing_key
 from simulation.world import Process
-from simulation.world.network import certified_key
+from simulation.world.network import AUTHORITY_KEY, certified_key
 from simulation.world.process import EPOCH_S
 from skerry.directory.membership import Memberships
 from skerry.net.rpc import operators
@@ -48,6 +48,10 @@ class _Register(register.Register):
         self.path, self.db = path, sqlite3.connect(":memory:", isolation_level=None)
         self.db.executescript(register._SCHEMA)
         (path / "admin-created").touch()
+
+    @property
+    def authority(self) -> Any:
+        return SimpleNamespace(key=AUTHORITY_KEY)
 
 
 class _Operator(Operator):

@@ -2,11 +2,13 @@
 
 import pytest
 
-from simulation.checks.archives import check_archives, gated_orders
+from simulation.checks.archives import check_archives, gated_orders, has_synced
 from skerry.agent.archive import REST_S, HostArchive
 from skerry.archive.gate import MOST_HOLDERS, PATIENCE_S
 from skerry.runtime.errors import Conflict
 from tests.archive.racks import SITE
+from tests.networks.neutron import Neutron, address_of, on
+from tests.networks.test_blocks import SMALL
 
 
 def test_a_guest_boots_once_two_of_six_archives_have_it(make_rack):
@@ -118,6 +120,25 @@ def test_a_host_that_greets_but_never_attaches_holds_orders_up_only_once(make_ra
     assert site.wait_s_for(sound, site.launch_on(sound))[0] < PATIENCE_S + 1
     site.world.run_for(3)
     assert site.wait_s_for(sound, site.launch_on(sound))[0] < 0.05
+
+
+@pytest.mark.parametrize("leaves", ["port", "address"])
+def test_nothing_leaves_a_site_before_its_archive_has_that(make_fleet, leaves):
+    fleet, giver, heir = make_fleet(), "site-003", "site-002"
+    neutron = Neutron(fleet.tenant)
+    network = neutron.network(cidr=SMALL, site=giver)
+    port = neutron.port(network)
+    wanted = on(port)
+    if leaves == "address":
+        neutron.delete("port", port).expect(204)
+        wanted = {"networks": [{"uuid": network["id"], "fixed_ip": address_of(port)}]}
+    fleet.world.run_for(5)
+
+    fleet.agent(giver).drive.sync_s = (0.9, 0.9)
+    began, before = fleet.world.now, fleet.leader(giver).program.homes.local.revision
+    fleet.tenant.launch(site=heir, **wanted).expect(202)
+    assert fleet.world.now - began > 0.9
+    assert has_synced(fleet.agent(giver), before + 1)
 
 
 def test_agents_that_keep_no_archive_are_served_as_before(make_rack, monkeypatch):

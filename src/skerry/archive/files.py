@@ -68,6 +68,7 @@ class ArchiveFiles:
         self._runtime, self._disk, self._prefix = runtime, disk, prefix
         # The last piece that is synced, and the last one of the whole archive, if there is one.
         self.stored = self.whole = EMPTY
+        self.is_read = False
         self._sizes: dict[str, int] = {}
         # The files of the whole archive, and the one that takes the next piece.
         self._whole_names: list[str] = []
@@ -94,12 +95,18 @@ class ArchiveFiles:
         self._number, self._whole_names = max(numbers, default=0), [each.name for each in chain]
         self._sizes = dict.fromkeys(names, 0) | {each.name: each.size for each in chain}
         self.stored, self.whole = EMPTY, chain[-1].last if chain else EMPTY
+        self.is_read = True
         await self._remove_all_but(self._whole_names)
         if chain:
             last = chain[-1]
             # A write that never returned can be read from the cache, and yet not be on the disk.
             await disk.write_synced(last.name, last.size - len(last.last_frame), last.last_frame)
             self.stored, self._name, self._writer = last.last, last.name, last.writer
+
+    async def read(self, name: str, offset: int, most_bytes: int) -> bytes:
+        """Of the whole archive. Empty past its end."""
+        left = self._sizes[name] - offset if name in self._whole_names and offset >= 0 else 0
+        return await self._disk.read(name, offset, min(left, most_bytes)) if left > 0 else b""
 
     async def store(self, piece: Piece) -> None:
         label = piece.label

@@ -57,6 +57,7 @@ class Gate:
         self._reset()
         homes.topology.watch(self._check_readers)
         homes.while_leading(self._lead)
+        homes.runtime.gauges["archives"] = lambda: len(self.archives)
 
     def _reset(self) -> None:
         self.passed: float = 0

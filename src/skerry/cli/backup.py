@@ -94,8 +94,19 @@ def backup(
 @yes_option
 @wait_option
 @group_argument
-@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument(
+    "file", required=False, type=click.Path(exists=True, dir_okay=False, path_type=Path)
+)
 @word_options
+# It ends the wait for a silent host. It is off because that host may have the newest archive. Give
+# it when the host will not return in time (journal/design/archives.md).
+@click.option(
+    "--give-up-host",
+    "given_up_hosts",
+    metavar="HOST",
+    multiple=True,
+    help="With no FILE: do not wait for this host's archive.",
+)
 # It takes a working group back in time. It is off because every write since the backup is lost,
 # also if a finished restore is repeated. Give it to undo harm
 # (journal/design/interrupted-repairs.md).
@@ -106,20 +117,41 @@ def restore(
     yes: bool,
     patience_s: int,
     name: str,
-    file: Path,
+    file: Path | None,
+    given_up_hosts: tuple[str, ...],
     discard_current: bool,
     **word: Any,
 ) -> None:
     """Put every replica of GROUP back to the backup in FILE.
+
+    With no FILE, a site takes the newest archive that its hosts keep, and so loses at most its
+    last 2 s. That needs every host's agent running.
 
     All its nodes must be running, with or without data, though a region can do without one. Each
     that answers keeps its present files in its data directory, under before-restore-*. If the
     command is interrupted, run it again as it was.
 
     \b
-    Example:
-      skerry group restore oslo backups/oslo.20270105T020000Z.backup
+    Examples:
+      skerry group restore oslo
+      skerry group restore north backups/north.20270105T020000Z.backup
     """
+    if file is None:
+        if discard_current or any(word.values()):
+            raise click.UsageError("That option needs a backup's FILE.")
+        confirm(yes, f"Replace all that the nodes of {name} hold with its newest archive?")
+        run_alone(fleet_dir)
+        done = with_crew(
+            fleet_dir,
+            lambda crew: backups.restore_from_archives(crew, name, given_up_hosts),
+            patience_s,
+        )
+        text = f"{name} is restored from its archive."
+        if done.was_resumed:
+            text += " This finished an earlier restore, and kept what was done since."
+        return finish_going_back(as_json, text, [], restored=name, resumed=done.was_resumed)
+    if given_up_hosts:
+        raise click.UsageError("--give-up-host is for a restore with no FILE.")
     confirm(yes, f"Have {name} forget all that it did after {file.name} was taken?")
     run_alone(fleet_dir)
     data = file.read_bytes()

@@ -10,6 +10,7 @@ import re
 from contextlib import suppress
 from functools import partial
 
+from skerry.archive.offers import Offers
 from skerry.archive.pieces import Label, Piece
 from skerry.compute import claims
 from skerry.compute.agents import host_identity
@@ -114,6 +115,7 @@ class Sessions:
         homes.rpc.serve_promptly(EXCHANGE, self._exchange, is_agent_of(homes.site))
         homes.rpc.serve(SETUP, self._setup, is_agent_of(homes.site))
         homes.rpc.serve(RECHECK, self._recheck, nodes_and_operators)
+        Offers(homes.rpc, is_agent_of(homes.site))
         homes.rpc.on_disconnect(self._note_closed)
         homes.while_leading(self._watch_liveness)
         silence.finish_marking(homes)

@@ -1,4 +1,4 @@
-"""Putting a group's backup back over the network."""
+"""Putting a group's backup, or a site's newest archive, back over the network."""
 
 import hashlib
 from typing import NamedTuple
@@ -12,12 +12,13 @@ from skerry.node.care.orders import Abandon, CheckUpload, Hold, Order, Restore, 
 from skerry.node.care.restoring import WHY_HELD, check_backup
 from skerry.operator.install.inventory import Machine
 from skerry.operator.repair import going_back, logbook
+from skerry.operator.repair.archives import newest_backup
 from skerry.operator.repair.backup_files import decrypt
 from skerry.operator.repair.crew import Crew, first_unwell, listed
 from skerry.operator.repair.going_back import NO_WORD
 from skerry.operator.repair.logbook import Leap, Unfinished
 from skerry.operator.repair.replicas import MIN_VOTERS, vouch_for
-from skerry.runtime.errors import Conflict, OutcomeUnknown, Refused
+from skerry.runtime.errors import Conflict, Invalid, OutcomeUnknown, Refused
 from skerry.store import restored_revision
 from skerry.store.interface import Status
 from skerry.store.operations import Vouch
@@ -26,6 +27,8 @@ from skerry.store.snapshot import read_snapshot
 UPLOAD_BYTES = 128 << 10
 # Restored replicas that reach each other have met by then.
 MEETING_S = 3.0
+# In place of a backup's digest.
+FROM_ARCHIVES = b"archives"
 RUN_AGAIN = "Run the command again, and it goes on from here."
 
 
@@ -46,8 +49,7 @@ async def restore(
     going_back.check_moves(crew, group, backup, word)
     statuses = await _statuses(crew, group)
     attempt = logbook.read(crew.register, name, Unfinished)
-    lost = sum(status.is_damaged and status.recovering != WHY_HELD for status in statuses)
-    is_resumed = attempt.sha256 == digest and 2 * lost < len(group.members)
+    is_resumed = attempt.sha256 == digest and _can_be_finished(group, statuses)
     spared = attempt.spared if is_resumed else _node_to_spare(group, statuses, backup, attempt)
     group = replace(group, members=tuple(each for each in group.members if each.name != spared))
     if not is_resumed:
@@ -56,16 +58,52 @@ async def restore(
         revision = await _hold(crew, group, backup, statuses, even_if_serving, word)
         attempt = Unfinished(revision, digest, spared, tuple(each.name for each in group.members))
         logbook.write(crew.register, name, attempt)
+    return Restored(is_resumed, await _release(crew, group, attempt, word))
+
+
+async def restore_from_archives(crew: Crew, name: str, given_up: tuple[str, ...] = ()) -> Restored:
+    """The site begins again with all that its newest archive has. `given_up` names hosts."""
+    if (site := crew.group(name)).kind != "site":
+        raise Invalid(f"{name} is a region, and only a site has archives. Name a backup's file.")
+    statuses = await _statuses(crew, site)
+    attempt = logbook.read(crew.register, name, Unfinished)
+    is_resumed = bool(attempt.sha256) and _can_be_finished(site, statuses)
+    if is_resumed and attempt.sha256 != FROM_ARCHIVES:
+        raise Conflict(
+            f"A restore of {name} from a file is unfinished. Nothing was changed. "
+            "Run that command again as it was."
+        )
+    if not is_resumed:
+        if any(status.can_serve for status in statuses):
+            raise Conflict(f"{name} is serving, so it needs no restore. Nothing was changed.")
+        silent = {member.name for member in site.members} - {status.name for status in statuses}
+        going_back.require_all(dict.fromkeys(sorted(silent), "It does not answer."))
+        await going_back.check_versions(crew, site, NO_WORD)
+        backup = await newest_backup(crew, site, statuses, given_up)
+        revision = await _hold(crew, site, backup, statuses, False, NO_WORD)
+        attempt = Unfinished(revision, FROM_ARCHIVES, held=tuple(s.name for s in statuses))
+        logbook.write(crew.register, name, attempt)
+    return Restored(is_resumed, await _release(crew, site, attempt, NO_WORD))
+
+
+def _can_be_finished(group: Group, statuses: list[Status]) -> bool:
+    """Not if most disks have been lost since."""
+    lost = sum(status.is_damaged and status.recovering != WHY_HELD for status in statuses)
+    return 2 * lost < len(group.members)
+
+
+async def _release(crew: Crew, group: Group, attempt: Unfinished, word: Word) -> list[str]:
+    """Returns the groups that a region did without."""
     await _order_all(crew, group, Restore(attempt.revision))
-    if spared:
+    if spared := attempt.spared:
         crew.tell(f"going on without {spared}, which takes the restored state when it returns")
     if group.kind == "region":
         await _start_region(crew, group, attempt.revision, word)
     else:
-        await crew.until_well(name)
+        await crew.until_well(group.name)
     unheard = await going_back.finish(crew, group, word)
-    logbook.write(crew.register, name, Unfinished())
-    return Restored(is_resumed, unheard)
+    logbook.write(crew.register, group.name, Unfinished())
+    return unheard
 
 
 def _node_to_spare(group: Group, statuses: list[Status], backup: bytes, last: Unfinished) -> str:
