@@ -83,7 +83,7 @@ class Offers:
     async def _read(self, _: Identity, read: Read) -> bytes:
         if held := self._polls.pop(read.holder, None):
             ticket = 1 + self._rpc.runtime.random.getrandbits(62)
-            self._reads[read.holder, ticket] = answer = asyncio.get_running_loop().create_future()
+            self._reads[read.holder, ticket] = answer = asyncio.Future[bytes]()
             held[1].set_result(_Ask(self._rpc.name, ticket, read))
             try:
                 await asyncio.wait([answer], timeout=CALL_TIMEOUT_S)

@@ -14,16 +14,20 @@ from zlib import crc32
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from skerry.identity import sealing
 from skerry.net.channel import MALFORMED
+from skerry.net.key_agreement import private_form, public_form
 from skerry.net.rpc import Rpc
 from skerry.net.signatures import signer_of
 from skerry.net.topology import group_of
 from skerry.store.frames import Damaged
 
 KEY_BYTES, NONCE_BYTES = 32, 12
+_ONCE = bytes(NONCE_BYTES)
 _PURPOSE = b"skerry archive 1\n"
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -76,8 +80,14 @@ class Content(msgspec.Struct, frozen=True, array_like=True, gc=False):
     voters: tuple[str, ...]
 
 
+class _Statement(msgspec.Struct, frozen=True, array_like=True):
+    run: int
+    # An X25519 key of this run's own, and the run's key as it is sealed to each reader's.
+    public_key: bytes
+    sealed: dict[bytes, bytes]
+
+
 class _Preface(msgspec.Struct, frozen=True, array_like=True):
-    # The run's number and its sealed key.
     statement: bytes
     credential: bytes
     signature: bytes
@@ -87,6 +97,12 @@ def readers_of(rpc: Rpc) -> list[bytes]:
     members = rpc.topology.group(rpc.group).members
     of_nodes = (key for member in members for key in member.token_keys)
     return sorted({*rpc.network.authority_keys, *of_nodes})
+
+
+def _wrapper(shared_secret: bytes, public_key: bytes, reader: bytes) -> AESGCM:
+    """It seals one key. The library's HPKE draws its own random numbers, which no seed replays."""
+    info = _PURPOSE + public_key + reader
+    return AESGCM(HKDF(SHA256(), KEY_BYTES, None, info).derive(shared_secret))
 
 
 class Sealer:
@@ -99,7 +115,12 @@ class Sealer:
         self.credential = network.credential
         key = secret_bytes(KEY_BYTES)
         self._encrypt = AESGCM(key).encrypt
-        statement = _encode((self.run, sealing.seal(key.hex(), readers)))
+        own = X25519PrivateKey.from_private_bytes(secret_bytes(KEY_BYTES))
+        public_key, sealed = own.public_key().public_bytes_raw(), {}
+        for reader in readers:
+            wrapper = _wrapper(own.exchange(public_form(reader)), public_key, reader)
+            sealed[reader] = wrapper.encrypt(_ONCE, key, None)
+        statement = _encode(_Statement(self.run, public_key, sealed))
         signature = network.key.sign(_PURPOSE + statement)
         self._preface = _encode(_Preface(statement, self.credential, signature))
 
@@ -140,8 +161,11 @@ class Opener:
         by = signer_of(self._network, preface.credential, preface.signature, _PURPOSE + statement)
         if by is None or by.role != "site" or group_of(by.name) != self.group:
             raise Damaged(f"No node of {self.group} signed it under the fleet's present authority.")
-        run, sealed = msgspec.msgpack.decode(statement, type=tuple[int, sealing.Sealed])
-        key = next(filter(None, (sealing.unseal(sealed, key) for key in self._keys)), None)
-        if key is None:
-            raise Damaged("It is sealed to keys that have been replaced since.")
-        self._ciphers[run] = AESGCM(bytes.fromhex(key))
+        stated = msgspec.msgpack.decode(statement, type=_Statement)
+        for own in self._keys:
+            if sealed := stated.sealed.get(reader := own.public_key().public_bytes_raw()):
+                theirs = X25519PublicKey.from_public_bytes(stated.public_key)
+                wrapper = _wrapper(private_form(own).exchange(theirs), stated.public_key, reader)
+                self._ciphers[stated.run] = AESGCM(wrapper.decrypt(_ONCE, sealed, None))
+                return
+        raise Damaged("It is sealed to keys that have been replaced since.")
