@@ -107,6 +107,11 @@ def park_a_member_under_an_id_that_its_node_does_not_know(id_apart, party_id, pl
     return id_apart(party_id, place + 1000)
 
 
+@plant("store.reflexes.Reflexes.follow_commit", "reads are linearizable")
+def let_a_reflex_give_an_old_commit(*_):
+    pass
+
+
 @plant("store.machine.Machine.load", "replicas are equal")
 def merge_a_snapshot_into_the_old_state(load, machine, snapshot, now):
     for key, value in machine.tables.copy().items():

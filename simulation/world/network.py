@@ -18,6 +18,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from simulation.world.loop import Loop, Timeline
+from skerry.native import answer_by_reflex
 from skerry.net.channel import MESSAGE
 from skerry.net.topology import Identity
 
@@ -153,6 +154,7 @@ class End:
         self.began_at = owner.loop.time()
         self.closed = False
         self.swallowed = False
+        self.reflex: list[bytes] = []
         self._internet = owner.internet
         self._delay_s = owner.internet.delay_s(owner.identity, peer)
         self._last_arrival = 0.0
@@ -244,6 +246,8 @@ class End:
             self._early.append(frame)
         elif frame is None:
             self._end()
+        elif answer := answer_by_reflex(self.reflex, frame):
+            self.send(answer)
         else:
             self._on_frame(frame)
 

@@ -15,7 +15,7 @@ subclass, and has the session and everything that is rare. */
 #define MAX_LONE_FRAMES 2
 
 typedef struct {
-    PyObject base;
+    PyObject base, *reflex;
     long long most_bytes;
     double busy_within_s, read_at, sent_at;
     int lone_reads, sent_lately;
@@ -90,6 +90,44 @@ static PyObject *feed(Pump *pump, PyObject *object) {
     return frames;
 }
 
+/* Whether these bytes are one unsigned number of MessagePack. */
+static bool is_a_number(const char *data, Py_ssize_t size) {
+    unsigned char first = size > 0 ? data[0] : 0xc0;
+    return first < 0x80 ? size == 1 : first >= 0xcc && first <= 0xcf && size == 1 + (1 << (first - 0xcc));
+}
+
+/* Takes (reflex, frame), as native.pyi says. */
+static PyObject *answer_by_reflex(PyObject *module, PyObject *const *given, Py_ssize_t count) {
+    Bytes frame, question, answer, tail, whole;
+    if (!has_arguments(count, 2, 2) || !read_bytes(given[1], &frame)) return NULL;
+    Py_ssize_t parts = PyList_Size(given[0]);
+    if (parts != 3) return parts < 0 ? NULL : kept(Py_None);
+    if (!read_bytes(PyList_GetItem(given[0], 0), &question) ||
+        !read_bytes(PyList_GetItem(given[0], 1), &answer) || !read_bytes(PyList_GetItem(given[0], 2), &tail))
+        return NULL;
+    Py_ssize_t size = frame.size - question.size;
+    if (size <= 0 || memcmp(frame.data, question.data, question.size) ||
+        !is_a_number(frame.data + question.size, size))
+        return kept(Py_None);
+    PyObject *made = PyBytes_FromStringAndSize(NULL, answer.size + size + tail.size);
+    if (!made || !read_bytes(made, &whole)) return NULL;
+    memcpy(whole.data, answer.data, answer.size);
+    memcpy(whole.data + answer.size, frame.data + question.size, size);
+    memcpy(whole.data + answer.size + size, tail.data, tail.size);
+    return made;
+}
+
+static PyObject *send_frame(Pump *pump, PyObject *frame);
+
+static PyObject *take_frame(Pump *pump, PyObject *frame) {
+    PyObject *answer = pump->reflex ? answer_by_reflex(NULL, (PyObject *[]){pump->reflex, frame}, 2) : kept(Py_None);
+    if (!answer) return NULL;
+    PyObject *done = answer != Py_None ? send_frame(pump, answer)
+                                       : PyObject_CallMethodObjArgs(&pump->base, on_frame, frame, NULL);
+    Py_DecRef(answer);
+    return done;
+}
+
 /* OpenSSL takes one record at a time from the socket, so any other keeps it readable. */
 static PyObject *read_frames(Pump *pump, PyObject *nothing) {
     PyObject *self = &pump->base;
@@ -108,7 +146,7 @@ static PyObject *read_frames(Pump *pump, PyObject *nothing) {
         if (records) pump->lone_reads = MAX_LONE_READS;
         bool has_failed = false;
         for (Py_ssize_t i = 0; i < PyList_Size(frames) && !pump->is_closed && !has_failed; i++) {
-            PyObject *done = PyObject_CallMethodObjArgs(self, on_frame, PyList_GetItem(frames, i), NULL);
+            PyObject *done = take_frame(pump, PyList_GetItem(frames, i));
             has_failed = !done;
             Py_DecRef(done);
         }
@@ -139,15 +177,18 @@ static PyObject *send_frame(Pump *pump, PyObject *frame) {
 }
 
 static void pump_free(Pump *pump) {
+    Py_DecRef(pump->reflex);
     free(pump->partial);
     free_object(&pump->base);
 }
 
 bool add_pump(PyObject *module) {
-    static PyMethodDef functions[] = {METHOD("framed", framed, METH_O), {0}};
+    static PyMethodDef functions[] = {METHOD("framed", framed, METH_O),
+                                      METHOD("answer_by_reflex", answer_by_reflex, METH_FASTCALL), {0}};
     static PyMethodDef methods[] = {METHOD("feed", feed, METH_O), METHOD("send", send_frame, METH_O),
                                     METHOD("_read", read_frames, METH_NOARGS), {0}};
-    static PyMemberDef members[] = {{"most_bytes", T_LONGLONG, offsetof(Pump, most_bytes)},
+    static PyMemberDef members[] = {{"reflex", T_OBJECT_EX, offsetof(Pump, reflex)},
+                                    {"most_bytes", T_LONGLONG, offsetof(Pump, most_bytes)},
                                     {"_busy_within_s", T_DOUBLE, offsetof(Pump, busy_within_s)},
                                     {"_closed", T_BOOL, offsetof(Pump, is_closed)},
                                     {"_is_clear", T_BOOL, offsetof(Pump, is_clear)},

@@ -27,6 +27,9 @@ def record_changes(
     follows it is added to `touched`.
     """
 
+def answer_by_reflex(reflex: list[bytes], frame: bytes, /) -> bytes | None:
+    """See `Link.reflex`. None if the frame is not its question."""
+
 def framed(frame: bytes, /) -> bytes:
     """Four bytes of big-endian length, and then the frame."""
 
@@ -60,6 +63,7 @@ class Layers:
 class Pump:
     """The part of `net.tls_link.TlsLink` that runs for every frame, and calls the rest."""
 
+    reflex: list[bytes]
     most_bytes: int
     _busy_within_s: float
     _closed: bool

@@ -13,6 +13,10 @@ MAX_DATAGRAM_BYTES = 1200
 
 
 class Link(Protocol):
+    # Empty, or a question, an answer and a tail. A frame that is the question and then a number is
+    # not delivered. The link sends back the answer, that number and the tail.
+    reflex: list[bytes]
+
     @property
     def peer(self) -> Identity: ...
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextvars import Context
 from functools import partial
@@ -75,6 +76,8 @@ class Server:
         self._calls: dict[str, _Handler] = {}
         self._messages: dict[str, _Handler] = {}
         self._lanes: dict[str, Lane] = {}
+        # For the links of each other member of this group. See `Link.reflex`.
+        self.reflexes = defaultdict[str, list[bytes]](list)
         self._twins = Twins()
         # When a page for each site was last refused.
         self._full_at: dict[str, float] = {}
@@ -162,6 +165,7 @@ class Server:
         else:
             if envelope.method in self._lanes and self.own_group(channel.peer):
                 channel.lane = self._lanes[envelope.method]
+                channel.link.reflex = self.reflexes[channel.peer.name]
             self._take_message(channel.peer, envelope.method, envelope.body)
 
     def _take_message(self, peer: Identity, name: str, body: Raw) -> None:

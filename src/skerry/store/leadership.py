@@ -137,10 +137,12 @@ class Leadership:
         self._adopt(config)
         return self._log.last
 
+    def is_quorum_with(self, reader: Follower) -> bool:
+        """A recovered voter that asks in this term vouches for it, which may be quorum enough."""
+        return reader.is_voter and self._others_needed <= 1 and self._log.commit >= self.first_index
+
     def confirm(self, reader: Follower | None, ticket: int, now: float) -> None:
-        # A recovered voter that asks in this term vouches for it, which may be quorum enough.
-        is_ready = self._log.commit >= self.first_index
-        if reader and reader.is_voter and self._others_needed <= 1 and is_ready:
+        if reader and self.is_quorum_with(reader):
             return self._answer(reader, ticket, now)
         # Reads have no timer of their own: the next read or heartbeat notices a slow follower.
         if self._reads and now - self._reads[0][1] > self._timing.hedge_s:

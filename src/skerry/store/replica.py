@@ -32,6 +32,8 @@ from skerry.store.messages import (
     LOSS_SHOWN,
     MAY_DETOUR,
     Message,
+    Probe,
+    ReadRequest,
     Stage,
     Statement,
     Vote,
@@ -40,6 +42,7 @@ from skerry.store.messages import (
 from skerry.store.outcomes import ReceiptKeeper, Replayed
 from skerry.store.raft import Raft
 from skerry.store.recovery import WITHOUT_WITNESSES
+from skerry.store.reflexes import Reflexes
 from skerry.store.stable import Stable
 from skerry.store.timing import Timing
 from skerry.store.transactions import Request, Transactions
@@ -75,6 +78,7 @@ class Replica:
         stable = Stable(rpc.name, loaded.state, loaded.log)
         acquaintances = partial(rpc.topology.names_in, rpc.group)
         self.raft = Raft(stable, timing, runtime.random, runtime.secret_bytes, acquaintances, now)
+        self._reflexes = Reflexes(rpc, self.raft)
         self.machine = Machine(loaded.snapshot, now)
         self.deadlines = Deadlines(runtime.clock)
         self.compaction = Compaction(runtime, rpc, self.raft, self.machine, files, self.wake)
@@ -354,6 +358,7 @@ class Replica:
 
     def withdraw(self, reason: str) -> None:
         self._withdrawn = reason
+        self._reflexes.stop()
 
     async def stop_cleanly(self) -> None:
         if not self._withdrawn and self.raft.begin_clean_stop(self._now()):
@@ -368,6 +373,8 @@ class Replica:
             await asyncio.sleep(HAND_OVER_POLL_S)
 
     def wake(self) -> None:
+        if self.raft.has_news:
+            self._reflexes.stop()
         if not self._is_woken:
             self._is_woken = True
             self._loop.call_soon(self._woken)
@@ -404,6 +411,7 @@ class Replica:
 
     def _stop(self, _: object) -> None:
         self._is_stopped = True
+        self._reflexes.stop()
 
     def _woken(self) -> None:
         self._is_woken = False
@@ -418,6 +426,12 @@ class Replica:
         except Exception as error:
             return self._runtime.crash(error)
         self._advance(now)
+        if type(message) is ReadRequest or type(message) is Probe:
+            self._learn_reflex(peer.name, message)
+
+    def _learn_reflex(self, peer: str, asked: Probe | ReadRequest) -> None:
+        if not (self._withdrawn or self._is_stopped or self.raft.has_news):
+            self._reflexes.learn(peer, asked)
 
     def _receive_older(self, peer: Identity, message: Message) -> None:
         if self.format < FORMAT:
@@ -478,6 +492,8 @@ class Replica:
             if raft.has_news or now >= self._review_at or (leadership and not self._transactions):
                 self._review(now)
             if has_applied:
+                if leadership and self._reflexes.asked:
+                    self._reflexes.follow_commit(leadership)
                 self.machine.feeds.notify()
                 if self.on_applied:
                     self.on_applied()
@@ -524,6 +540,8 @@ class Replica:
     def _review(self, now: float) -> None:
         raft, timing = self.raft, self.raft.timing
         raft.has_news, self._review_at = False, now + REVIEW_EVERY_S
+        if self._reflexes.asked:
+            self._reflexes.review()
         strain = self._runtime.strain
         raft.is_late, raft.is_starved = strain.was_late_lately, strain.shed_share > 0
         self._log_hand_over()
