@@ -72,6 +72,8 @@ class Machine:
         for effect in effects:
             self.applied += 1
             tables.revision = revision = self.applied + tables.revision_lead
+            if effect is not NO_EFFECT:
+                self.written = self.applied
             if writes := effect.writes:
                 record(revision, writes, tables.layers)
                 tables.apply(revision, writes)

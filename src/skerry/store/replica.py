@@ -483,7 +483,7 @@ class Replica:
                         self._loop.call_soon(self._receive, self._rpc.identity, message)
                     elif not self._withdrawn:
                         self._send(member, message, now)
-            if stable.needs_write():
+            if not stable.writing and stable.needs_write():
                 self._writer.start(stable.take_write(now))
             has_applied = raft.log.commit > self.machine.applied
             if has_applied:
@@ -530,12 +530,9 @@ class Replica:
         entries = log.between(machine.applied, log.commit)
         # A leader begins with all of its log applied, so its own entries come first.
         effects = transactions.committed(machine.applied, entries) if transactions else []
-        effects += [decode_effect(e.data) if e.data else NO_EFFECT for e in entries[len(effects) :]]
+        for entry in entries[len(effects) :]:
+            effects.append(decode_effect(entry.data) if entry.data else NO_EFFECT)
         machine.apply(effects, now)
-        for back, entry in enumerate(reversed(entries)):
-            if entry.data:
-                machine.written = machine.applied - back
-                break
 
     def _review(self, now: float) -> None:
         raft, timing = self.raft, self.raft.timing
