@@ -37,6 +37,8 @@ SMALL_VALUES: dict[str, tuple[float, ...]] = {
     "store.forwarding.UNPACED_BURST": (0, 1),
     "store.forwarding.PACE_S": (0.02,),
     "net.datagrams.MAX_DATAGRAM_BYTES": (0, 250),
+    "directory.beat.ONE_ROW": (1,),
+    "directory.beat.QUESTIONS_KEPT": (2,),
 }
 SHARE_WITH_LOST_DEPOSITS = 0.3
 

@@ -1,18 +1,21 @@
 """The beat carries changes and true ages over a grid, and lateness adds little to it."""
 
+import asyncio
 import math
 from collections import Counter
 
 import pytest
 
 from simulation.world.network import SimulatedNetwork
-from skerry.directory import beat, permits
+from skerry.directory import beat, feed, permits
 from skerry.directory.beat import BEAT, Step, grid
 from skerry.directory.dating import Dates
 from skerry.directory.log import position
+from skerry.directory.standing import Standing
 from skerry.net.channel import encode
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Group, group_of
+from skerry.runtime.strain import Strain
 from skerry.store.requests import READ
 from tests.directory.test_endings_outlive_their_home import honouring, kill, revoke
 from tests.directory.test_late_changes import BOUND_S, FLAVORS, V3, tenants_of
@@ -181,3 +184,35 @@ def test_regions_that_are_all_late_are_asked_no_more_than_the_permits_allow(
     fleet.world.run_for(5)
     assert {name for _, name in calls} == {BEAT.name}
     assert calls.total() == usual.total() * 5 / seconds
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_node_that_is_short_of_cpu_asks_no_witness(make_fleet, calls, monkeypatch, is_late):
+    fleet, confirm = make_fleet(sites=4, replicas=1, hosts=1), Standing.confirm
+    fleet.world.run_for(5)
+
+    async def slowly(standing):
+        await asyncio.sleep(1 if standing._homes.group == "site-004" else 0)
+        await confirm(standing)
+
+    monkeypatch.setattr(Standing, "confirm", slowly)
+    monkeypatch.setattr(Standing, "is_level_for_errand", lambda _: False)
+    monkeypatch.setattr(Strain, "_note_lateness", lambda *_: None)
+    fleet.leader("site-004").runtime.strain.late_s = 0.06 * is_late
+    fleet.tenant.at("site-004").get(FLAVORS).expect(200)
+    assert calls["site-004", "directory.check_token"] == (not is_late)
+
+
+def test_a_site_takes_changes_to_many_logs_once_a_beat(fleet, calls, monkeypatch):
+    monkeypatch.setattr(feed, "MANY_LOGS", 2)
+    leaver = tenants_of(fleet, FAR, 1)[0].at(fleet.sites[-1])
+    for step in range(100):
+        flavor = {"id": f"f{step}", "name": f"f{step}", "vcpus": 1, "ram": 1, "disk": 1}
+        fleet.admin.at(fleet.sites[-1]).begin("POST", FLAVORS, {"flavor": flavor})
+        fleet.world.run_for(0.08)
+        if step == 30:
+            revoke(leaver)
+            began_at = fleet.world.now
+            calls.clear()
+    assert calls["site-002", BEAT.name] <= fleet.world.now - began_at + 2
+    assert honouring(fleet, leaver) == []

@@ -7,6 +7,7 @@ backlog, it has caught up once it has the previews, which hold all that ends acc
 they lack deletions that were trimmed, and `missed_deletions.py` says when that counts.
 
 Otherwise a question goes to a witness: another member of the group, or a region's, that is level.
+A node that is only short of CPU asks none.
 """
 
 import asyncio
@@ -142,12 +143,21 @@ class Standing:
         timeout_s = time_left(homes.runtime.clock, PATIENCE_S + NEXT_AFTER_S)
         call = partial(rpc.call_group, method=question, request=request, timeout_s=timeout_s)
         attempts = [partial(rpc.call, rpc.name, question, request, timeout_s)]
+        if self._is_only_late():
+            return await first_answer(attempts, timeout_s)
         if others := [name for name in homes.topology.names_in(homes.group) if name != rpc.name]:
             attempts.append(partial(call, homes.group, hedge_after_s=HEDGE_AFTER_S, members=others))
         regions = other_regions(homes)[:REGIONS_TO_ASK]
         abroad = [partial(call, r, hedge_after_s=HEDGE_AFTER_S) for r in regions]
         attempts = abroad + attempts if self._missed.are_known_elsewhere() else attempts + abroad
         return await first_answer(attempts, timeout_s)
+
+    def _is_only_late(self) -> bool:
+        """Short of CPU, it would hear a witness no sooner, and each request would cost it more."""
+        replica = self._replica
+        if not self._homes.runtime.strain.late_s or self._missed.are_known_elsewhere():
+            return False
+        return bool(replica.leader) and not (replica.is_stuck or replica.is_recovering)
 
     def _age_s(self) -> float:
         return self._now() - max(self._confirmed_from, self._replica.synced_from)
