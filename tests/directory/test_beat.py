@@ -6,19 +6,21 @@ from collections import Counter
 
 import pytest
 
+from simulation.scenarios.homes import KEY_PAIRS, PUBLIC_KEY
 from simulation.world.network import SimulatedNetwork
 from skerry.directory import beat, feed, permits
 from skerry.directory.beat import BEAT, Step, grid
 from skerry.directory.dating import Dates
 from skerry.directory.log import position
 from skerry.directory.standing import Standing
+from skerry.models.directory import KeyPair
 from skerry.net.channel import encode
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Group, group_of
 from skerry.runtime.strain import Strain
 from skerry.store.requests import READ
 from tests.directory.test_endings_outlive_their_home import honouring, kill, revoke
-from tests.directory.test_late_changes import BOUND_S, FLAVORS, V3, tenants_of
+from tests.directory.test_late_changes import BOUND_S, FLAVORS, V3, local, tenants_of
 
 # The grid is 3 by 3. The last region shares no row or column with the first.
 NEAR, FAR = "region-01", "region-09"
@@ -216,3 +218,19 @@ def test_a_site_takes_changes_to_many_logs_once_a_beat(fleet, calls, monkeypatch
             calls.clear()
     assert calls["site-002", BEAT.name] <= fleet.world.now - began_at + 2
     assert honouring(fleet, leaver) == []
+
+
+def test_in_a_large_fleet_only_regions_search_for_a_dead_home(fleet, calls, monkeypatch):
+    monkeypatch.setattr(feed, "MOST_SITES_THAT_SEARCH", 8)
+    tenant = tenants_of(fleet, FAR, 1)[0].at(keeper := fleet.sites[-1])
+    fleet.world.run_for(5)
+    others = [n.name for group in fleet.groups.keys() - {FAR, keeper} for n in fleet.nodes(group)]
+    fleet.world.internet.partition([node.name for node in fleet.nodes(FAR)], others)
+    tenant.post(KEY_PAIRS, {"keypair": {"name": "last", "public_key": PUBLIC_KEY}}).expect(201)
+    kill(fleet, FAR)
+    calls.clear()
+    fleet.world.run_for(BOUND_S)
+    for site in fleet.sites[:-1]:
+        assert local(fleet, site).get(KeyPair, tenant.user_id, "last")
+        assert {name for group, name in calls if group == site} == {BEAT.name}
+        assert calls[site, BEAT.name] <= BOUND_S + 2

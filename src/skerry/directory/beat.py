@@ -236,7 +236,8 @@ class FeedSource:
                 await asyncio.sleep(BEAT_S - runtime.clock.wall() % BEAT_S)
         finally:
             self._beat(*Step)
-            stamping and stamping.cancel()
+            if stamping:
+                stamping.cancel()
 
     async def _stamp(self) -> None:
         with suppress(SkerryError):

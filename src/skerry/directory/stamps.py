@@ -9,6 +9,7 @@ import asyncio
 import math
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from contextlib import suppress
 
 import msgspec
 
@@ -43,7 +44,7 @@ _STAMPS = Method[int | None, _Told]("directory.stamps", int | None, _Told)
 
 def moment_of(asked_at: float, held_s: float, ago_s: float) -> float:
     """For an age that another process gave, after it had held the question for that long."""
-    return asked_at + held_s * (1 - MAX_DRIFT) - ago_s * (1 + MAX_DRIFT)
+    return asked_at + held_s - ago_s - (abs(held_s) + ago_s) * MAX_DRIFT
 
 
 class Stamps:
@@ -62,9 +63,9 @@ class Stamps:
             self._stamps[origin] = [(at, end) for end, at in latest.items()][-KEPT:]
         for at, ends in sheets:
             same = next((sheet for sheet in self._sheets if sheet[1] == ends), None)
-            if same is None or same[0] < at:
-                self._sheets.remove(same) if same else None
-                self._sheets.append((at, ends))
+            if same:
+                self._sheets.remove(same)
+            self._sheets.append((max(at, same[0]) if same else at, ends))
         self.version += 1
         if self._news:
             self._news.set()
@@ -87,11 +88,9 @@ class Stamps:
 
     async def await_news(self, timeout_s: float) -> None:
         self._news = news = self._news or asyncio.Event()
-        try:
+        with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await news.wait()
-        except TimeoutError:
-            pass
 
     def serve(self) -> None:
         """At a node that hears the beat whenever it leads."""
