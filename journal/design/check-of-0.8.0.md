@@ -86,3 +86,15 @@ The reports' notes hold these:
 - Stock clients, the web console, metrics, the audit trail and the guide.
 - A power cut that loses unsynced writes, a majority of disks that go back, corrupt disks, and cuts of over a minute.
 - The whole history of a server whose site was restored or whose hosts were worked on, and quotas after a site's restore.
+
+## Summary of the runs
+
+[`verification/record`](../../verification/record/README.md) judged 24 runs of 0.8.0 at commit `d5d53299`, in every profile of faults, with 1.2 million calls to six or seven sites. None lost data, and 17 held. **Seven failed.**
+Two each had one needless 503 of a request with a port, and in one a usage report counted two servers for up to 25 ms past their deletes. In a fourth, nine calls got 503 or 504 during rotations and hand-overs. The other three appear to be bugs in the checker. The usage report and one of those 503s were fixed afterwards, and the record was not run again.
+The cores' median idle share was at least 30% in 17 runs, and 21% to 28% in 4. In three it was about 0, so those say nothing about time. [The journal](check-of-0.8.0.md#the-final-source) has each run, earlier ones, and the promises that were not judged.
+
+On a late build of 0.8.0, `verification/one_machine` ran three times with seed 744018377, sending up to 2 million calls to 40 sites under faults, on 32 cores that were about 15% idle. It lost nothing and gave no wrong answer.
+**But each run failed, with 385, 7,025 and 1,034 violations** of the promises of service and time, and 5,862, 32,130 and 5,287 answers of 429 in all. Seeds 760080400 and 731552901 got no verdict, as a timeout of 470 s ended them.
+[The journal](idle-cores-of-a-large-lab.md) sorts the calls. Runs of earlier builds had [605 to 311,220 violations](refuse-only-for-a-queue.md), the worst while their host took their cores away.
+
+At 300 sites and the whole peak, three runs of 0.7.0 with faults and power losses lost nothing, and showed no wrong answer. [Each broke the promises of service and time](../../docs/performance.md#the-whole-peak), the last in 0.25% of its calls.

@@ -12,7 +12,7 @@ twenty, which ran out of CPU.
 ## The check of 0.4.0
 
 Quota, the network, listings and the API's processes were all rewritten for 0.4.0, so the promises were listed afresh.
-[Guarantees](../../docs/guarantees.md#what-checks-each-promise) has the result. The chaos run had four gaps.
+[Guarantees](../../docs/internals/checks.md#what-checks-each-promise) has the result. The chaos run had four gaps.
 
 | gap | what closed it |
 |---|---|
