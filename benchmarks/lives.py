@@ -18,6 +18,7 @@ from simulation.fleet import Fleet, Layout
 from simulation.world import World
 from skerry.agent.agent import Agent
 from skerry.agent.fake import FakeHypervisor, Faults
+from skerry.agent.identity import DirectoryIdentity
 from skerry.net.rpc import Rpc
 from skerry.net.topology import Identity, Topology
 from tests.api.things import SITE
@@ -44,7 +45,9 @@ def run(fleet, tenants, per_s, seconds, life_s=LIFE_S):
 def give_each_host_an_agent(fleet):
     async def run_agent(spec, process):
         rpc = Rpc(process.runtime, process.network, Topology(fleet.groups.values()))
-        return Agent(rpc, FakeHypervisor([spec], record=None, faults=Faults()))
+        # With no identity, as the site knows these hosts by the shared agent's directory.
+        nameless = DirectoryIdentity(process.runtime, None)
+        return Agent(rpc, FakeHypervisor([spec], None, Faults()), process.disk, nameless)
 
     fleet.agent(SITE).kill()
     for spec in fleet.layout.host_specs(SITE):

@@ -46,7 +46,19 @@ A lab runs one agent for each site, so its figures have this lower cost. A real 
 | Calling all six archives, not two | 107,935 (76,039) | 41.5 | 1,058,727 (859,681) | 304.1 |
 | Without the 20 ms between calls | 88,876 (66,256) | 28.1 | 1,034,975 (844,473) | 284.6 |
 
-An idle site costs the same in every row. The gap between calls shows no gain in these jobs, as only a steady high rate reaches it.
+`python -m experiments.archives.costs` counts these. An idle site costs the same in every row.
+
+The gap between calls pays only at a steady high rate. This is `benchmarks.lives --agent-a-host --per-s 400`, with 400 agents, in three runs on a machine that was busy with other work:
+
+| | the leader's µs a life | launch p99, ms |
+|---|---|---|
+| No archives | 1,148; 1,115; 1,227 | 8.3; 8.3; 8.4 |
+| As shipped | 1,192; 1,188; 1,282 | 8.8; 8.7; 9.1 |
+| Without the 20 ms between calls | 1,433; 1,384; 1,473 | 8.6; 8.4; 8.6 |
+
+No 202 waits for an archive, but at a busy leader it can queue behind a piece. `benchmarks/hot_site.py` runs its agents without disks, so it shows none of this.
+
+On real processes and that busy machine, `skerry group restore` took 11.8 s for an empty site, and 8.0 s for one of 200 hosts and a 12 MB archive, once each. The replay was done 1.8 s and 2.4 s in. The rest is the nodes' check and restart.
 
 The least that the gate can cost is two exchanges and two syncs for each batch of orders. A lone life has two batches, so 8 messages and 4 syncs. It takes fewer only because a heartbeat sometimes brings a removal's entry.
 

@@ -178,10 +178,11 @@ class Gate:
         now = self._now()
         for holder in [holder for holder, at in self._called.items() if now - at >= SILENT_S]:
             del self._offers[holder], self._streams[holder], self._called[holder]
-        expects = len(self._streams) < MOST_HOLDERS and self._expects_holders()
+        has_room = len(self._streams) < MOST_HOLDERS
+        expects = has_room and self._expects_holders()
         # A new leader first gives those that have an archive the time to return.
         takes_any = not expects or now >= self._recruits_at
-        for holder, stored in self._offers.items():
+        for holder, stored in self._offers.items() if has_room else ():
             is_spare = holder not in self._streams and len(self._streams) < MOST_HOLDERS
             if is_spare and (takes_any or source.passes_through(stored)):
                 self._streams[holder] = stream = Stream(source)
