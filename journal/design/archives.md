@@ -83,8 +83,48 @@ The model found two rules that the design lacked. **Neither is built,** and the 
    longer than the true one. My first rule compared each host only before streaming to that host.
 2. A site that goes on without a host after a power cut must outrank whatever that host holds. Otherwise a later restore can take that host's longer, abandoned history.
 
+## A site that replays by itself: tried, and not yet in the product
+
+The operator's command covers lost disks. A loss that a host or the region shows, and `vouch --accept-loss`, still rest on keepsakes, so none of those can go yet.
+
+`experiments/archives/replaying.py` adds the missing part from outside, in the simulator. After a blackout, a new leader hears its hosts' archives before its first transaction. If one is ahead of its log, it
+
+1. commits a mark that names that archive's revision, during which no replica answers a read;
+2. commits the difference between the two states, in as many entries as that takes;
+3. ends with the entry that begins a new epoch, which also removes the mark.
+
+A later leader that finds the mark takes the difference afresh. The store's protocol and formats need no change.
+
+| All nodes' disks go back, and hosts keep no keepsakes | seeds | new servers, an edit, a key, a delete and an unconfirmed move |
+|---|---|---|
+| With the replay. The leader was killed halfway in 40, and an idle host was lost in 31. | 60 | All were kept. |
+| Without it | 6 | All were lost. |
+
+It is left out for these reasons.
+
+- **It must come before any write.** Today a site takes edits and deletes while it awaits its hosts, and a later replay would drop those. So after every power cut the site would serve nothing until all hosts but one are heard.
+  That is a new wait, and for a cut site with two dead hosts it has no end. The region's word can end it, as it does today, but then the model's second rule is needed. That choice changes a promise.
+- The simulator's true log knows a loss, but not entries that come back. It would judge the half-replayed states.
+- Followers' watchers see those states too. None failed in the trial, which had no workers, images, sets or tenants' networks.
+- The trial covers no accepted loss, shared agent, damaged archive or agent of 0.8.0, and reads still show the old state until the mark is committed.
+
+## What is left, in order
+
+1. Put the replay into `archive`, with a hook in `Replica._may_begin`. It also runs for an accepted loss, and only once the group uses the format of 0.9.0. An `Offer` must name its hosts, and nodes must be allowed to read offers.
+2. Add a number to a label's rank that a site raises by the clock when it goes on without a host (the model's second rule).
+3. Have the doctor name a site with fewer than two archives. Today only the gauge `archives` shows it. Have `skerry restart` wait for them, since without keepsakes they are the only copy.
+4. Decide what a restore from an old file means. With no keepsakes, every newer guest becomes a stray. The command should refuse a file while a host offers a newer archive.
+5. After a replay, stop treating hosts as unheard (`claims.is_unheard`), so that steps under way go on and nothing is refused. 56 source files ask that question, and 105 test files take a site back.
+   Their harness is `restore` and `power_cycle` in `tests/compute`, which should replay the agent's archive as `simulation/checks/archives.py` does.
+6. Delete all of `compute/restores` but `reconcile.py`, `strays.py` and `region_witness.py`, and `compute/agents/safekeeping.py`, `agent/{deletes,keepsakes}.py`, `compute/usage/lapses.py`, `compute/server_groups/restored_members.py`
+   and `networks/doubts.py`. That is about 1,950 lines, against the 1,000 that archives added. The quota recount stays. Then lower the ceiling of a life's syncs, by dropping `.seen` for hosts that keep an archive.
+7. Gate hosts' filters, if a restored site is to know exactly what they enforce. Any replica serves those today.
+
+For a hub, the parent is one more holder. `Stream`, `ArchiveFiles` and `Gate` know a holder only by its number and its label, and the files take a prefix. The gate would need a rule that awaits that one holder, and a hook on clients' replies.
+
 ## Wrong guesses
 
 - An archive's first piece made the agent's first news come earlier. That started the 2 s between saves of `.seen`, so a host that restarted just after its first boot was refused as an old copy by a restored
   site. Any heartbeat could do the same. A save with no step in it no longer holds back the next step's.
+- The library's HPKE draws its own random numbers, so a simulated seed no longer replayed byte for byte. A run's key is now sealed with X25519, HKDF and AES-GCM, from the runtime's numbers.
 - I first let a waived gate stay passed. Then a moment with every agent away would have let all earlier orders through for good. What passes on too few archives now closes again when a host returns.
