@@ -32,16 +32,16 @@ def statuses(fleet, client):
     return {pending.result().status for pending in asked}
 
 
-def register_images(tenant, number):
-    """Five at a time: each waits for its copy, so one after another they build up no backlog."""
+def register_images(tenant, number, at_once=5):
+    """Several at a time: each waits for its copy, so one after another they build up no backlog."""
     text = random.Random(1).randbytes
 
     def begin():
         properties = {f"property-{n}": text(127).hex() for n in range(128)}
         return tenant.begin("POST", "/image/v2/images", {"name": "bulky", **properties})
 
-    for first in range(0, number, 5):
-        for pending in [begin() for _ in range(min(5, number - first))]:
+    for first in range(0, number, at_once):
+        for pending in [begin() for _ in range(min(at_once, number - first))]:
             pending.result().expect(201)
 
 
@@ -62,7 +62,8 @@ def test_no_ending_waits_behind_a_tenants_images(wide, unpaced, monkeypatch):
     wide.world.run_for(3)
     monkeypatch.setattr(End, "_transmit", End._transmit)
     Wan(wide.world, 0.01)
-    register_images(bulky, 150)
+    # A site whose region lags also reads the home, and would keep up with five at a time.
+    register_images(bulky, 150, at_once=15)
     disable(wide.admin, disabled)
     wide.admin.delete(f"{V3}/users/{deleted.user_id}").expect(204)
     revoked.delete(f"{V3}/auth/tokens", {"x-subject-token": revoked.token}).expect(204)
