@@ -216,6 +216,10 @@ class PlanHome:
         unmet = [(each, grants.meet(each)) for each in statement.block_wants]
         holders = tuple((w.lack, held) for w, held in unmet if w.site == site and held is not None)
         spent = grants.top_up(said, statement.low)
+        if (own := joins[site]).blocks and "port" not in own.granted:
+            ahead = _spare(0, free("port") - limit_of(plan, "port") // 2)
+            if ahead > 0:  # Half of the limit is left for sites that have a need.
+                joins[site] = replace(own, granted=with_more(own.granted, "port", ahead))
         plan = moves.without_deleted(topology, plan, site, statement.deleted if is_level else {})
         if is_level and statement.leaving:
             version = log.next_sequence(tx, self._origin)

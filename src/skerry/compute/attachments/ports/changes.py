@@ -87,8 +87,9 @@ def serve_changes(homes: Homes, tokens: Tokens) -> None:
 def _make(tx: Transaction, site: SiteFacts, caller: Caller, order: orders.MakePort) -> Done:
     project_id, fields = order.project_id, order.fields
     caller.require("member", project_id)
-    shares.require_room(tx, project_id, "port")
+    # A site's first addresses bring an allowance, so it asks for those first.
     draft = _draft(tx, site, project_id, order.nic, order.version)
+    shares.require_room(tx, project_id, "port")
     port = replace(draft, is_lasting=True, is_pinned=order.is_pinned)
     has_security = port.has_security if fields.has_security is UNSET else fields.has_security
     if fields.groups is UNSET and has_security:
