@@ -56,7 +56,7 @@ class ShownNames:
         plan = shares.stored_plan(self._homes.local, server.project_id)
 
         def name_of(key: str, held: str) -> str:
-            if plan and plan.version >= names.sequence:
+            if plan and plan.version >= names.edited_at:
                 return plan.items[key].name if key in plan.items else held
             return names.groups.get(key, names.network_names.get(key, held))
 

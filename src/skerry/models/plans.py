@@ -222,6 +222,19 @@ class NetworkNames(DirectoryRecord, kw_only=True, frozen=True):
     # Whether a group or a network has ever been renamed. Only then are the networks' names here.
     has_renamed: bool = False
     network_names: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+    # If only ports have moved since some version: this sequence, and that version. A restore logs
+    # the record again under another sequence, which every site then needs.
+    quiet: tuple[int, int] = (0, 0)
+    # The later versions that those ports' sites need.
+    needed: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
+
+    @property
+    def edited_at(self) -> int:
+        """The oldest version that has the present groups, networks and limits."""
+        return self.quiet[1] if self.quiet[0] == self.sequence else self.sequence
+
+    def needed_at(self, site: str) -> int:
+        return max(self.edited_at, self.needed.get(site, 0))
 
 
 @model("network_names_part", home="any", key=("project_id", "number"))
@@ -234,6 +247,7 @@ class NamesPart(DirectoryRecord, kw_only=True, frozen=True):
     networks: dict[str, tuple[str, ...]] = {}  # noqa: RUF012 (msgspec copies it)
     marks: bytes = b""
     network_names: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+    needed: dict[str, int] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 @model("network_plan", home="region", key=("project_id",), indexes=[("closes_since",)])

@@ -421,7 +421,7 @@ class Copier:
         return (
             share.confirmed < max(share.turn, local.restored_at)
             or copy is None
-            or copy.version < shares.names_in(local, project_id).sequence
+            or copy.version < shares.names_in(local, project_id).needed_at(self._homes.site)
             or local.query(ChangedItem).where(project_id=project_id).first() is not None
             or not set(self._low(share, copy)) <= set(share.spent)
             or bool(_owed(share))

@@ -147,11 +147,11 @@ def _wanted(reader: Reader, project_id: str) -> int:
     if (names := reader.get(NetworkNames, project_id)) is None:
         return 0
     if copy := shares.copy_of(reader, project_id):
-        return names.sequence if copy.version < names.sequence else 0
+        return names.edited_at if copy.version < names.edited_at else 0
     if (rights := reader.get(Rights, project_id)) is None:
         return 0
     is_needed = _has_items(names) and rights.used != NOTHING
-    return names.sequence if is_needed or reader.row(SeenPlan, project_id) else 0
+    return names.edited_at if is_needed or reader.row(SeenPlan, project_id) else 0
 
 
 def _has_items(names: NetworkNames | None) -> bool:

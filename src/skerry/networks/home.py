@@ -35,7 +35,7 @@ from skerry.net.topology import Identity
 from skerry.networks import edits, ids, moves, protocol, remains, storage
 from skerry.networks.allowances import allowance_of, highest, is_low, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
-from skerry.networks.names import changed_parts, is_large, without_parts
+from skerry.networks.names import changed_parts, find_names, is_large, without_parts
 from skerry.networks.pacing import EditPace
 from skerry.networks.peers import are_peers
 from skerry.networks.pieces import Parcel, Pieces, head_of
@@ -233,9 +233,11 @@ class PlanHome:
             has_ports = any(each.has_ports for each in joins.values())
             # A site that was told of an overdraft uses no allowance until it hears of its end.
             fits_again = any(free(kind, stored) < 0 <= free(kind) for kind in ALLOWED_KINDS)
-            all_must_ask = has_come_back or has_moves or fits_again
-            if all_must_ask or has_ports != names_in(tx, project_id).has_ports:
+            if has_come_back or fits_again or has_ports != names_in(tx, project_id).has_ports:
                 plan, _ = self._store(tx, project_id, plan)
+            elif has_moves:
+                parties = moves.parties(topology, unmoved, plan.moved)
+                plan, _ = self._store(tx, project_id, plan, only_for=parties)
         news = None if plan.version == statement.version else plan
         parcel = None
         if news and statement.held is not None:
@@ -261,10 +263,27 @@ class PlanHome:
         return [join for join in joins if not ((site := find(join.site)) and site.retired)]
 
     def _store(
-        self, tx: Transaction, project_id: str, plan: Plan, renames: bool = False
+        self,
+        tx: Transaction,
+        project_id: str,
+        plan: Plan,
+        renames: bool = False,
+        only_for: set[str] | None = None,
     ) -> tuple[Plan, int]:
-        """Gives it with its new version, and about how many bytes other sites must be sent."""
-        names, size = self._names_of(tx, project_id, plan, renames), 0
+        """Gives it with its new version, and about how many bytes other sites must be sent.
+
+        Every site that has a copy fetches it, unless it is `only_for` some.
+        """
+        old, names, size = (
+            names_in(tx, project_id),
+            self._names_of(tx, project_id, plan, renames),
+            0,
+        )
+        needed = dict.fromkeys(sorted(only_for or ()), log.next_sequence(tx, self._origin))
+        names = replace(names, needed=old.needed | needed)
+        names = replace(
+            names, has_parts=old.has_parts or (is_large(names) and fleet_uses(tx, V0_9))
+        )
         for part in list(changed_parts(tx, names)):
             size += len(log.append(tx, self._origin, NamesPart, log.key_of(part), part) or b"")
         version, since = (
@@ -273,13 +292,14 @@ class PlanHome:
         )
         plan = replace(plan, version=version, is_cut_evenly=fleet_uses(tx, V0_9))
         size += storage.save(tx, StoredPlan(project_id=project_id, plan=plan, closes_since=since))
+        names = replace(names, quiet=(version, old.edited_at) if only_for else (0, 0))
         logged = log.append(tx, self._origin, NetworkNames, (project_id,), without_parts(names))
         return plan, size + len(logged or b"")
 
     def _names_of(
         self, reader: Reader, project_id: str, plan: Plan, renames: bool = False
     ) -> NetworkNames:
-        digest, old = digest_of(plan), reader.get(NetworkNames, project_id)
+        digest, old = digest_of(plan), find_names(reader, project_id)
         earlier = (each for each in digests_in(old) if each != digest)
         names = NetworkNames(
             sequence=plan.version,
@@ -294,13 +314,15 @@ class PlanHome:
             marks=remains.marks_of(plan),
             has_ports=any(join.has_ports for join in self._joins(reader, project_id)),
             port_sites=moves.sites_in(self._homes.topology, plan),
+            has_parts=bool(old and old.has_parts),
+            quiet=old.quiet if old else (0, 0),
+            needed=old.needed if old else {},
             last_move=max([old.last_move if old else 0, *(m.version for m in plan.moved.values())]),
         )
         if renames or (old and old.has_renamed):
             network_names = {network.id: network.name for network in plan.all(Network)}
             names = replace(names, has_renamed=True, network_names=network_names)
-        has_parts = (old and old.has_parts) or (is_large(names) and fleet_uses(reader, V0_9))
-        return replace(names, has_parts=has_parts)
+        return names
 
     async def _tidy(self) -> None:
         """Mend what a restore or a move has parted, and reopen what a dead deletion has closed."""

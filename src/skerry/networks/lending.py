@@ -40,7 +40,7 @@ class Lending:
         homes = self._homes
         names = unconfirmed.confirmed(homes.local, NetworkNames, project_id)
         held = shares.stored_plan(homes.local, project_id) or Plan()
-        if not names or names.sequence <= held.version or await self._has_region(project_id):
+        if not names or names.edited_at <= held.version or await self._has_region(project_id):
             return None
         others = [site.name for site in homes.topology.served_sites() if site.name != homes.site]
         drawn = homes.runtime.random.sample(others, min(len(others), SITES_A_TRY))

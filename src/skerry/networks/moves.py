@@ -81,6 +81,13 @@ def sites_in(topology: Topology, plan: Plan) -> tuple[str, ...]:
     return tuple(sorted({site for pair in pairs for site in pair if site}))
 
 
+def parties(topology: Topology, old: dict[str, MovedPort], new: dict[str, MovedPort]) -> set[str]:
+    """The sites that store, or are asked about, a port that has moved or gone between those."""
+    changed = [key for key in old.keys() | new.keys() if old.get(key) != new.get(key)]
+    sites = {moved[key].site for key in changed for moved in (old, new) if key in moved}
+    return sites | set(filter(None, (first_site(topology, key) for key in changed)))
+
+
 def first_site(topology: Topology, port_id: str) -> str | None:
     """The one that its id names, even if that has retired."""
     number = site_number_of(port_id)

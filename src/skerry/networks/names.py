@@ -7,6 +7,7 @@ never older than its head, though they may be newer (journal/design/cheap-edits.
 
 import hashlib
 from collections.abc import Iterator
+from typing import Any
 
 import msgspec
 
@@ -14,7 +15,8 @@ from skerry.mapper import Reader, replace
 from skerry.models.plans import MARK_BYTES, NamesPart, NetworkNames
 
 PARTS = 32
-# Of groups, networks and marks in one record.
+_TABLES = ("groups", "networks", "network_names", "needed")
+# Of those tables and the marks, in one record.
 LARGEST_WHOLE_BYTES = 1500
 
 
@@ -23,24 +25,21 @@ def find_names(reader: Reader, project_id: str) -> NetworkNames | None:
     if head is None or not head.has_parts:
         return head
     parts = reader.query(NamesPart).where(project_id=project_id).all()
-    return replace(
-        head,
-        groups={key: name for part in parts for key, name in part.groups.items()},
-        networks={key: hints for part in parts for key, hints in part.networks.items()},
-        marks=b"".join(part.marks for part in parts),
-        network_names={key: name for part in parts for key, name in part.network_names.items()},
-    )
+    tables: dict[str, Any] = {name: {} for name in _TABLES}
+    for name, table in tables.items():
+        for part in parts:
+            table.update(getattr(part, name))
+    return replace(head, marks=b"".join(part.marks for part in parts), **tables)
 
 
 def is_large(names: NetworkNames) -> bool:
-    listed = names.groups, names.networks, names.marks, names.network_names
+    listed = names.marks, *(getattr(names, name) for name in _TABLES)
     return len(msgspec.msgpack.encode(listed)) > LARGEST_WHOLE_BYTES
 
 
 def without_parts(names: NetworkNames) -> NetworkNames:
-    if not names.has_parts:
-        return names
-    return replace(names, groups={}, networks={}, marks=b"", network_names={})
+    tables: dict[str, Any] = {name: {} for name in _TABLES}
+    return replace(names, marks=b"", **tables) if names.has_parts else names
 
 
 def changed_parts(reader: Reader, names: NetworkNames) -> Iterator[NamesPart]:
@@ -49,12 +48,9 @@ def changed_parts(reader: Reader, names: NetworkNames) -> Iterator[NamesPart]:
         return
     parts = [NamesPart(project_id=names.project_id, number=str(n)) for n in range(PARTS)]
     marks = [list[bytes]() for _ in parts]
-    for key, name in names.groups.items():
-        parts[_part_of(key)].groups[key] = name
-    for key, hints in names.networks.items():
-        parts[_part_of(key)].networks[key] = hints
-    for key, name in names.network_names.items():
-        parts[_part_of(key)].network_names[key] = name
+    for name in _TABLES:
+        for key, value in getattr(names, name).items():
+            getattr(parts[_part_of(key)], name)[key] = value
     for at in range(0, len(names.marks), MARK_BYTES):
         marks[names.marks[at] % PARTS].append(names.marks[at : at + MARK_BYTES])
     for part, its_marks in zip(parts, marks, strict=True):
@@ -64,5 +60,5 @@ def changed_parts(reader: Reader, names: NetworkNames) -> Iterator[NamesPart]:
             yield new
 
 
-def _part_of(item_id: str) -> int:
-    return hashlib.sha256(item_id.encode()).digest()[0] % PARTS
+def _part_of(key: str) -> int:
+    return hashlib.sha256(key.encode()).digest()[0] % PARTS

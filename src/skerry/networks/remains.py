@@ -63,7 +63,7 @@ def trimmed(old: Plan, names: NetworkNames) -> Plan:
 
 def without_deleted_rules(old: Plan, names: NetworkNames) -> Plan:
     """So that access ends at a site that hears of a version, even if it never gets that plan."""
-    if old.version >= names.sequence:
+    if old.version >= names.edited_at:
         return old
     marks = _marks_in(names)
     gone = {rule.id for rule in old.all(GroupRule) if _mark(rule) not in marks}

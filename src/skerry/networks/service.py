@@ -66,15 +66,18 @@ class Networks:
         within_s: float = 2 * STEP_S,
         if_any: Callable[[NetworkNames], object] = bool,
         may_be_old: bool = True,
+        with_moves: bool = False,
     ) -> Plan:
         """As recent as `names`. Only a cut site gives its last copy, and the reply says so.
 
-        It may be empty if the names fail `if_any`, which spares asking the region.
+        It may be empty if the names fail `if_any`, which spares asking the region. Its moved
+        ports may be older, unless it is asked for `with_moves`.
         """
         caller.require("reader", project_id)
         names = self.names(project_id)
         held = self._held.newest(project_id)
-        if held and 0 < names.sequence <= held.version:
+        version = names.sequence if with_moves else names.edited_at
+        if held and 0 < version <= held.version:
             return held
         # A deletion counts only once no restore could undo it.
         is_meant = if_any(names) or if_any(shares.names_in(self._copy.local, project_id))
@@ -83,9 +86,7 @@ class Networks:
         last = held if may_be_old and self._held.stored(project_id) else None
         wait_s = min(within_s, STEP_S) if last else within_s
         try:
-            return await self._held.fetch(
-                caller.token, project_id, names.sequence, wait_s, not last
-            )
+            return await self._held.fetch(caller.token, project_id, version, wait_s, not last)
         except Unavailable:
             basis.rest_on(self._region(project_id), is_outdated=True)
             # It is known to be old, and other sites may show the newer one.

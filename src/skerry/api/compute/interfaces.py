@@ -69,7 +69,7 @@ async def attach(call: Call) -> Response:
 
     async def attempt() -> Server:
         await sites.site_for(call.services, call.request, server.project_id, [nic], server.site)
-        version = call.services.networks.names(server.project_id).sequence
+        version = call.services.networks.names(server.project_id).edited_at
         return await change_ports(call, orders.Attach(server.id, nic, version))
 
     changed = await whereabouts.chasing(call.services, call.request, attempt)

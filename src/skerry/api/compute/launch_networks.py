@@ -77,7 +77,7 @@ async def _keys(call: Call, given_groups: list[str]) -> list[str]:
 def _known(call: Call, keys: list[str]) -> KnownNames:
     names = call.services.networks.names(call.request.caller.project_id)
     own = {key: names.groups.get(key, "") for key in keys if key not in FIXED_GROUPS}
-    return KnownNames(names.project_id, names.sequence, own)
+    return KnownNames(names.project_id, names.edited_at, own)
 
 
 def hinted_sites(call: Call, order: LaunchOrder) -> list[str]:

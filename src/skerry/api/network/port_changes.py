@@ -76,7 +76,7 @@ async def create(services: Services, request: Request) -> Response:
     site = site or await sites.site_for_new_port(services, request, project_id, nic)
     if site == services.homes.site:
         services.quota.lookout.warn(request.caller, Sign.PORT)
-    version = networks.names(project_id).sequence
+    version = networks.names(project_id).edited_at
     order = orders.MakePort(project_id, nic, fields, version, is_pinned=bool(hinted))
     made = (await sites.send(services, request, site, order)).port
     assert made is not None

@@ -174,7 +174,9 @@ async def known_trail(services: Services, request: Request, port_id: str) -> Tra
         owners = await homes.runtime.long_work.collect("", every)
     for owner in (each for each in owners if first in networks.names(each).port_sites):
         try:
-            plan = await networks.plan(caller, owner, READ_WITHIN_S, may_be_old=not has_retired)
+            plan = await networks.plan(
+                caller, owner, READ_WITHIN_S, may_be_old=not has_retired, with_moves=True
+            )
             if moved := plan.moved.get(port_id):
                 return moved.trail(owner)
         except Unavailable:

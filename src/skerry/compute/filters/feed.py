@@ -168,16 +168,16 @@ class FilterFeed:
 
     def _project(self, reader: Reader, project_id: str) -> ProjectFilters:
         plan, names = shares.copy_of(reader, project_id), shares.names_in(reader, project_id)
-        if plan and plan.version < names.sequence:
+        if plan and plan.version < names.edited_at:
             plan = shares.stored_plan(reader, project_id)
         unknown = set[str]()
-        if (plan or Plan()).version < names.sequence:
+        if (plan or Plan()).version < names.edited_at:
             unknown = names.groups.keys() - (plan or Plan()).items.keys()
         # A restored site may have forgotten that the project has edited its default group.
         if plan is None and awaited_for(reader, self._homes.topology, project_id):
             unknown.add(DEFAULT_GROUP)
         is_live = self._beats.are_recent()
-        basis = plan and plan.version, names.sequence, unknown, is_live
+        basis = plan and plan.version, names.edited_at, unknown, is_live
         kept = self._projects.get(project_id)
         if kept is None or kept[0] != basis:
             servers = self._servers[project_id]

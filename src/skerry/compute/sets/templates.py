@@ -82,7 +82,7 @@ def _own_groups(reader: Reader, wish: ServerSet) -> KnownNames | None:
     names = shares.names_in(reader, wish.project_id)
     if gone := [key for key in ids if key not in names.groups]:
         raise _missing("Security group", gone[0])
-    return KnownNames(wish.project_id, names.sequence, {key: names.groups[key] for key in ids})
+    return KnownNames(wish.project_id, names.edited_at, {key: names.groups[key] for key in ids})
 
 
 def _missing(kind: str, identifier: str) -> Invalid:
