@@ -2,15 +2,25 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
+from random import Random
 
 from simulation.checks import Violation
 from simulation.fleet import Fleet
+from simulation.world import Process
+from skerry.compute.far_ports.protocol import WANT, Wants
+from skerry.compute.filters.project import tunnel_block, vni_of
 from skerry.mapper import Reader
 from skerry.models.far_ports import FarPage, FarSite, ports_in
-from skerry.models.plans import Blocks, ChangedItem, Join, Share
+from skerry.models.plans import Blocks, ChangedItem, Join, Network, Plan, Share
 from skerry.models.ports import PortRow, Trail
+from skerry.models.servers import Server
 from skerry.networks import shares
 from skerry.recovery import DEPOSITS
+from skerry.runtime.errors import SkerryError
+
+# Its site, network, address and groups.
+_Port = tuple[str, str, str, tuple[str, ...]]
 
 
 def check_blocks(fleet: Fleet) -> None:
@@ -53,29 +63,59 @@ def count_moved_ports(fleet: Fleet) -> int:
     return sum(trail.is_here for store in _stores(fleet).values() for trail in store.query(Trail))
 
 
-def unknown_far_ports(fleet: Fleet) -> list[str]:
-    """Where a site's copies differ from the servers' ports that its networks reach elsewhere."""
-    stores, found = _stores(fleet), []
-    rows = [(site, r) for site in stores for r in stores[site].query(PortRow) if r.server_id]
+def send_packets(fleet: Fleet, chance: Random | None = None) -> None:
+    """Each guest sends to every far one that it can reach, or with `chance`, to one of them."""
+    stores = _stores(fleet)
     for site, store in stores.items():
-        plans = ((share, shares.copy_of(store, share.project_id)) for share in store.query(Share))
-        reached = {
-            n.id for s, plan in plans if plan for key in s.blocks for n in plan.networks_with(key)
-        }
-        true = {
-            (at, r.network_id, r.port.address, r.port.groups)
-            for at, r in rows
-            if at != site and r.network_id in reached
-        }
-        found += [f"{site}: {each}" for each in sorted(true ^ _far_ports(store))]
+        far, agent = sorted(_reachable(stores, site)), fleet.agent(site)
+        for row in store.query(PortRow) if far and agent.running else ():
+            server, plan = store.get(Server, row.server_id), shares.copy_of(store, row.project_id)
+            block = tunnel_block(store, row.project_id, [row.port])
+            network = plan and plan.find(Network, row.network_id)
+            if server and server.host and plan and network and block is not None:
+                reached = plan.reached_from([network.id])
+                found = [(vni_of(block, network), each[2]) for each in far if each[1] in reached]
+                found = [chance.choice(found)] if chance and found else found
+                agent.begin(_want(agent, site, Wants(frozenset([server.host]), found)))
+
+
+async def _want(agent: Process, site: str, wants: Wants) -> None:
+    with suppress(SkerryError):
+        await agent.program._rpc.call_group(site, WANT, wants, 3)
+
+
+def stale_far_ports(fleet: Fleet) -> list[str]:
+    """What a site knows of far ports that is no longer so."""
+    stores = _stores(fleet)
+    wrong = ((site, _far_ports(stores[site]) - _reachable(stores, site)) for site in stores)
+    return [f"{site}: {each}" for site, found in wrong for each in sorted(found)]
+
+
+def unknown_far_ports(fleet: Fleet) -> list[str]:
+    """Those that a site's guests can reach, and of which it knows nothing. They then send."""
+    stores = _stores(fleet)
+    lacked = ((site, _reachable(stores, site, True) - _far_ports(stores[site])) for site in stores)
+    if found := [f"{site}: {each}" for site, ports in lacked for each in sorted(ports)]:
+        send_packets(fleet)
     return found
+
+
+def _reachable(stores: dict[str, Reader], site: str, by_a_guest: bool = False) -> set[_Port]:
+    store, reached = stores[site], set[str]()
+    for share in store.query(Share):
+        rows = store.query(PortRow).where(project_id=share.project_id)
+        own = [row.network_id for row in rows if row.server_id] if by_a_guest else share.blocks
+        reached |= (shares.copy_of(store, share.project_id) or Plan()).reached_from(own)
+    rows_at = ((at, r) for at in stores if at != site for r in stores[at].query(PortRow))
+    found = ((at, r) for at, r in rows_at if r.server_id and r.network_id in reached)
+    return {(at, r.network_id, r.port.address, r.port.groups) for at, r in found}
 
 
 def count_far_ports(fleet: Fleet) -> int:
     return sum(len(_far_ports(store)) for store in _stores(fleet).values())
 
 
-def _far_ports(store: Reader) -> set[tuple[str, str, str, tuple[str, ...]]]:
+def _far_ports(store: Reader) -> set[_Port]:
     return {
         (far.site, page.network_id, port.way.nic.address, port.groups if far.is_heard else ())
         for far in store.query(FarSite)

@@ -12,6 +12,8 @@ from simulation.checks.networks import (
     check_port_quota,
     count_far_ports,
     count_moved_ports,
+    send_packets,
+    stale_far_ports,
     unknown_far_ports,
 )
 from simulation.faults import KINDS, LONGEST_FAULT_S, Storm
@@ -36,7 +38,7 @@ CALM_S, STORM_S = 6.0, 30.0
 MEAN_FAULT_GAP_S = 2.5
 MEAN_REQUEST_GAP_S = 0.05
 MOST_REPAIR_GAP_S = 10.0
-CHECK_EVERY_S = 0.25
+CHECK_EVERY_S, PACKETS_EVERY_S = 0.25, 2.0
 # A change reaches a site's hosts within the first. An agent is back within the second of its fault.
 UNSAVED_S, REATTACH_S = 1.0, 3.0
 SERVER = {"name": "vm", "flavorRef": "c1", "imageRef": IMAGE_ID, "metadata": {"launch": ""}}
@@ -104,6 +106,7 @@ class NetworkScenario(FleetScenario):
             {partial(_call, load, changes, *each): (1, 3) for each in tenants}, MEAN_REQUEST_GAP_S
         )
         self._check_ports(load)
+        self._send_packets(load)
         world.run_for(CALM_S)
         targets = self._targets()
         self.repairs = repairs = _PatientRepairs(
@@ -129,7 +132,8 @@ class NetworkScenario(FleetScenario):
         audit.eventually("every node serves", fleet.not_serving)
         audit.eventually("every task ends", lambda: [s for s in records.living.values() if s.task])
         world.run_for(DIRECTORY_SPREAD_S)
-        audit.eventually("sites know each other's ports", lambda: unknown_far_ports(fleet))
+        audit.eventually("no site keeps a port that has gone", lambda: stale_far_ports(fleet))
+        audit.eventually("guests reach each other", lambda: unknown_far_ports(fleet))
         load.tally["far ports"] = count_far_ports(fleet)
         load.tally["moved ports"] = count_moved_ports(fleet)
         unsaved = {
@@ -152,6 +156,11 @@ class NetworkScenario(FleetScenario):
             check_port_quota(self.fleet, LIMITS["port"])
         if load.is_running:
             self.world.after(CHECK_EVERY_S, partial(self._check_ports, load))
+
+    def _send_packets(self, load: Load) -> None:
+        if load.is_running:
+            send_packets(self.fleet, load.chance)
+            self.world.after(PACKETS_EVERY_S, partial(self._send_packets, load))
 
     def _audit(self, client: Client, tenant: NetworkTenant, unsaved: set[str]) -> None:
         world = self.world

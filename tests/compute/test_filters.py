@@ -35,8 +35,8 @@ def boot(site, host, *groups, tenant=None):
     return server_id
 
 
-def asking(site, host, digest=b""):
-    poll = FilterPoll(frozenset([host]), digest)
+def asking(site, host, digest=b"", asks_for_ways=True):
+    poll = FilterPoll(frozenset([host]), digest, asks_for_ways=asks_for_ways)
     return site.agent.program._rpc.call_group(site.name, FILTERS, poll, 5)
 
 

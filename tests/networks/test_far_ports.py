@@ -1,18 +1,25 @@
 """What real hosts are told of their networks' ports at other sites."""
 
+from ipaddress import IPv4Address
+
 import pytest
 from msgspec.structs import replace
 
+from skerry.compute.far_ports import follower, ties
 from skerry.compute.far_ports.follower import MEMBERS_LAST_S
+from skerry.compute.far_ports.protocol import WANT, Wants
 from skerry.directory.membership import Memberships
 from skerry.models.far_ports import FarPage, FarSite
 from skerry.models.filters import FarNic
 from skerry.models.plans import PlanCopy
 from skerry.models.servers import Server
+from skerry.networks import home, standings
+from skerry.networks.blocks import spans
+from skerry.networks.peers import LOOK_EVERY_S, MAP_LASTS_S
 from skerry.operator.install.token_keys import only_signing_with
 from tests.compute.sites import Site
 from tests.compute.test_adoption import go_back
-from tests.compute.test_filters import told
+from tests.compute.test_filters import asking, told
 from tests.compute.test_real_hosts import SOUND, real_image, set_drivers
 from tests.compute.test_restore import back_up
 from tests.networks.neutron import in_groups, on
@@ -44,6 +51,12 @@ class Guest:
     def way(self):
         return FarNic(self.port.nic, end_of(self.host), self.port.network)
 
+    def send_to(self, *addresses):
+        """As its host's agent would say."""
+        wants = Wants(frozenset([self.host]), [(self.port.network, each) for each in addresses])
+        agent = self.site.agent
+        agent.run(agent.program._rpc.call_group(self.site.name, WANT, wants, 5))
+
     def reaches(self):
         networks = self.filters.networks
         domain = networks[self.port.network].domain
@@ -63,11 +76,15 @@ def boot(fleet):
         set_drivers(site, *(replace(SOUND, tunnel_address=end) for end in ends))
     image = real_image(sites[EAST])
 
-    def boot(site, network, tenant=fleet.tenant, **fields):
-        server_id = tenant.boot(1, site, imageRef=image, **fields | on(network))
+    def boot(site, network, tenant=fleet.tenant, talks=True, **fields):
+        """One that `talks` sends to every address that an earlier guest has had."""
+        guest = Guest(sites[site], tenant.boot(1, site, imageRef=image, **fields | on(network)))
+        guest.send_to(*addresses * talks)
+        addresses.append(guest.site.store.get(Server, guest.id).ports[0].address)
         fleet.world.run_for(3)
-        return Guest(sites[site], server_id)
+        return guest
 
+    addresses = []
     return boot
 
 
@@ -85,6 +102,8 @@ def test_hosts_learn_the_far_ports_that_theirs_can_reach_and_no_others(
 
     neutron.router(front, back)
     fleet.world.run_for(5)
+    east.send_to(behind.port.nic.address)
+    fleet.world.run_for(2)
     assert (east.reaches(), behind.reaches()) == ({west.way, behind.way}, {east.way})
     (router,) = east.filters.routers.values()
     assert behind.port.nic in router.legs[1].neighbours and east.admits(behind)
@@ -94,7 +113,89 @@ def test_hosts_learn_the_far_ports_that_theirs_can_reach_and_no_others(
     fleet.tenant.wait_for(west.id, "VERIFY_RESIZE")
     neutron.destroy(behind.id)
     fleet.world.run_for(2)
+    assert before not in east.reaches()
+    east.send_to(west.port.nic.address)
+    fleet.world.run_for(2)
     assert east.reaches() == {west.way} != {before}
+
+
+def test_only_hosts_whose_guests_talk_learn_of_each_other(fleet, boot, neutron):
+    network = neutron.network()
+    east, quiet, west, other, north = (
+        boot(site, network, talks=False) for site in (EAST, EAST, WEST, WEST, NORTH)
+    )
+    assert not any(guest.reaches() for guest in (east, quiet, west, other, north))
+    (elsewhere,) = (each.elsewhere for each in east.filters.networks.values())
+    may_be_far = {g for g in (quiet, west, north) if spans.has(elsewhere, number_of(g))}
+    assert may_be_far == {west, north}
+    east.send_to(west.port.nic.address, "192.168.1.1", "192.168.1.250", "8.8.8.8")
+    fleet.world.run_for(0.5)
+    assert (east.reaches(), west.reaches()) == ({west.way}, {east.way})
+    assert east.admits(west) and west.admits(east)
+    assert not any(guest.reaches() for guest in (quiet, other, north))
+    neutron.destroy(west.id)
+    fleet.world.run_for(2)
+    assert east.reaches() == set()
+    fleet.world.run_for(20)
+    assert not any(g.site.store.query(k).all() for g in (east, west) for k in (FarSite, FarPage))
+
+
+def number_of(guest):
+    return int(IPv4Address(guest.port.nic.address))
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_first_packet_needs_no_region(fleet, boot, neutron, is_first):
+    network = neutron.network()
+    pair = [boot(site, network, talks=False) for site in (EAST, WEST)]
+    sender, receiver = pair if is_first else pair[::-1]
+    fleet.world.run_for(MAP_LASTS_S + LOOK_EVERY_S)
+    for node in fleet.nodes(fleet.regions[0]):
+        node.pause()
+    sender.send_to(receiver.port.nic.address)
+    fleet.world.run_for(1)
+    assert sender.admits(receiver) and receiver.reaches() == {sender.way}
+    for node in fleet.nodes(fleet.regions[0]):
+        node.resume()
+
+
+def test_a_tie_lasts_while_either_host_uses_it(fleet, boot, neutron, monkeypatch):
+    monkeypatch.setattr(ties, "TIE_LASTS_MS", 60_000)
+    monkeypatch.setattr(ties, "RENEW_AFTER_MS", 20_000)
+    network = neutron.network()
+    east, west = boot(EAST, network), boot(WEST, network)
+    for _ in range(10):
+        east.send_to(west.port.nic.address)
+        fleet.world.run_for(10)
+        assert west.reaches() == {east.way}
+    fleet.world.run_for(80)
+    assert east.reaches() == west.reaches() == set()
+
+
+def test_a_host_that_cannot_ask_gets_every_far_port(fleet, boot, neutron):
+    network = neutron.network()
+    east, west, other = (boot(site, network, talks=False) for site in (EAST, WEST, WEST))
+    fleet.world.run_for(MAP_LASTS_S + LOOK_EVERY_S)
+    east.site.agent.run(asking(east.site, east.host, asks_for_ways=False))
+    fleet.world.run_for(3)
+    assert east.reaches() == {west.way, other.way} and east.admits(other)
+    assert west.reaches() == other.reaches() == {east.way}
+
+
+def test_sites_copy_every_port_until_an_upgrade_has_ended(fleet, boot, neutron, monkeypatch):
+    network = neutron.network()
+    with monkeypatch.context() as upgrading:
+        for module in (home, standings, follower):
+            upgrading.setattr(module, "fleet_uses", lambda *_: False)
+        east, west, other = (boot(site, network, talks=False) for site in (EAST, WEST, WEST))
+        assert east.reaches() == {west.way, other.way} and other.admits(east)
+    monkeypatch.setattr(ties, "TIE_LASTS_MS", 60_000)
+    for _ in range(10):
+        west.send_to(east.port.nic.address)
+        fleet.world.run_for(8)
+        assert west.way in east.reaches() and west.admits(east)
+        monkeypatch.setattr(ties, "RENEW_AFTER_MS", 20_000)
+    assert east.reaches() == {west.way}
 
 
 def test_far_members_follow_their_groups_and_lapse_in_a_cut(fleet, boot, neutron):
@@ -163,6 +264,8 @@ def test_a_revoked_host_is_out_of_every_network_until_it_rejoins(fleet, boot, ne
     assert not west.filters.networks[west.port.network].peers
     group = group.with_hosts([other.host], are_revoked=False)
     publish(fleet, replace(group, version=group.version + 1))
+    east.send_to(other.port.nic.address)
+    fleet.world.run_for(2)
     assert east.reaches() == {west.way, other.way} and east.admits(other)
     assert west.filters.networks[west.port.network].peers == (end_of(other.host),)
 
@@ -172,6 +275,7 @@ def test_a_port_does_not_pass_for_a_member_that_has_its_address_elsewhere(fleet,
     neutron.router(front, back)
     neutron.make("subnet", network_id=front["id"], cidr="192.168.2.0/24", ip_version=4)
     same = {"fixed_ips": [{"ip_address": "192.168.2.209"}]}
+    Site(fleet, WEST).change(f"{WEST}-host-02", disabled=True)
     near, far = boot(WEST, back), boot(EAST, back)
     member = boot(WEST, neutron.port(front, **same))
 

@@ -28,7 +28,7 @@ class FakeFilters:
         rpc, digest = self._rpc, b""
         while True:
             with suppress(SkerryError):
-                poll = FilterPoll(frozenset([host]), digest)
+                poll = FilterPoll(frozenset([host]), digest, asks_for_ways=True)
                 if news := await rpc.call_group(rpc.site, FILTERS, poll, HOLD_S + CALL_TIMEOUT_S):
                     digest = news.digest
             await asyncio.sleep(LEAST_GAP_S)

@@ -7,6 +7,10 @@ import msgspec
 
 from skerry.mapper import Record, model
 from skerry.models.filters import FarNic, tenant_mac
+from skerry.models.plans import Blocks
+
+# At both ends of a tie, for a host that cannot say whom its guests send to.
+EVERY_HOST = "*"
 
 
 class FarPort(msgspec.Struct, frozen=True, array_like=True):
@@ -39,14 +43,33 @@ def check_ports(page: bytes, checked: bytes) -> None:
         msgspec.msgpack.decode(port, type=FarPort)
 
 
+class Tie(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A host of this site and one of another, which know each other's ports."""
+
+    own: str
+    far: str
+    # When it was last known to be in use, by this site's clock.
+    used_ms: int = 0
+
+
+@model("block_map", home="site", key=("project_id",), is_cached=True)
+class BlockMap(Record, kw_only=True, frozen=True):
+    """By site, as the project's region gave it. One from before a restore counts for nothing."""
+
+    project_id: str
+    holders: dict[str, Blocks]
+
+
 @model("far_site", home="site", key=("project_id", "site"), indexes=[("site",)])
 class FarSite(Record, kw_only=True, frozen=True):
-    """The project's region says that ports here can reach ports there."""
+    """Guests here send to guests there, which the project's region allows."""
 
     project_id: str
     site: str
     # Whether it has lately confirmed its pages. If not, its ports are members of no group.
     is_heard: bool = False
+    # In 0.8.0, every host knew every port.
+    ties: tuple[Tie, ...] = (Tie(EVERY_HOST, EVERY_HOST),)
 
 
 @model("far_beat", home="site", key=("site",))
@@ -63,7 +86,7 @@ class FarPage(Record, kw_only=True, frozen=True):
 
     project_id: str
     site: str
-    # Its network's id, a space, and which run of addresses its ports have.
+    # Its network's id, a space, and its ports' host. 0.8.0 gives a number there.
     name: str
     digest: bytes
     # See `ports_in`.
@@ -72,3 +95,7 @@ class FarPage(Record, kw_only=True, frozen=True):
     @property
     def network_id(self) -> str:
         return self.name.partition(" ")[0]
+
+    @property
+    def host(self) -> str:
+        return self.name.partition(" ")[2]

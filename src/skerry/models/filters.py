@@ -21,6 +21,8 @@ MAC_PREFIXES = ("fa:16:3e", "fa:17", "fa:18")
 # Of every router on every tenant network, so that a guest finds it on any host.
 GATEWAY_MAC = "f2:00:00:00:00:01"
 MAC_BLOCKS = 1 << 16
+# Of the far addresses that a host asks for at once.
+MAX_WANTS = 1024
 # The domain of the router that has its host's shared outlet. No network has the number 0.
 SHARED_DOMAIN = 1 << 8
 # Among unread sites: all that have no far port, as a restored site has yet to learn its peers.
@@ -31,6 +33,7 @@ Mac = Annotated[str, Meta(pattern=r"\A[0-9a-f]{2}(:[0-9a-f]{2}){5}\Z")]
 # A tenant network's VXLAN id.
 Vni = Annotated[int, Meta(gt=0, lt=1 << 24)]
 _Byte = Annotated[int, Meta(ge=0, le=255)]
+_Number = Annotated[int, Meta(ge=0, le=1 << 32)]
 _PortNumber = Annotated[int, Meta(ge=0, le=65_535)]
 
 
@@ -184,9 +187,14 @@ class Segment(Struct, frozen=True):
     sites: dict[str, str] = {}
     # Those whose ports a restored site has yet to read. The host keeps the ways that it has there.
     unread: tuple[str, ...] = ()
+    # The runs of addresses that other sites may have, each up to but without its second number.
+    # A host asks for the way to one when a guest first sends to it.
+    elsewhere: tuple[tuple[_Number, _Number], ...] = ()
 
     def __post_init__(self) -> None:
         _check(IPv4Address, *self.peers)
+        if any(start >= stop for start, stop in self.elsewhere):
+            raise ValueError("A run of addresses is empty")
 
 
 class Leg(Struct, frozen=True):

@@ -7,6 +7,9 @@ only once every joined site has seen that mark and has no use of it.
 import asyncio
 from contextlib import suppress
 from functools import partial
+from itertools import islice
+
+import msgspec
 
 from skerry.directory import log, project_region
 from skerry.directory.home import require_restored
@@ -32,13 +35,12 @@ from skerry.models.plans import (
 )
 from skerry.net.rpc import any_node
 from skerry.net.topology import Identity
-from skerry.networks import edits, ids, moves, protocol, remains, storage
+from skerry.networks import edits, ids, moves, peers, protocol, remains, storage
 from skerry.networks.allowances import allowance_of, highest, is_low, limit_of, with_more
 from skerry.networks.blocks.grants import Grants
 from skerry.networks.names import changed_parts, find_names, is_large, without_parts
 from skerry.networks.pacing import EditPace
-from skerry.networks.peers import are_peers
-from skerry.networks.pieces import Parcel, Pieces, head_of
+from skerry.networks.pieces import PARCEL_BYTES, Parcel, Pieces, head_of
 from skerry.networks.protocol import Awaited, Change, Changed, Clearance, Inquiry
 from skerry.networks.recovery import (
     PLANS,
@@ -69,6 +71,7 @@ class PlanHome:
         homes.rpc.serve(protocol.PIECES, self._read_pieces, any_node)
         homes.rpc.serve(protocol.COPY, self._copy, lambda peer: peer.role == "site")
         homes.serve_read(protocol.JOINS, self._read_joins, any_node)
+        homes.serve_read(protocol.MAPS, self._read_maps, lambda peer: peer.role == "site")
         homes.serve_read(protocol.PEERS, self._read_peers, lambda peer: peer.role == "site")
         deposits.serve_write(protocol.CHANGE, self._change, any_node)
         deposits.serve_write(protocol.REOPEN, self._reopen, any_node)
@@ -108,15 +111,28 @@ class PlanHome:
         self._require_home(reader, project_id)
         return self._joins(reader, project_id)
 
+    def _read_maps(self, reader: Reader, asked: dict[str, bytes]) -> protocol.Maps:
+        found, room_bytes = protocol.Maps(), PARCEL_BYTES
+        for key, digest in islice(asked.items(), protocol.MAX_MAPS):
+            with suppress(SkerryError):
+                if room_bytes > 0:
+                    holders = self._holders(reader, key)
+                    found[key] = None if peers.digest_of(holders) == digest else holders
+                    room_bytes -= len(msgspec.msgpack.encode(found[key]))
+        return found
+
     def _read_peers(
         self, reader: Reader, asked: protocol.SitesByProject
     ) -> protocol.SitesByProject:
         found = {}
         for key, sites in asked.items():
             with suppress(SkerryError):
-                plan, own = self._plan(reader, key), reader.get(Join, key, reader.peer.site)
-                found[key] = [s for s in sites if are_peers(plan, own, reader.get(Join, key, s))]
+                found[key] = sorted(self._holders(reader, key).keys() & sites)
         return found
+
+    def _holders(self, reader: Reader, project_id: str) -> peers.Holders:
+        plan, joins = self._plan(reader, project_id), self._joins(reader, project_id)
+        return peers.holders_for(plan, joins, reader.peer.site)
 
     def _change(self, tx: Transaction, change: Change) -> Changed | Awaited:
         project_id, proof = change.project_id, change.clearance
@@ -200,8 +216,9 @@ class PlanHome:
             self._tokens.check(want.token).require("member", project_id)
             held, left = allowance_of(asker, want.kind), free(want.kind)
             if want.least - held > left:
-                others = (each for each in joins.values() if each is not asker)
-                rivals = [each for each in others if allowance_of(each, want.kind)]
+                rivals = [
+                    j for j in joins.values() if j is not asker and allowance_of(j, want.kind)
+                ]
             elif want.least > held:
                 more = min(left, max(want.least, want.most) - held + _spare(held, left))
                 joins[want.site] = replace(asker, granted=with_more(asker.granted, want.kind, more))
@@ -243,9 +260,17 @@ class PlanHome:
         if news and statement.held is not None:
             news, parcel = head_of(plan), Pieces(plan).parcel_for(statement.held)
         overdrawn = tuple(kind for kind in ALLOWED_KINDS if free(kind) < 0)
-        peers = grants.peers_of(site)
+        others = () if fleet_uses(tx, V0_9) else peers.holders_for(plan, [*joins.values()], site)
         return protocol.Standing(
-            joins[site], news, overdrawn, tuple(rivals), peers, spent, holders, is_level, parcel
+            joins[site],
+            news,
+            overdrawn,
+            tuple(rivals),
+            tuple(others),
+            spent,
+            holders,
+            is_level,
+            parcel,
         )
 
     def _require_home(self, reader: Reader, project_id: str) -> None:

@@ -5,14 +5,14 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from skerry.mapper import Procedure
-from skerry.models.plans import Allowed, Counts, Join, MovedPort, Plan
+from skerry.models.plans import Allowed, Blocks, Counts, Join, MovedPort, Plan
 from skerry.net.rpc import Method
 from skerry.networks.edits import Edit
 from skerry.networks.pieces import Parcel
 
 MAX_BLOCK_WANTS = 64
-# A few milliseconds of a region's work.
-MAX_DOUBTS = 256
+# In one reading.
+MAX_MAPS = 64
 
 
 class Clearance(Struct, frozen=True):
@@ -141,7 +141,7 @@ class Standing(Struct, frozen=True):
     overdrawn: tuple[Allowed, ...]
     # If it was granted less than it needs: the other sites that have an allowance.
     rivals: tuple[Join, ...]
-    # The other sites whose ports its own can reach.
+    # Until the upgrade from 0.8.0 has ended: the other sites whose ports its own can reach.
     peers: tuple[str, ...]
     # Those of `low` of which it got none.
     spent: tuple[str, ...]
@@ -185,8 +185,11 @@ COPY = Method[tuple[str, bytes], tuple[Plan, Parcel]](
 LEND = Method[tuple[str, int, bytes], tuple[Plan, Parcel]](
     "networks.lend", tuple[str, int, bytes], tuple[Plan, Parcel]
 )
-# Those of the named sites whose ports the asking site's can reach. A project that the region cannot
-# speak for is left out.
+# By project: it takes the digest of the asker's map of blocks, and gives None if that is right.
+# A project that the region cannot speak for, or that has no room in the answer, is left out.
+Maps = dict[str, dict[str, Blocks] | None]
+MAPS = Procedure[dict[str, bytes], Maps]("networks.maps", dict[str, bytes], Maps)
+# For sites of 0.8.0: those of the named sites whose ports the asking site's can reach.
 SitesByProject = dict[str, list[str]]
 PEERS = Procedure[SitesByProject, SitesByProject]("networks.peers", SitesByProject, SitesByProject)
 

@@ -3,12 +3,13 @@
 from collections.abc import Callable
 
 from skerry.mapper import Transaction, replace
-from skerry.models.far_ports import FarSite
+from skerry.models.far_ports import BlockMap
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.plans import Blocks, Plan, PlanCopy, SeenPlan, Use
 from skerry.networks import edits, shares
 from skerry.networks.allowances import highest
 from skerry.networks.blocks import spans
-from skerry.networks.peers import set_peer
+from skerry.networks.peers import tie_wholly_to
 from skerry.networks.protocol import Standing, Statement
 
 # It stores and drops a project's moved ports, given the old copy and the new one.
@@ -28,9 +29,11 @@ def take(statement: Statement, standing: Standing, settle: Settle, tx: Transacti
     has_left = before.turn == turn and not before.joined_at
     # Another leader may have stored later peers, which nobody would tell the site again.
     is_latest = plan is not None or copy is None or copy.version == statement.version
-    if has_left or (is_latest and standing.join.blocks_version >= before.blocks_version):
-        _set_peers(tx, project_id, set() if has_left else set(standing.peers))
+    is_latest = is_latest and standing.join.blocks_version >= before.blocks_version
+    if has_left or (is_latest and not fleet_uses(tx, V0_9)):
+        tie_wholly_to(tx, project_id, set() if has_left else set(standing.peers))
     if has_left:
+        tx.delete(BlockMap(project_id=project_id, holders={}))
         settle(tx, project_id, seen, Plan())
         tx.delete(before)
         tx.delete(PlanCopy(project_id=project_id, plan=Plan()))
@@ -68,12 +71,6 @@ def _less_returns(granted: Blocks, said: Blocks, held: Blocks) -> Blocks:
     """What the site has given back since it spoke stays so, for its next statement to tell."""
     returned = {key: spans.without(said[key], held[key]) for key in said.keys() & held.keys()}
     return {key: spans.without(runs, returned.get(key, ())) for key, runs in granted.items()}
-
-
-def _set_peers(tx: Transaction, project_id: str, peers: set[str]) -> None:
-    known = {far.site for far in tx.query(FarSite).where(project_id=project_id)}
-    for site in sorted(peers ^ known):
-        set_peer(tx, project_id, site, site in peers)
 
 
 def _changed(old: Plan, new: Plan) -> list[str]:

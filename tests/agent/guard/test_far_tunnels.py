@@ -4,15 +4,19 @@ East has two hosts and west one. Both projects use the same addresses, and each 
 VXLAN ids, so that red's at one site are blue's at the other. Red has two networks behind a router.
 """
 
+import asyncio
 import struct
-from contextlib import ExitStack, closing
+import time
+from contextlib import ExitStack, closing, suppress
+from ipaddress import IPv4Address
 from typing import NamedTuple
 
 import pytest
 from msgspec.structs import replace
 
 from skerry.agent.guard.names import FAR_VXLAN_PORT, VXLAN_PORT
-from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S
+from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S, await_wants
+from skerry.agent.guard.wants import NAME_USED_EVERY_S
 from skerry.models.filters import (
     FarNic,
     Filters,
@@ -39,6 +43,10 @@ WAN_MAC = "02:00:00:00:00:fe"
 VNIS = {
     "east": {"front": 0x101, "back": 0x102, "blue": 0x201},
     "west": {"front": 0x201, "back": 0x202, "blue": 0x101},
+}
+ELSEWHERE = {
+    name: ((first := int(IPv4Address(f"192.168.{number}.20")), first + 100),)
+    for name, number in (("front", 1), ("back", 2), ("blue", 1))
 }
 # On the first host, and on its site's own network.
 STRANGER = Nic("10.0.0.9", mac_of("10.0.0.9", "green"))
@@ -72,7 +80,7 @@ def filters_of(host, guests, members):
         ways = (
             FarNic(g.nic, ENDS[g.host], VNIS[SITES[g.host]][name]) for g in far if g.network == name
         )
-        return Segment(domains[name], 1450, near, tuple(ways))
+        return Segment(domains[name], 1450, near, tuple(ways), elsewhere=ELSEWHERE[name])
 
     def senders(are_far):
         chosen = (guests[name] for name in members or guests if (guests[name] in far) == are_far)
@@ -153,6 +161,39 @@ def test_one_subnet_spans_two_sites_and_no_broadcast_leaves_either(sites):
     assert sites.reached("red2", packet(RED_2, RED_3)) == {"red3"}
     assert sites.reached("blue1", packet(RED_1, RED_2)) == {"blue2"}
     assert sites.reached("red2", in_udp(RED_2, RED_1, 80, b"the largest".rjust(1422))) == {"red1"}
+
+
+def wanted_by(host):
+    async def within_a_moment():
+        with suppress(TimeoutError):
+            return await asyncio.wait_for(await_wants(host.socket), 0.5)
+
+    return set(asyncio.run(within_a_moment()) or ())
+
+
+def test_a_host_asks_for_the_far_addresses_that_it_has_no_way_to(sites):
+    east, vnis = sites.hosts[0], VNIS["east"]
+    known = {(vnis[name], RED_2.address) for name in ("front", "blue")}
+    known.add((vnis["back"], BACK.address))
+    wanted_by(east)
+    for address in ("192.168.1.40", "192.168.1.40", RED_3.address, "192.168.1.200"):
+        east.write("red1", arp(RED_1, Nic(address, EVERYONE)))
+    east.write("red1", packet(RED_1, routed("192.168.2.41")))
+    east.write("red1", packet(RED_1, routed("8.8.8.8")))
+    east.write("red1", packet(replace(RED_1, address="192.168.1.99"), routed("192.168.2.43")))
+    east.write("blue1", packet(RED_1, Nic("192.168.1.42", "f6:01:00:00:00:42")))
+    new = {(vnis["front"], "192.168.1.40"), (vnis["front"], "192.168.2.41")}
+    assert wanted_by(east) - known == new | {(vnis["blue"], "192.168.1.42")}
+
+
+def test_it_names_the_ways_that_it_goes_on_using(sites):
+    def is_named():
+        assert sites.reached("blue1", packet(RED_1, RED_2)) == {"blue2"}
+        return (VNIS["east"]["blue"], RED_2.address) in wanted_by(sites.hosts[0])
+
+    deadline = time.monotonic() + 2 * NAME_USED_EVERY_S
+    while not is_named():
+        assert time.monotonic() < deadline
 
 
 def test_a_router_joins_networks_at_two_sites(sites):

@@ -1,3 +1,3 @@
 from tests.operations.rights.callers import OWN_AGENT
 
-RIGHTS = {"agent.filters": OWN_AGENT}
+RIGHTS = {"agent.filters": OWN_AGENT, "agent.wants": OWN_AGENT}

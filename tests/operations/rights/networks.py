@@ -21,11 +21,14 @@ RIGHTS = {
     # A peer's own replica has whatever this would lend.
     "networks.lend": {"other site", "peer"},
     "networks.peers": SITES,
+    "networks.maps": SITES,
     "networks.share_parcels": REGIONS,
     # A site is shown a project's ports only if its region has named the two as peers.
     "compute.far_ports": SITES | PEER,
     "compute.far_ports_changed": SITES | PEER,
+    "compute.tie_hosts": SITES | PEER,
     # Inside one site.
+    "compute.want_all_far_ports": PEER,
     "networks.join": PEER,
     "networks.reaches": PEER,
     "compute.set_outlets": PEER,

@@ -55,6 +55,22 @@ def tap_of(port_key: str) -> str:
     return TAP_PREFIX + hashlib.sha256(port_key.encode()).hexdigest()[:12]
 
 
+def wants_socket(socket: Path) -> Path:
+    """Beside that for orders. A guard of 0.8.0 has none."""
+    return socket.with_name("wants")
+
+
+async def await_wants(socket: Path) -> list[tuple[int, str]]:
+    """The far addresses that guests send to, each with its sender's network. Empty if it fails."""
+    try:
+        with short_path(wants_socket(socket)) as path:
+            reader, writer = await asyncio.open_unix_connection(path)
+        with closing(writer):
+            return msgspec.msgpack.decode(await reader.read(), type=list[tuple[int, str]])
+    except (OSError, msgspec.DecodeError):
+        return []
+
+
 async def enforce(socket: Path, order: Order) -> Outcome:
     try:
         async with asyncio.timeout(ANSWER_WITHIN_S):

@@ -13,7 +13,7 @@ import hashlib
 from collections.abc import Iterable, Iterator
 from ipaddress import IPv4Address, IPv4Network
 
-from skerry.agent.guard import names
+from skerry.agent.guard import names, wants
 from skerry.agent.guard.links import PASSED
 from skerry.agent.guard.loading import Part, Parts
 from skerry.agent.guard.names import INNER_END, OUTER_END
@@ -147,6 +147,7 @@ def _bridge_table(slots: _Slots, filters: Filters, numbers: dict[str, int]) -> I
     blocks = (f"{address} . 0x{mac[:11].replace(':', '')}" for address, mac in shared.items())
     yield f"set blocks {{ typeof {_ADDRESS_AND_BLOCK}; {_elements(blocks)} }}"
     to_a_guest = _by_prefix("daddr", "==", MAC_PREFIXES[1])
+    yield from wants.bridge_parts(filters)
     # Before the bridge learns from the frame.
     yield _base_chain(
         "sender",

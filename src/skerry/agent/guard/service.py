@@ -7,7 +7,7 @@ import socket
 import struct
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -19,8 +19,16 @@ from skerry.agent.guard.dhcp import Dhcp
 from skerry.agent.guard.links import ToolFailure
 from skerry.agent.guard.names import BRIDGE, uplink_of
 from skerry.agent.guard.plumbing import FAILURES, Plumbing, domain_of
-from skerry.agent.guard.protocol import FAR_MEMBERS_LAST_S, MAX_ORDER_BYTES, Order, Outcome, tap_of
+from skerry.agent.guard.protocol import (
+    FAR_MEMBERS_LAST_S,
+    MAX_ORDER_BYTES,
+    Order,
+    Outcome,
+    tap_of,
+    wants_socket,
+)
 from skerry.agent.guard.ruleset import MAX_PORTS, ruleset, zones_for
+from skerry.agent.guard.wants import Wants
 from skerry.models.filters import (
     OTHER_SITES,
     SHARED_DOMAIN,
@@ -63,10 +71,10 @@ class Guard:
             self._order = msgspec.msgpack.decode(saved.read_bytes(), type=Order)
         if self._order and BRIDGE not in _indexes():
             # The host has rebooted, and its routers' addresses may be on another by now.
-            self._order = replace(self._order, filters=replace(self._filters, routers={}))
+            self._order = replace(self._order, filters=replace(self.filters, routers={}))
 
     @property
-    def _filters(self) -> Filters:
+    def filters(self) -> Filters:
         return (self._order.filters if self._order else None) or Filters()
 
     @property
@@ -78,7 +86,7 @@ class Guard:
             if len(sent) > MAX_ORDER_BYTES:
                 raise ValueError(f"It has more than {MAX_ORDER_BYTES} bytes")
             order = msgspec.msgpack.decode(sent, type=Order)
-            filters = _after(self._filters, order)
+            filters = _after(self.filters, order)
             if max(len(filters.ports), len(filters.networks)) > MAX_PORTS:
                 raise ValueError(f"It has more than {MAX_PORTS} ports or networks")
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
@@ -113,7 +121,7 @@ class Guard:
     def announce_arrivals(self) -> None:
         """A guest that has moved here may send nothing, and be sought on its old host."""
         with suppress(ToolFailure):
-            found, ports = links.listed(), self._filters.ports
+            found, ports = links.listed(), self.filters.ports
             up = {k for k in ports if "LOWER_UP" in found.get(tap_of(k), {}).get("flags", ())}
             for key, port in ((key, ports[key]) for key in sorted(up - self._announced)):
                 with suppress(OSError, ToolFailure):
@@ -141,9 +149,9 @@ class Guard:
     def _apply(self, order: Order, is_new: bool = False) -> None:
         """The rules come first, and wait for no link."""
         try:
-            self._load(self._filters)
+            self._load(self.filters)
             if is_new or not self.is_busy:
-                self._plumbing.begin(order, self._filters)
+                self._plumbing.begin(order, self.filters)
         except FAILURES as failure:
             self._plumbing.give_up(failure)
         self._work()
@@ -152,7 +160,7 @@ class Guard:
         self._plumbing.work(WORK_FOR_S)
         error = None
         try:
-            self.dhcp.match(self._filters, _indexes())
+            self.dhcp.match(self.filters, _indexes())
             if self._plumbing.failure:
                 raise self._plumbing.failure
             if not links.BRIDGE_HOOKS.exists():
@@ -227,27 +235,39 @@ def _readable(sockets: list[socket.socket], within_s: float) -> set[socket.socke
         return {key.data for key, _ in selector.select(within_s)}
 
 
+def _listening(path: Path) -> socket.socket:
+    (draft := path.with_suffix(".new")).unlink(missing_ok=True)
+    listener = socket.socket(socket.AF_UNIX)
+    with short_path(draft) as short:
+        listener.bind(short)
+    draft.chmod(0o660)
+    listener.listen()
+    draft.replace(path)
+    return listener
+
+
 def serve(path: Path, on_ready: Callable[[], None]) -> None:
     """Only the socket's owner and its group may give orders. They are saved beside it."""
     guard = Guard(path.with_name("filters"))
-    (draft := path.with_suffix(".new")).unlink(missing_ok=True)
     with (
-        socket.socket(socket.AF_UNIX) as listener,
+        closing(Wants()) as wants,
+        _listening(wants_socket(path)) as for_wants,
+        _listening(path) as listener,
         socket.socket(socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK) as link_news,
     ):
         link_news.bind((0, _OF_LINKS))
-        with short_path(draft) as short:
-            listener.bind(short)
-        draft.chmod(0o660)
-        listener.listen()
-        draft.replace(path)
         guard.look()
         on_ready()
         while True:
             within_s = 0 if guard.is_busy else LOOK_EVERY_S
-            ready = _readable([listener, link_news, *guard.dhcp.listeners], within_s)
-            for asked in ready - {listener, link_news}:
+            own = [listener, link_news, for_wants, wants.log]
+            ready = _readable([*own, *guard.dhcp.listeners], within_s)
+            for asked in ready.difference(own):
                 guard.dhcp.answer(asked)
+            if for_wants in ready:
+                with suppress(OSError):
+                    wants.answer_to(for_wants.accept()[0])
+            wants.pass_on(guard.filters, wants.log in ready)
             if link_news in ready:
                 with suppress(OSError):
                     while link_news.recv(1):

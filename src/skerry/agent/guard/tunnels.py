@@ -33,7 +33,9 @@ class Tunnels:
     def match(self, networks: dict[int, Segment], own_end: str | None) -> Iterator[None]:
         """`links.connect` then plugs in the new ones."""
         for vni, segment in networks.items():
-            if self._made.get(vni) != (wanted := (replace(segment, far=()), own_end)):
+            if self._made.get(vni) != (
+                wanted := (replace(segment, far=(), sites={}, elsewhere=()), own_end)
+            ):
                 self._made.pop(vni, None)
                 with IPRoute() as kernel:
                     _make_bridge(kernel, vni, segment)

@@ -3,15 +3,16 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 from msgspec.structs import replace
 
 from skerry.agent.driver import GuestFailure
-from skerry.agent.guard.protocol import Order, Outcome, enforce
+from skerry.agent.guard.protocol import Order, Outcome, await_wants, enforce, wants_socket
 from skerry.agent.libvirt.domains import StoredPorts
 from skerry.agent.libvirt.settings import LibvirtSettings
 from skerry.compute.agents.protocol import HOLD_S, MAX_ERROR_LENGTH
+from skerry.compute.far_ports.protocol import WANT, Wants
 from skerry.compute.filters import FILTERS, FilterNews, FilterPoll
 from skerry.compute.filters.feed import CALL_TIMEOUT_S, LEAST_GAP_S
 from skerry.models.filters import server_of
@@ -63,6 +64,7 @@ class Ports:
     def follow(self, rpc: Rpc, hosts: list[str]) -> None:
         if self._settings.bridge:
             self._runtime.spawn(self._follow(rpc, frozenset(hosts)), "follow filters")
+            self._runtime.spawn(self._pass_wants_on(rpc, frozenset(hosts)), "ask for far ports")
 
     @asynccontextmanager
     async def providing(self, taps: frozenset[str]) -> AsyncIterator[None]:
@@ -109,7 +111,8 @@ class Ports:
     async def _follow(self, rpc: Rpc, hosts: frozenset[str]) -> None:
         while True:
             digest, gap_s = self._news.digest if self._news else b"", LEAST_GAP_S
-            poll = FilterPoll(hosts, digest, self.outlets)
+            asks = wants_socket(self._settings.guard).exists()
+            poll = FilterPoll(hosts, digest, self.outlets, asks_for_ways=asks)
             try:
                 asked_at = self._runtime.clock.monotonic()
                 news = await rpc.call_group(rpc.site, FILTERS, poll, HOLD_S + CALL_TIMEOUT_S)
@@ -121,6 +124,15 @@ class Ports:
             if await self._enforce():
                 self.on_enforced(hosts, self._ready())
             await asyncio.sleep(gap_s)
+
+    async def _pass_wants_on(self, rpc: Rpc, hosts: frozenset[str]) -> None:
+        """One that is lost comes again with the guest's next packet."""
+        while True:
+            if addresses := await await_wants(self._settings.guard):
+                with suppress(SkerryError):
+                    await rpc.call_group(rpc.site, WANT, Wants(hosts, addresses), CALL_TIMEOUT_S)
+            else:
+                await asyncio.sleep(RETRY_S)
 
     async def _enforce(self) -> bool:
         """Whether the guard has what the site last said."""

@@ -1,4 +1,4 @@
-"""A site's leader copies the ports that its own can reach at other sites.
+"""A site's leader copies the ports of the far hosts that its own are tied to.
 
 The way to a port is kept however long its site is silent. Its place in groups is not.
 Both go when that site is revoked or retired, and hosts then trade no packet with its hosts.
@@ -10,17 +10,19 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
-from skerry.compute.far_ports import protocol
+from skerry.compute.far_ports import protocol, ties
 from skerry.compute.far_ports.protocol import Digests, Hint, Interest, summary_of
+from skerry.compute.far_ports.publisher import Publisher
 from skerry.compute.filters.beats import BEAT_EVERY_S
 from skerry.mapper import Homes, Reader, RecordChange, Transaction
-from skerry.models.far_ports import FarBeat, FarPage, FarSite, check_ports
-from skerry.models.plans import PlanCopy, Share
+from skerry.models.far_ports import FarBeat, FarPage, FarSite, Tie, check_ports
+from skerry.models.formats import V0_9, fleet_uses
+from skerry.models.plans import NetworkNames, PlanCopy, Share
 from skerry.net.channel import MALFORMED, PATIENCE_S
 from skerry.net.topology import Group, Identity
 from skerry.networks import shares
 from skerry.networks.asking import STEP_S
-from skerry.networks.peers import Doubts, set_peer
+from skerry.networks.peers import BlockMaps, drop_peer, holders_in
 from skerry.runtime.errors import SkerryError
 
 READ_EVERY_S = 10.0
@@ -42,8 +44,10 @@ class _News:
 
 
 class Follower:
-    def __init__(self, homes: Homes) -> None:
-        self._homes, self._doubts = homes, Doubts(homes)
+    def __init__(self, homes: Homes, maps: BlockMaps, publisher: Publisher) -> None:
+        self._homes, self._maps, self._publisher = homes, maps, publisher
+        # Each project and site that has spoken of a tie which this one lacks.
+        self._strangers = set[tuple[str, str]]()
         # For each site that is followed.
         self._news: dict[str, _News] = {}
         self._next_store: asyncio.Event | None = None
@@ -78,14 +82,37 @@ class Follower:
             for project_id in hint.project_ids:
                 if homes.local.row(FarSite, project_id, site):
                     self._wake(site, project_id)
-                else:
-                    self._doubts.add(site, [project_id])
+                elif (project_id, site) not in self._strangers and site != homes.site:
+                    self._strangers.add((project_id, site))
+                    homes.runtime.spawn(self._meet(project_id, site), "meet a far site")
         elif homes.leader and not is_passed_on:
             homes.rpc.send(homes.leader, protocol.CHANGED, Hint(site, hint.project_ids))
 
+    async def _meet(self, project_id: str, site: str) -> None:
+        """If the region names it as a peer, it is read, which brings its ties."""
+
+        def meet(tx: Transaction) -> None:
+            if not fleet_uses(tx, V0_9):  # The site's next exchange names its peers.
+                if (share := shares.share_of(tx, project_id)).blocks:
+                    tx.put(share, turn=tx.revision)
+            elif site in holders_in(tx, project_id) and not tx.row(FarSite, project_id, site):
+                tx.add(FarSite(project_id=project_id, site=site, ties=()))
+
+        homes = self._homes
+        with suppress(SkerryError):
+            if homes.local.row(NetworkNames, project_id):
+                if fleet_uses(homes.local, V0_9) and site not in holders_in(
+                    homes.local, project_id
+                ):
+                    await self._maps.hurry(project_id)
+                await homes.write_now(meet)
+        await asyncio.sleep(LONGEST_RETRY_S)
+        self._strangers.remove((project_id, site))
+
     def _note_sites(self, changes: list[RecordChange[FarSite]] | None) -> None:
         for change in changes or ():
-            if change.stored.before is None and (far := change.after):
+            before, far = change.before, change.after
+            if far and (before is None or ties.far_hosts(before) != ties.far_hosts(far)):
                 self._wake(far.site, far.project_id)
 
     def _note_groups(self, groups: list[Group]) -> None:
@@ -175,10 +202,10 @@ class Follower:
     def _interests(self, site: str, due: Iterable[str], woken: set[str]) -> dict[str, Interest]:
         local, found = self._homes.local, {}
         for key in due:
-            if local.row(FarSite, key, site) and (plan := shares.copy_of(local, key)):
+            if (far := local.get(FarSite, key, site)) and (plan := shares.copy_of(local, key)):
                 reached = tuple(sorted(plan.reached_from(shares.share_of(local, key).blocks)))
                 known = _known(local, key, site) if key in woken else self._summary(key, site)
-                found[key] = Interest(reached, known)
+                found[key] = Interest(reached, known, ties.far_hosts(far))
         return found
 
     def _summary(self, project_id: str, site: str) -> bytes:
@@ -192,19 +219,44 @@ class Follower:
         homes = self._homes
         if not (asked and homes.topology.find(site)):
             return set(), set()
+        asked_at = homes.local.revision
         pages = await homes.rpc.call_group(site, protocol.READ, asked, STEP_S, PATIENCE_S)
         for page in pages.changed:
             stored = homes.local.get(FarPage, page.project_id, site, page.name)
             check_ports(page.ports, stored.ports if stored else b"")
             await asyncio.sleep(0)
-        self._doubts.add(site, (key for key in asked if key not in pages.digests))
         told = {key: pages.digests[key] for key in asked if key in pages.digests}
         new = {key: digests for key, digests in told.items() if digests is not None}
         differing = {key for key in new if isinstance(asked[key].known, bytes)}
         if new := {key: new[key] for key in new if key not in differing}:
-            await self._write_soon(partial(_store, site, new, pages.changed))
-        unlike = {key for key in new if _known(homes.local, key, site) != new[key]}
-        return told.keys() - differing - unlike, differing
+            await self._write_soon(partial(_store, site, new, pages.changed, asked_at))
+        unlike = {key for key in new if not _are_alike(homes.local, key, site, new[key], asked_at)}
+        heard = told.keys() - differing - unlike
+        for key in sorted(heard) if fleet_uses(homes.local, V0_9) else ():
+            await self._merge_ties(key, site, asked[key], pages.ties.get(key, []), asked_at)
+        return heard, differing
+
+    async def _merge_ties(
+        self, project_id: str, site: str, asked: Interest, told: list[ties.Told], asked_at: int
+    ) -> None:
+        """Only after a whole reading, so no tie ends while its site is silent."""
+        homes = self._homes
+        if (far := homes.local.get(FarSite, project_id, site)) is None or far.revision > asked_at:
+            return
+        pages = homes.local.query(FarPage).where(project_id=project_id, site=site)
+        emptied = {*(asked.hosts or ())} - {page.host for page in pages}
+
+        def is_needed(tie: Tie) -> bool:
+            return tie.far not in emptied and self._publisher.has_ports(project_id, tie.own)
+
+        def store(tx: Transaction) -> None:
+            if tx.get(FarSite, project_id, site) != far:
+                return
+            tx.put(far, ties=kept) if kept else drop_peer(tx, project_id, site)
+
+        kept = ties.merged(far.ties, told, is_needed, int(homes.runtime.clock.wall() * 1000))
+        if kept != far.ties or not kept:
+            await homes.write_now(store)
 
     async def _write_soon(self, write: Callable[[Transaction], None]) -> None:
         if self._next_store is None or self._next_store.is_set():
@@ -219,10 +271,19 @@ def _known(reader: Reader, project_id: str, site: str) -> Digests:
     return {page.name: page.digest * (page.revision > reader.restored_at) for page in pages}
 
 
-def _store(site: str, new: dict[str, Digests], changed: list[FarPage], tx: Transaction) -> None:
+def _are_alike(reader: Reader, project_id: str, site: str, told: Digests, asked_at: int) -> bool:
+    """A page that it was not told of has come with a tie since."""
+    pages = reader.query(FarPage).where(project_id=project_id, site=site)
+    later = {page.name for page in pages if page.revision > asked_at} - told.keys()
+    return {n: d for n, d in _known(reader, project_id, site).items() if n not in later} == told
+
+
+def _store(
+    site: str, new: dict[str, Digests], changed: list[FarPage], asked_at: int, tx: Transaction
+) -> None:
     for project_id, digests in new.items():
         for page in tx.query(FarPage).where(project_id=project_id, site=site).all():
-            if page.name not in digests:
+            if page.name not in digests and page.revision <= asked_at:
                 tx.delete(page)
     for page in changed:
         if page.site == site and tx.row(FarSite, page.project_id, site):
@@ -231,9 +292,9 @@ def _store(site: str, new: dict[str, Digests], changed: list[FarPage], tx: Trans
 
 def _forget(far: FarSite, stays_a_peer: bool, tx: Transaction) -> None:
     if stays_a_peer:
-        _store(far.site, {far.project_id: {}}, [], tx)
+        _store(far.site, {far.project_id: {}}, [], tx.revision, tx)
     else:
-        set_peer(tx, far.project_id, far.site, is_peer=False)
+        drop_peer(tx, far.project_id, far.site)
 
 
 def _misjudged(

@@ -5,11 +5,12 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache, partial
+from ipaddress import IPv4Address
 from typing import Any, NamedTuple
 
 import msgspec
 
-from skerry.compute.far_ports import protocol
+from skerry.compute.far_ports import protocol, ties
 from skerry.compute.far_ports.protocol import Digests, Hint, Interest, Pages, digest_of, summary_of
 from skerry.compute.filters.machine import tunnel_end
 from skerry.compute.filters.project import tunnel_block, vni_of
@@ -18,27 +19,25 @@ from skerry.mapper import Homes, Reader, RecordChange
 from skerry.mapper.keys import pack
 from skerry.models.far_ports import FarPage, FarPort, FarSite
 from skerry.models.filters import FarNic, Nic, collapsed
-from skerry.models.plans import Network, Plan, Share
+from skerry.models.plans import Network, Plan, PlanCopy, Share
 from skerry.models.ports import PortRow
 from skerry.models.servers import Server
 from skerry.net.topology import Group, Identity
 from skerry.networks import shares
 from skerry.networks.blocks.holding import covers
+from skerry.networks.peers import holders_in
 from skerry.runtime.batches import until_full
 
 # Hosts' rows change at every launch, so a new tunnel address is found only by looking again.
 KEPT_S = 30.0
-# A page goes whole to every peer when one of its ports changes.
-ADDRESSES_A_PAGE = 32
-# Each hint causes a reading. Projects with more peers than this share a budget of hints, so a
-# site's work does not grow with the fleet, and they hold up no smaller project's news.
-FEW_PEERS, WIDE_HINTS_A_SECOND = 8, 16
+# Sites that copy all of a project's ports get no hints if it has more peers than this.
+FEW_PEERS = 8
 # The rest are found by the next full reading.
 MAX_HINTED = 256
 
 
 class _View(NamedTuple):
-    """A project's pages of some of its networks."""
+    """A project's pages of some of its networks and hosts."""
 
     pages: list[FarPage]
     digests: Digests
@@ -48,25 +47,16 @@ class _View(NamedTuple):
 class _Edition:
     def __init__(self, made_at: float, pages: list[FarPage]) -> None:
         self.made_at, self.pages = made_at, pages
-        # Most peers ask about the same networks.
+        self.hosts = {page.host for page in pages}
+        # Those that copy every host's ask for the same.
         self.view = lru_cache(maxsize=4)(partial(_view_of, pages))
 
 
-class _Told(NamedTuple):
-    peers: frozenset[str]
-    digests: tuple[bytes, ...]
-
-    def unaware_after(self, before: "_Told") -> frozenset[str]:
-        is_same = self.digests == before.digests
-        return self.peers ^ before.peers if is_same else self.peers | before.peers
-
-
-_NOTHING_TOLD = _Told(frozenset(), ())
-
-
 class Publisher:
-    def __init__(self, homes: Homes, take_hint: Callable[[Identity, Hint], None]) -> None:
-        self._homes, self._take_hint = homes, take_hint
+    def __init__(self, homes: Homes) -> None:
+        self._homes = homes
+        # For a site that reads ports, and with which this one has no tie.
+        self.on_stranger: Callable[[Identity, Hint], None] = lambda *_: None
         self._editions: dict[str, _Edition] = {}
         # Each published server's project by its stored key, so that no other server is decoded.
         self._owners: dict[bytes, str] = {}
@@ -76,50 +66,67 @@ class Publisher:
         homes.watch(FarSite, self._note_peers)
         homes.while_leading(self._hint)
 
+    def has_ports(self, project_id: str, host: str) -> bool:
+        return host in self._edition(project_id).hosts
+
+    def pages_of(self, project_id: str, host: str, network_id: str) -> list[FarPage]:
+        """Of the networks that that one reaches."""
+        plan = shares.copy_of(self._homes.local, project_id) or Plan()
+        reached = tuple(sorted(plan.reached_from([network_id])))
+        return self._edition(project_id).view(reached, (host,)).pages
+
+    def host_with(self, project_id: str, network_id: str, address: str) -> str | None:
+        local = self._homes.local
+        rows = local.query(PortRow).where(network_id=network_id, number=int(IPv4Address(address)))
+        row = rows.first()
+        server = row and row.project_id == project_id and local.get(Server, row.server_id)
+        host = server.host if server else None
+        return host if host and self.has_ports(project_id, host) else None
+
     async def _read(self, peer: Identity, asked: dict[str, Interest]) -> Pages:
         require_all_known(reader := await self._homes.sync(), self._homes.site)
-        digests, changed, unshared = dict[str, Digests | None](), [], []
+        pages, changed, untied = Pages({}, [], {}), [], []
+        now_ms = int(self._homes.runtime.clock.wall() * 1000)
         for project_id, interest in asked.items():
-            if not reader.row(FarSite, project_id, peer.site):
-                unshared.append(project_id)
-            elif shares.copy_of(reader, project_id):
-                view, known = self._edition(project_id).view(interest.network_ids), interest.known
-                digests[project_id] = (
-                    None if known in (view.summary, view.digests) else view.digests
-                )
+            far = reader.get(FarSite, project_id, peer.site)
+            is_peer = far or peer.site in holders_in(reader, project_id)
+            if not (far or (is_peer and interest.hosts == ())):
+                untied.append(project_id)
+            if is_peer and shares.copy_of(reader, project_id):
+                edition, known = self._edition(project_id), interest.known
+                view = edition.view(interest.network_ids, interest.hosts)
+                is_known = known in (view.summary, view.digests)
+                pages.digests[project_id] = None if is_known else view.digests
                 if isinstance(known, dict):
                     changed += [page for page in view.pages if known.get(page.name) != page.digest]
-        if unshared:
-            self._take_hint(peer, Hint(peer.site, unshared))
-        return Pages(digests, list(until_full(changed, lambda page: len(page.ports))))
+                if far:
+                    pages.ties[project_id] = ties.as_told(
+                        far.ties, edition.hosts.__contains__, now_ms
+                    )
+        if untied:
+            self.on_stranger(peer, Hint(peer.site, untied))
+        pages.changed.extend(until_full(changed, lambda page: len(page.ports)))
+        return pages
 
     async def _hint(self) -> None:
-        homes, now = self._homes, self._homes.runtime.clock.monotonic
-        told, wide_at = dict[str, _Told](), now()
+        """To each site whose tied hosts' ports have changed."""
+        homes, told = self._homes, dict[str, dict[str, bytes]]()
         self._changed = {each.project_id for each in homes.local.query(FarSite)}
         while True:
             self._has_news.clear()
-            changed, self._changed = self._changed, set()
-            due, wide, has_budget = defaultdict(list), set[str](), now() >= wide_at
+            changed, self._changed, due = self._changed, set(), defaultdict(list)
             for project_id in sorted(changed):
-                rows = homes.local.query(FarSite).where(project_id=project_id)
-                if (is_wide := rows.count() > FEW_PEERS) and not has_budget:
-                    self._changed.add(project_id)
-                    continue
-                before, latest = told.pop(project_id, _NOTHING_TOLD), _NOTHING_TOLD
-                if peers := frozenset(each.site for each in rows):
-                    digests = tuple(page.digest for page in self._edition(project_id).pages)
-                    latest = told[project_id] = _Told(peers, digests)
-                    await asyncio.sleep(0)
-                unaware = latest.unaware_after(before)
-                wide.update(unaware if is_wide else ())
-                for site in unaware:
-                    due[site].append(project_id)
+                before, rows = told.pop(project_id, {}), homes.local.query(FarSite)
+                for far in (peers := rows.where(project_id=project_id).all()):
+                    if far.ties and not (ties.is_whole(far) and len(peers) > FEW_PEERS):
+                        shown = self._edition(project_id).view(None, ties.own_hosts(far)).summary
+                        told.setdefault(project_id, {})[far.site] = shown
+                        if shown != before.get(far.site):
+                            due[far.site].append(project_id)
+                await asyncio.sleep(0)
             for site, project_ids in sorted(due.items()):
                 hint = Hint(homes.site, project_ids[:MAX_HINTED])
                 homes.rpc.post(site, protocol.CHANGED, hint, is_urgent=False)
-            if wide:
-                wide_at = now() + len(wide) / WIDE_HINTS_A_SECOND
             await asyncio.sleep(protocol.LEAST_GAP_S)
             if not self._changed:
                 await self._has_news.wait()
@@ -130,7 +137,7 @@ class Publisher:
             self._is_watching = True
             homes.watch(Server, self._note_servers)
             homes.topology.watch(self._note_groups)
-            for kind in (PortRow, Share):
+            for kind in (PortRow, Share, PlanCopy):
                 homes.watch(kind, self._note_rows)
         if (plan := shares.copy_of(homes.local, project_id)) is None:
             return _Edition(now, [])
@@ -166,8 +173,8 @@ class Publisher:
                 self._note(project_id)
 
     def _note(self, project_id: str) -> None:
-        self._editions.pop(project_id, None)
-        self._tell(project_id)
+        if self._editions.pop(project_id, None):
+            self._tell(project_id)
 
     def _tell(self, project_id: str) -> None:
         if self._homes.is_leader:
@@ -175,8 +182,12 @@ class Publisher:
             self._has_news.set()
 
 
-def _view_of(pages: list[FarPage], network_ids: tuple[str, ...]) -> _View:
-    shown = [page for page in pages if page.network_id in network_ids]
+def _view_of(
+    pages: list[FarPage], network_ids: tuple[str, ...] | None, hosts: tuple[str, ...] | None
+) -> _View:
+    """None stands for all."""
+    shown = [page for page in pages if hosts is None or page.host in hosts]
+    shown = [page for page in shown if network_ids is None or page.network_id in network_ids]
     digests = {page.name: page.digest for page in shown}
     return _View(shown, digests, summary_of(digests))
 
@@ -193,11 +204,11 @@ def _pages_of(
             plan.find(Network, row.network_id),
             server and tunnel_end(reader, site, server.host),
         )
-        if network and end and covers(share, port):
+        if network and server and end and covers(share, port):
             with suppress(ValueError):  # Its host has an address that no tunnel can end at.
                 way = FarNic(Nic(port.address, port.mac), end, vni_of(block, network))
                 far = _far_port(way, port.groups, port.pairs)
-                listed[f"{network.id} {(row.number or 0) // ADDRESSES_A_PAGE}"].append(far)
+                listed[f"{network.id} {server.host}"].append(far)
     encoded = {name: msgspec.msgpack.encode(ports) for name, ports in listed.items()}
     return [
         FarPage(

@@ -27,13 +27,15 @@ from skerry.directory.standing import awaited_for
 from skerry.mapper import Homes, Reader, RecordChange
 from skerry.models.far_ports import FarPage, FarSite
 from skerry.models.filters import DEFAULT_GROUP, Filters, Mac
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.hosts import Claim, Host
-from skerry.models.plans import NetworkNames, Plan, PlanCopy, SeenPlan
+from skerry.models.plans import NetworkNames, Plan, PlanCopy, SeenPlan, Share
 from skerry.models.ports import Outlet
 from skerry.models.servers import Server
 from skerry.net.rpc import Method
 from skerry.net.topology import Group, Identity
 from skerry.networks import remains, shares
+from skerry.networks.peers import holders_in
 from skerry.networks.protocol import JOIN
 from skerry.runtime.errors import SkerryError
 
@@ -48,6 +50,8 @@ class FilterPoll(msgspec.Struct, frozen=True):
     digest: bytes
     # The address that each of their routers sends from, by that one's MAC address.
     outlets: dict[Mac, str] = {}
+    # Whether they say whom their guests send to. If not, as in 0.8.0, they get every far port.
+    asks_for_ways: bool = False
 
     def __post_init__(self) -> None:
         for address in self.outlets.values():
@@ -63,6 +67,11 @@ class FilterNews(msgspec.Struct, frozen=True):
 
 # At any replica. It waits for news, and gives None if there is none in time.
 FILTERS = Method[FilterPoll, FilterNews | None]("agent.filters", FilterPoll, FilterNews | None)
+
+
+# At a site's leader, from its own nodes: a host needs every far port of those projects.
+WANT_ALL = Method[list[str], None]("compute.want_all_far_ports", list[str], None)
+WANT_ALL_EVERY_S = 10.0
 
 
 class _Draft(msgspec.Struct):
@@ -84,6 +93,8 @@ class FilterFeed:
         self._revision: int | None = None
         # The polls that wait, each with the hosts and the projects that it depends on.
         self._held: dict[asyncio.Future[None], set[str]] = {}
+        # By project.
+        self._wanted_all_at: dict[str, float] = {}
         homes.rpc.serve(FILTERS, self._poll, is_agent_of(homes.site))
         outlets.serve_outlets(homes)
 
@@ -97,6 +108,7 @@ class FilterFeed:
                 homes.watch(kind, self._note_rows)
             for far_kind in (FarSite, FarPage):
                 homes.watch(far_kind, self._note_far)
+            homes.watch(Share, self._note_blocks)
             homes.topology.watch(self._note_groups)
         deadline, hosts = now() + HOLD_S, sorted(poll.hosts) or [""]
         while True:
@@ -108,6 +120,8 @@ class FilterFeed:
                 if not draft.is_whole:
                     await self._keep_outlets(hosts[0], poll.outlets)
                 await self._do_chores(hosts[0], draft)
+                if not poll.asks_for_ways:
+                    await self._want_all(draft.projects)
                 if draft.news.digest != poll.digest:
                     return draft.news
                 if not (await asyncio.wait([change], timeout=max(0, deadline - now())))[0]:
@@ -121,6 +135,18 @@ class FilterFeed:
                 await self._homes.write(
                     self._homes.site, outlets.KEEP, (host, lost), CHORE_WITHIN_S
                 )
+
+    async def _want_all(self, project_ids: set[str]) -> None:
+        homes, now = self._homes, self._homes.runtime.clock.monotonic()
+        since = now - WANT_ALL_EVERY_S
+        self._wanted_all_at = {key: at for key, at in self._wanted_all_at.items() if at > since}
+        due = [
+            key for key in project_ids - self._wanted_all_at.keys() if holders_in(homes.local, key)
+        ]
+        if due and fleet_uses(homes.local, V0_9):
+            self._wanted_all_at |= dict.fromkeys(due, now)
+            with suppress(SkerryError):
+                await homes.rpc.call_group(homes.site, WANT_ALL, sorted(due), CHORE_WITHIN_S)
 
     async def _do_chores(self, host: str, draft: _Draft) -> None:
         """A plain launch joins no project, though its default group may be in that one's plan."""
@@ -222,6 +248,12 @@ class FilterFeed:
         for row in filter(None, (change.after or change.before for change in changes or ())):
             self._projects.pop(row.project_id, None)
             self._wake(row.project_id)
+
+    def _note_blocks(self, changes: list[RecordChange[Share]] | None) -> None:
+        for change in changes or ():
+            before, after = change.before, change.after
+            if after and after.blocks != (before.blocks if before else {}):
+                self._note_far([change])
 
     def _note_groups(self, groups: list[Group]) -> None:
         if any(group.name == self._homes.site for group in groups):

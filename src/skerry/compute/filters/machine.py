@@ -11,11 +11,13 @@ from skerry.compute.filters.project import ProjectFilters, Wiring
 from skerry.mapper import Reader
 from skerry.models import filters
 from skerry.models.filters import OTHER_SITES, SHARED_DOMAIN, Filters, Outside, Segment, router_mac
+from skerry.models.formats import V0_9, fleet_uses
 from skerry.models.hosts import Host
 from skerry.models.plans import Router
 from skerry.models.ports import SHARED_OUTLET, Port
 from skerry.net.topology import Group, Topology
 from skerry.networks import shares
+from skerry.networks.peers import map_of
 
 
 def tunnel_end(reader: Reader, site: Group, name: str | None) -> str | None:
@@ -70,10 +72,19 @@ class MachineFilters:
                 joined = project.plan.networks_with(network.id)
                 peers = self._peers({host for each in joined for host in project.hosts_on(each)})
                 for each in joined:
-                    far = project.far_nics(each), project.far_sites(each), self._unread(project)
+                    ways = project.far_nics(each, self._hosts)
+                    far = (
+                        ways,
+                        project.far_sites(ways),
+                        self._unread(project),
+                        project.elsewhere(each),
+                    )
                     found.networks[project.vni(each)] = Segment(domain, each.mtu, peers, *far)
                 if (router := project.plan.router_of(network.id)) and router.is_up:
-                    mac, legs = router_mac(router.id, self._hosts[0]), project.legs(router)
+                    mac, legs = (
+                        router_mac(router.id, self._hosts[0]),
+                        project.legs(router, self._hosts),
+                    )
                     outside, is_sharing = self._outside(router, homed), self._shares_outlet(router)
                     found.routers[domain] = filters.Router(mac, legs, outside, is_sharing)
         if any(router.shares_outlet for router in found.routers.values()):
@@ -90,6 +101,8 @@ class MachineFilters:
         sites = filter(None, map(self._topology.find, project.unread_sites))
         unread = [site.name for site in sites if not site.is_shut_out]
         knows_peers = shares.is_confirmed(reader, shares.share_of(reader, project.project_id))
+        if fleet_uses(reader, V0_9):
+            knows_peers = map_of(reader, project.project_id) is not None
         if not knows_peers and unread == project.unread_sites:
             unread.append(OTHER_SITES)
         return tuple(unread)

@@ -12,7 +12,7 @@ import msgspec
 from skerry.compute import claims
 from skerry.mapper import Reader, replace
 from skerry.models import filters
-from skerry.models.far_ports import FarPage, FarPort, FarSite, ports_in
+from skerry.models.far_ports import EVERY_HOST, FarPage, FarPort, FarSite, ports_in
 from skerry.models.filters import (
     FIXED_GROUPS,
     FarNic,
@@ -25,10 +25,13 @@ from skerry.models.filters import (
     mac_block,
 )
 from skerry.models.hosts import MacBlock
-from skerry.models.plans import Group, GroupRule, Network, Plan, Router, Subnet
+from skerry.models.plans import Group, GroupRule, Network, Plan, Router, Spans, Subnet
 from skerry.models.ports import Port
 from skerry.models.servers import Server
 from skerry.networks import rules
+from skerry.networks.blocks import spans
+from skerry.networks.shares import share_of
+from skerry.networks.subnets import hosts_of, parse_address
 
 
 class Wiring(NamedTuple):
@@ -80,7 +83,8 @@ class ProjectFilters:
         self._ports = [port for _, each in sorted(servers.items()) for port in each.ports.values()]
         self._block = tunnel_block(reader, project_id, self._ports)
         self._has_far_members = has_far_members and self._block is not None
-        self._far, self._sites = _far_ports(reader, project_id, self.plan, self._ports)
+        self._far, self._sites, self._tied = _far_ports(reader, project_id, self.plan, self._ports)
+        self._blocks, self._elsewhere = share_of(reader, project_id).blocks, dict[str, Spans]()
         self.unread_sites = _unread_sites(reader, project_id)
         self._rules = self._rules_by_group()
         self._remote = {rule.remote_group for listed in self._rules.values() for rule in listed}
@@ -132,11 +136,23 @@ class ProjectFilters:
             if self._has_plan or key in FIXED_GROUPS
         }
 
-    def far_nics(self, network: Network) -> tuple[FarNic, ...]:
-        return tuple(port.way for port in self._far[network.id])
+    def far_nics(self, network: Network, hosts: list[str]) -> tuple[FarNic, ...]:
+        """Those on the far hosts that these are tied to."""
+        asking = {EVERY_HOST, *hosts}
+        ways = (port.way for port in self._far[network.id])
+        return tuple(way for way in ways if not asking.isdisjoint(self._tied[way.nic.mac]))
 
-    def far_sites(self, network: Network) -> dict[str, str]:
-        return {port.way.end: self._sites[port.way.end] for port in self._far[network.id]}
+    def far_sites(self, ways: Iterable[FarNic]) -> dict[str, str]:
+        return {way.end: self._sites[way.end] for way in ways}
+
+    def elsewhere(self, network: Network) -> Spans:
+        if network.id not in self._elsewhere:
+            own = self.plan.subnets_of(network.id)
+            every = spans.joined((r.start, r.stop) for r in (hosts_of(s.cidr) for s in own))
+            gateways = spans.of(int(parse_address(s.gateway)) for s in own if s.gateway)
+            here = spans.union(self._blocks.get(network.id, ()), gateways)
+            self._elsewhere[network.id] = spans.without(every, here)
+        return self._elsewhere[network.id]
 
     def hosts_on(self, network: Network) -> set[str]:
         return {
@@ -146,15 +162,15 @@ class ProjectFilters:
             for host in filter(None, wiring.hosts)
         }
 
-    def legs(self, router: Router) -> tuple[Leg, ...]:
+    def legs(self, router: Router, hosts: list[str]) -> tuple[Leg, ...]:
         addresses, behind = defaultdict(list), self.plan.subnets_behind(router.id)
         for subnet in behind:
             addresses[subnet.network_id].append(f"{subnet.gateway}/{subnet.cidr.partition('/')[2]}")
         neighbours, subnet_ids = defaultdict(list), {subnet.id for subnet in behind}
         for port in (port for port in self._ports if port.subnet_id in subnet_ids):
             neighbours[port.network_id].append(Nic(port.address, port.mac))
-        for network_id in addresses:
-            neighbours[network_id] += (port.way.nic for port in self._far[network_id])
+        for network in (each for each in self.plan.all(Network) if each.id in addresses):
+            neighbours[network.id] += (way.nic for way in self.far_nics(network, hosts))
         return tuple(
             Leg(self.vni(network), tuple(addresses[network.id]), tuple(neighbours[network.id]))
             for network in self.plan.all(Network)
@@ -234,20 +250,25 @@ def _unread_sites(reader: Reader, project_id: str) -> list[str]:
 
 def _far_ports(
     reader: Reader, project_id: str, plan: Plan, own: list[Port]
-) -> tuple[defaultdict[str, list[FarPort]], dict[str, str]]:
-    """By network, with the site of each tunnel's end.
+) -> tuple[defaultdict[str, list[FarPort]], dict[str, str], dict[str, set[str]]]:
+    """By network, with the site of each tunnel's end, and by MAC address the hosts tied to each.
 
     An address may have moved, so this site counts first, and then newer news.
     """
     found, sites, seen = defaultdict(list), {}, {port.mac for port in own}
-    heard = {far.site for far in reader.query(FarSite).where(project_id=project_id) if far.is_heard}
+    peers = reader.query(FarSite).where(project_id=project_id).all()
+    heard, ties, tied = {far.site for far in peers if far.is_heard}, defaultdict(set), {}
+    for far in peers:
+        for tie in far.ties:
+            ties[far.site, tie.far].add(tie.own)
     pages = reader.query(FarPage).where(project_id=project_id)
     for page in sorted(pages, key=lambda page: (page.site not in heard, -page.revision)):
         if page.revision > reader.restored_at and page.network_id in plan.items:
             for port in (port for port in ports_in(page.ports) if port.way.nic.mac not in seen):
                 seen.add(port.way.nic.mac)
                 sites[port.way.end] = page.site
+                tied[port.way.nic.mac] = ties[page.site, page.host] | ties[page.site, EVERY_HOST]
                 found[page.network_id].append(
                     port if page.site in heard else replace(port, groups=())
                 )
-    return found, sites
+    return found, sites, tied

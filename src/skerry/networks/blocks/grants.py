@@ -41,7 +41,13 @@ class Grants:
         known, key = self._before.get(want.site), want.lack.network_id
         if not (known and _still_stands(want, known) and self._plan.find(Network, key)):
             return None
-        if self._grant(want.site, want.lack, want.count, SPARE_SHARE) >= want.count:
+        count = want.count
+        if not (want.lack.address or self._joins[want.site].blocks.get(key)):
+            count = max(count, self._hinted_share(want.site, want.lack))
+        if (
+            self._grant(want.site, want.lack, count, SPARE_SHARE * (count == want.count))
+            >= want.count
+        ):
             return None
         fit = fitting(self._plan, want.lack)
         held = {
@@ -57,22 +63,20 @@ class Grants:
             return ()
         return tuple(key for key in subnet_ids if not self._top_up(self._joins[said.site], key))
 
-    def peers_of(self, site: str) -> tuple[str, ...]:
-        """The other sites that may have ports which its own can reach."""
-        reached = self._plan.reached_from(self._joins[site].blocks)
-        found = (name for name, join in self._joins.items() if not reached.isdisjoint(join.blocks))
-        return tuple(name for name in found if name != site)
-
     def _top_up(self, join: Join, subnet_id: str) -> int:
         if (subnet := self._plan.find(Subnet, subnet_id)) is None:
             return 0
         lack = Lack(subnet.network_id, subnet.id)
-        hints = edits.required(self._plan, Network, subnet.network_id).hints
         held = join.blocks.get(subnet.network_id)
-        if join.site in hints and not spans.common(held or (), fitting(self._plan, lack)):
-            free = spans.size(self._free(lack))
-            return self._grant(join.site, lack, int(free * HINTED_SHARE / len(hints)) or 1, 0)
+        has_none = not spans.common(held or (), fitting(self._plan, lack))
+        if has_none and (share := self._hinted_share(join.site, lack)):
+            return self._grant(join.site, lack, share, 0)
         return 0 if held is None else self._grant(join.site, lack, 0, SPARE_SHARE)
+
+    def _hinted_share(self, site: str, lack: Lack) -> int:
+        if site not in (hints := edits.required(self._plan, Network, lack.network_id).hints):
+            return 0
+        return int(spans.size(self._free(lack)) * HINTED_SHARE / len(hints)) or 1
 
     def _grant(self, site: str, lack: Lack, count: int, spare_share: float) -> int:
         """What it adds to spare doubles what the site has."""

@@ -1,0 +1,150 @@
+"""Finding out which far addresses a host's guests send to, so that its site can fetch the ways.
+
+The firewall logs a frame for an address that another site may have, unless the host has its way.
+It does so before any group's rules, which cannot yet know whether that address is a member's.
+Ways that are in use are named now and then too, so that they last.
+"""
+
+import json
+import socket
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from ipaddress import IPv4Address
+from itertools import islice
+
+import msgspec
+
+from skerry.agent.guard import links, names
+from skerry.agent.guard.protocol import tap_of
+from skerry.models.filters import MAX_WANTS, Filters, Segment
+from skerry.networks.blocks import spans
+
+# For the guests of one domain. Each address counts once in that time.
+MISSES_A_SECOND, AGAIN_AFTER_MS = 200, 700
+NAME_USED_EVERY_S = 20
+_LOG_GROUP, _NETLINK_NETFILTER = 0x534B, 12
+# From linux/netfilter/nfnetlink_log.h.
+_PACKET, _CONFIGURE, _REQUEST_AND_ACK = 4 << 8, 4 << 8 | 1, 5
+_COMMAND, _MODE, _BIND, _COPY_PACKET = 1, 2, 1, 2
+_HEADER, _PAYLOAD, _PREFIX, _ARP = 1, 9, 10, b"\x08\x06"
+
+
+def bridge_parts(filters: Filters) -> Iterator[str]:
+    """Sets and chains for the firewall's bridge table."""
+    used = {port.network for port in filters.ports.values()}
+    domains = defaultdict[int, dict[int, Segment]](dict)
+    for vni, segment in filters.networks.items():
+        domains[segment.domain][vni] = segment
+    chains = {}
+    for domain, segments in domains.items():
+        if not (runs := spans.joined(run for each in segments.values() for run in each.elsewhere)):
+            continue
+        ranges = ", ".join(f"{IPv4Address(start)}-{IPv4Address(stop - 1)}" for start, stop in runs)
+        ranges = f"flags interval; elements = {{ {ranges} }}"
+        yield f"set elsewhere_{domain} {{ type ipv4_addr; {ranges} }}"
+        known = ", ".join(_with_one_meaning(list(segments.values())))
+        yield f"set ways_{domain} {{ type ipv4_addr; {f'elements = {{ {known} }}' * bool(known)} }}"
+        recent = f"flags dynamic,timeout; timeout {AGAIN_AFTER_MS}ms; size {MAX_WANTS}"
+        yield f"set asked_{domain} {{ type ipv4_addr; {recent}; }}"
+        for vni in (vni for vni in segments if vni in used):
+            chains[vni], rules = f"miss_{vni}", []
+            for end in ("arp daddr ip", "ip daddr"):
+                is_new = (
+                    f"{end} @elsewhere_{domain} {end} != @ways_{domain} {end} != @asked_{domain}"
+                )
+                limit = f"limit rate {MISSES_A_SECOND}/second burst {MISSES_A_SECOND} packets"
+                log = f'log prefix "{vni}" group {_LOG_GROUP} queue-threshold 1'
+                rules.append(f"{is_new} {limit} add @asked_{domain} {{ {end} }} {log}")
+            yield "\n".join([f"chain {chains[vni]} {{", *rules, "}"])
+    cases = ", ".join(
+        f'"{tap_of(key)}": jump {chains[port.network]}'
+        for key, port in filters.ports.items()
+        if port.network in chains and (port.groups or port.is_open)
+    )
+    switch = f"iifname vmap {{ {cases} }}" * bool(cases)
+    yield f"chain misses {{\ntype filter hook prerouting priority -290;\n{switch}\n}}"
+
+
+def _with_one_meaning(segments: list[Segment]) -> list[str]:
+    """Subnets that are not routed may overlap, and the way to one's port is none to the other's."""
+    found = []
+    for segment in segments:
+        others = [each.elsewhere for each in segments if each is not segment]
+        for address in (way.nic.address for way in segment.far):
+            if not any(spans.has(runs, int(IPv4Address(address))) for runs in others):
+                found.append(address)
+    return sorted(set(found))
+
+
+class Wants:
+    def __init__(self) -> None:
+        self.log = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, _NETLINK_NETFILTER)
+        self._configure(_COMMAND, struct.pack("B", _BIND))
+        self._configure(_MODE, struct.pack("!IBx", 32, _COPY_PACKET))
+        self.log.setblocking(False)
+        # Each network and address that the agent has yet to be told.
+        self._due: dict[tuple[int, str], None] = {}
+        self._agent: socket.socket | None = None
+        self._named_at = time.monotonic()
+
+    def close(self) -> None:
+        self.log.close()
+
+    def answer_to(self, agent: socket.socket) -> None:
+        """It is answered once there is something to say."""
+        if self._agent:
+            self._agent.close()
+        self._agent = agent
+
+    def pass_on(self, filters: Filters, has_news: bool) -> None:
+        with suppress(OSError):  # What has overflowed comes again.
+            while has_news and len(self._due) < 8 * MAX_WANTS:
+                self._due |= dict.fromkeys(_logged(self.log.recv(1 << 16)))
+            if has_news:
+                self._due.clear()  # Nobody listens, and the log must be emptied.
+        if time.monotonic() > self._named_at + NAME_USED_EVERY_S:
+            self._named_at = time.monotonic()
+            with suppress(links.ToolFailure):
+                self._due |= dict.fromkeys(_in_use(filters))
+        if self._agent and self._due:
+            some = list(islice(self._due, MAX_WANTS))
+            with suppress(OSError), self._agent as agent:
+                agent.sendall(msgspec.msgpack.encode(some))
+                self._due = dict.fromkeys(islice(self._due, MAX_WANTS, None))
+            self._agent = None
+
+    def _configure(self, kind: int, value: bytes) -> None:
+        attribute = (struct.pack("=HH", 4 + len(value), kind) + value).ljust(12, b"\0")
+        body = struct.pack("!BBH", 0, 0, _LOG_GROUP) + attribute[: (7 + len(value)) & ~3]
+        header = struct.pack("=IHHII", 16 + len(body), _CONFIGURE, _REQUEST_AND_ACK, 0, 0)
+        self.log.send(header + body)
+        if error := -struct.unpack_from("=i", self.log.recv(4096), 16)[0]:
+            raise OSError(error, "Cannot read the firewall's log. Load nfnetlink_log")
+
+
+def _logged(messages: bytes) -> Iterator[tuple[int, str]]:
+    while messages:
+        size, kind = struct.unpack_from("=IH", messages)
+        body, messages, found = messages[20:size], messages[(size + 3) & ~3 :], {}
+        while kind == _PACKET and body:
+            size, name = struct.unpack_from("=HH", body)
+            found[name], body = body[4:size], body[(size + 3) & ~3 :]
+        at = 24 if found.get(_HEADER, b"").startswith(_ARP) else 16
+        vni, address = found.get(_PREFIX, b"").rstrip(b"\0"), found.get(_PAYLOAD, b"")[at : at + 4]
+        if vni.isdigit() and len(address) == 4:
+            yield int(vni), socket.inet_ntoa(address)
+
+
+def _in_use(filters: Filters) -> Iterator[tuple[int, str]]:
+    """One address at each far host that frames have lately gone to."""
+    if not any(segment.far for segment in filters.networks.values()):
+        return
+    entries = json.loads(links.run("bridge", "-json", "-statistics", "fdb", "show"))
+    lately = (each for each in entries if "dst" in each and each["used"] <= 2 * NAME_USED_EVERY_S)
+    used = {(each["ifname"], each["mac"]) for each in lately}
+    for vni, segment in filters.networks.items():
+        ways = (way for way in segment.far if (names.far_tunnel_of(vni), way.nic.mac) in used)
+        yield from ((vni, address) for address in {w.end: w.nic.address for w in ways}.values())
