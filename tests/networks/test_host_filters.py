@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from skerry.compute.filters.project import ProjectFilters
 from skerry.models.filters import TCP, Rule
 from skerry.models.ports import SHARED_OUTLET, Outlet
 from tests.compute.sites import Site
-from tests.compute.test_filters import told
+from tests.compute.test_filters import asking, told
 from tests.compute.test_real_hosts import SOUND, real_image, set_drivers
 from tests.compute.test_restore import back_up, restore
 from tests.networks.neutron import SSH, address_of, in_groups, on
@@ -68,6 +69,33 @@ def test_a_host_follows_a_groups_rules_and_a_restore_brings_no_old_one_back(site
         site.fleet.heal()
         site.world.run_for(20)
         assert rules_on(site, server_id) == ()
+
+
+def test_a_launch_makes_no_other_host_work_out_its_other_projects(
+    site, neutron, stranger, monkeypatch
+):
+    networks = {each: each.network() for each in (neutron, stranger)}
+
+    def launch(tenant, host):
+        site.change(other := HOSTS[1 - host], disabled=True)
+        tenant.client.boot(1, site.name, imageRef=site.image, **on(networks[tenant]))
+        site.change(other, disabled=False)
+
+    for tenant, host in ((neutron, 0), (stranger, 0), (neutron, 1)):
+        launch(tenant, host)
+    site.world.run_for(3)
+    digest, worked, port = told(site, HOSTS[0]).digest, set(), ProjectFilters.port
+
+    def note(project, each):
+        worked.add(project.project_id)
+        return port(project, each)
+
+    monkeypatch.setattr(ProjectFilters, "port", note)
+    waiting = site.agent.begin(asking(site, HOSTS[0], digest))
+    site.world.run_for(0.1)
+    worked.clear()  # The poll may be this replica's first.
+    launch(neutron, 1)
+    assert waiting.result() is None and worked == {neutron.client.project_id}
 
 
 def test_hosts_get_their_tunnels_and_routers_and_give_their_outlets_back(site, neutron, stranger):

@@ -114,7 +114,7 @@ class Nic(Struct, frozen=True, array_like=True, gc=False):
     mac: Mac
 
     def __post_init__(self) -> None:
-        IPv4Address(self.address)
+        _check_one(IPv4Address, self.address)
 
 
 class Lease(Struct, frozen=True, omit_defaults=True):
@@ -275,8 +275,14 @@ class Filters(Struct, frozen=True):
 
 def _check(kind: Callable[[str], object], *texts: str | None) -> None:
     for text in texts:
-        if text is not None and str(kind(text)) != text:
-            raise ValueError(f"{text!r} is not written in the usual way")
+        if text is not None:
+            _check_one(kind, text)
+
+
+@lru_cache(maxsize=16_384)
+def _check_one(kind: Callable[[str], object], text: str) -> None:
+    if str(kind(text)) != text:
+        raise ValueError(f"{text!r} is not written in the usual way")
 
 
 class FixedGroup(NamedTuple):

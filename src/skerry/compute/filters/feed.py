@@ -5,8 +5,12 @@ replica keeps its list of ports only once such a host has asked.
 """
 
 import asyncio
+import hashlib
+import math
 from collections import defaultdict
 from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import cache, partial
 from ipaddress import IPv4Address
 from typing import Any
 
@@ -19,7 +23,7 @@ from skerry.compute.attachments.addresses.network import network_of
 from skerry.compute.claims import is_unheard
 from skerry.compute.filters import outlets
 from skerry.compute.filters.beats import Beats
-from skerry.compute.filters.machine import MachineFilters
+from skerry.compute.filters.machine import MachineFilters, Part, all_of, tunnel_end
 from skerry.compute.filters.project import ProjectFilters, Wiring, wiring_of
 from skerry.compute.restores import kept_outlets
 from skerry.compute.site.settings import settings_of
@@ -40,6 +44,7 @@ from skerry.networks.protocol import JOIN
 from skerry.runtime.errors import SkerryError
 
 CHORE_WITHIN_S = 0.5
+ENDS_LAST_S = 2.0
 # For a host: how much longer than the hold it waits for an answer, and its pause between polls.
 CALL_TIMEOUT_S, LEAST_GAP_S = 3.0, 0.1
 
@@ -81,6 +86,21 @@ class _Draft(msgspec.Struct):
     wanted_outlets: list[str] | None
     # If not, the host may keep routers of which the news says nothing.
     is_whole: bool
+    machine: MachineFilters
+    # By project: the servers that the news has, and the digest of their part of it.
+    servers: dict[str, list[str]]
+    digests: dict[str, bytes]
+
+
+@dataclass(eq=False)
+class _Held:
+    """A poll that waits."""
+
+    # The hosts and the projects that it depends on.
+    interests: set[str]
+    has_news: asyncio.Event = field(default_factory=asyncio.Event)
+    # Those whose ports have changed, which is no news to most hosts. None for any other change.
+    projects: set[str] | None = field(default_factory=set)
 
 
 class FilterFeed:
@@ -91,8 +111,10 @@ class FilterFeed:
         # Each with what it was worked out from beside those.
         self._projects: dict[str, tuple[object, ProjectFilters]] = {}
         self._revision: int | None = None
-        # The polls that wait, each with the hosts and the projects that it depends on.
-        self._held: dict[asyncio.Future[None], set[str]] = {}
+        self._held: list[_Held] = []
+        # By machine and project.
+        self._parts: dict[tuple[str, ...], dict[str, Part]] = {}
+        self._ends, self._ends_at = dict[str, str](), -math.inf
         # By project.
         self._wanted_all_at: dict[str, float] = {}
         homes.rpc.serve(FILTERS, self._poll, is_agent_of(homes.site))
@@ -104,8 +126,9 @@ class FilterFeed:
         await homes.sync()
         if self._revision is None:
             homes.watch(Server, lambda _: self._catch_up())
-            for kind in (Claim, Outlet, PlanCopy, SeenPlan, NetworkNames):
+            for kind in (Claim, Outlet, PlanCopy, SeenPlan):
                 homes.watch(kind, self._note_rows)
+            homes.watch(NetworkNames, self._note_names)
             for far_kind in (FarSite, FarPage):
                 homes.watch(far_kind, self._note_far)
             homes.watch(Share, self._note_blocks)
@@ -114,8 +137,7 @@ class FilterFeed:
         while True:
             self._catch_up()
             draft = self._draft(homes.local, hosts)
-            change = asyncio.get_running_loop().create_future()
-            self._held[change] = {*hosts, *draft.projects}
+            self._held.append(held := _Held({*hosts, *draft.projects}))
             try:
                 if not draft.is_whole:
                     await self._keep_outlets(hosts[0], poll.outlets)
@@ -124,10 +146,37 @@ class FilterFeed:
                     await self._want_all(draft.projects)
                 if draft.news.digest != poll.digest:
                     return draft.news
-                if not (await asyncio.wait([change], timeout=max(0, deadline - now())))[0]:
-                    return None
+                async with asyncio.timeout(max(0, deadline - now())):
+                    while await held.has_news.wait() and self._still_holds(draft, hosts, held):
+                        held.has_news.clear()
+            except TimeoutError:
+                return None
             finally:
-                del self._held[change]
+                self._held.remove(held)
+
+    def _still_holds(self, draft: _Draft, hosts: list[str], held: _Held) -> bool:
+        """It looks only at the projects whose ports have changed."""
+        self._catch_up()
+        parts = self._parts[tuple(hosts)]
+        if held.projects is None or not held.projects <= draft.servers.keys() & parts.keys():
+            return False
+        while held.projects:
+            project = self._project(self._homes.local, key := held.projects.pop())
+            wirings = [project.servers.get(server_id) for server_id in draft.servers[key]]
+            if not all(each and project.knows(each) for each in wirings):
+                return False
+            parts[key] = draft.machine.part(project, list(filter(None, wirings)), parts[key])
+            if parts[key].digest != draft.digests[key]:
+                return False
+        return True
+
+    def _tunnel_ends(self, site: Group) -> dict[str, str]:
+        """Hosts' rows change at every launch, so a new address is found only by looking again."""
+        local, now = self._homes.local, self._homes.runtime.clock.monotonic()
+        if now - self._ends_at > ENDS_LAST_S:
+            found = ((host.name, tunnel_end(local, site, host.name)) for host in local.query(Host))
+            self._ends, self._ends_at = {name: end for name, end in found if end}, now
+        return self._ends
 
     async def _keep_outlets(self, host: str, kept: dict[str, str]) -> None:
         if lost := kept_outlets.forgotten(self._homes.local, host, kept):
@@ -164,12 +213,11 @@ class FilterFeed:
         """A host keeps the ports that it has of a guest that is neither given any nor barred."""
         site = self._homes.topology.group(self._homes.site)
         network = network_of(settings_of(reader, site.name), site.number)
-        machine, barred, projects, is_whole = (
-            MachineFilters(reader, self._homes.topology, site, hosts, network),
-            [],
-            set(),
-            not any(reader.row(Host, host) and is_unheard(reader, host) for host in hosts),
-        )
+        ends, topology = self._tunnel_ends(site), self._homes.topology
+        machine = MachineFilters(reader, topology, hosts, network, ends)
+        is_whole = not any(reader.row(Host, host) and is_unheard(reader, host) for host in hosts)
+        barred, projects, servers = [], set(), defaultdict[str, list[str]](list)
+        project_of = cache(partial(self._project, reader))
         claims = [claim for host in hosts for claim in reader.query(Claim).where(host=host)]
         for claim, guest in ((claim, claim.guest) for claim in claims if claim.guest):
             projects.add(guest.project_id)
@@ -183,14 +231,26 @@ class FilterFeed:
                 is_whole = False
             elif wiring is None:
                 barred.append(claim.server_id)
-            elif (project := self._project(reader, guest.project_id)).knows(wiring):
-                machine.add(project, wiring)
+            elif project_of(guest.project_id).knows(wiring):
+                servers[guest.project_id].append(claim.server_id)
             else:
                 is_whole = False
-        filters, digest = machine.finish(barred)
-        is_due = is_whole and machine.wanted_outlets != machine.outlets.keys()
-        news = FilterNews(filters, frozenset(barred), digest)
-        return _Draft(news, projects, sorted(machine.wanted_outlets) if is_due else None, is_whole)
+        earlier = self._parts.get(tuple(hosts), {})
+        parts = self._parts[tuple(hosts)] = {
+            key: machine.part(
+                project_of(key), [self._servers[key][i] for i in ids], earlier.get(key)
+            )
+            for key, ids in servers.items()
+        }
+        digests = {key: part.digest for key, part in parts.items()}
+        digest = hashlib.sha256(msgspec.msgpack.encode((digests, barred))).digest()
+        news, wanted = FilterNews(all_of(parts.values()), frozenset(barred), digest), None
+        if (
+            is_whole
+            and (outlets := machine.wanted_outlets(parts.values())) != machine.outlets.keys()
+        ):
+            wanted = sorted(outlets)
+        return _Draft(news, projects, wanted, is_whole, machine, servers, digests)
 
     def _project(self, reader: Reader, project_id: str) -> ProjectFilters:
         plan, names = shares.copy_of(reader, project_id), shares.names_in(reader, project_id)
@@ -232,7 +292,7 @@ class FilterFeed:
         servers = self._servers[server.project_id]
         if servers.pop(server.id, None) != wiring:
             self._projects.pop(server.project_id, None)
-            self._wake(server.project_id)
+            self._wake(server.project_id, are_ports=True)
         if wiring is not None:
             servers[server.id] = wiring
         elif not servers:
@@ -247,7 +307,7 @@ class FilterFeed:
     def _note_far(self, changes: list[RecordChange[Any]] | None) -> None:
         for row in filter(None, (change.after or change.before for change in changes or ())):
             self._projects.pop(row.project_id, None)
-            self._wake(row.project_id)
+            self._wake(row.project_id, are_ports=True)
 
     def _note_blocks(self, changes: list[RecordChange[Share]] | None) -> None:
         for change in changes or ():
@@ -257,12 +317,23 @@ class FilterFeed:
 
     def _note_groups(self, groups: list[Group]) -> None:
         if any(group.name == self._homes.site for group in groups):
+            self._ends_at = -math.inf
             self._wake(None)
 
-    def _wake(self, host_or_project: str | None) -> None:
-        for change, interests in self._held.items():
-            if not change.done() and (host_or_project is None or host_or_project in interests):
-                change.set_result(None)
+    def _note_names(self, changes: list[RecordChange[NetworkNames]] | None) -> None:
+        for change in changes or ():
+            before, after = change.before, change.after
+            if not (before and after and before.edited_at == after.edited_at):
+                self._note_rows([change])
+
+    def _wake(self, host_or_project: str | None, are_ports: bool = False) -> None:
+        for held in self._held:
+            if host_or_project is None or host_or_project in held.interests:
+                if are_ports and host_or_project and held.projects is not None:
+                    held.projects.add(host_or_project)
+                else:
+                    held.projects = None
+                held.has_news.set()
 
 
 def _is_from_backup(reader: Reader, claim: Claim) -> bool:

@@ -1,7 +1,8 @@
 """Putting together what one machine is told."""
 
 import hashlib
-from collections import defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -27,72 +28,85 @@ def tunnel_end(reader: Reader, site: Group, name: str | None) -> str | None:
     return end if end and ":" not in end else None
 
 
+class Part(NamedTuple):
+    """What one project's guests on a machine need."""
+
+    # All that it was worked out from.
+    basis: tuple[object, ...]
+    filters: Filters
+    digest: bytes
+    # By their routers' ids.
+    wanted_outlets: set[str]
+
+
+def all_of(parts: Iterable[Part]) -> Filters:
+    found = Filters()
+    for part in parts:
+        for name in Filters.__struct_fields__:
+            getattr(found, name).update(getattr(part.filters, name))
+    return found
+
+
 class MachineFilters:
     def __init__(
         self,
         reader: Reader,
         topology: Topology,
-        site: Group,
         hosts: list[str],
         site_network: SiteNetwork,
+        ends: dict[str, str],
     ) -> None:
-        """Its first host stands for it."""
+        """Its first host stands for it. `ends` are those of the site's hosts' tunnels."""
         self._reader, self._hosts, self._site_network = reader, hosts, site_network
-        self._topology, self._site, self._filters = topology, site, Filters()
-        self._wirings: defaultdict[ProjectFilters, list[Wiring]] = defaultdict(list)
+        self._topology, self._ends = topology, ends
         self.outlets = outlets_on(reader, hosts[0])
-        # By their routers' ids. It is whole once `finish` has run.
-        host = reader.get(Host, hosts[0])
-        self.wanted_outlets = {SHARED_OUTLET} if host and host.real_guests else set[str]()
 
-    def add(self, project: ProjectFilters, wiring: Wiring) -> None:
-        self._wirings[project].append(wiring)
-        self._filters.ports.update({key: project.port(p) for key, p in wiring.ports.items()})
+    def part(self, project: ProjectFilters, wirings: list[Wiring], earlier: Part | None) -> Part:
+        unread = self._unread(project)
+        basis = project, wirings, unread, self.outlets, self._site_network, self._ends
+        if earlier and earlier.basis == basis:
+            return earlier
+        found, digest, wanted = Filters(), hashlib.sha256(), set[str]()
+        ports = {key: port for wiring in wirings for key, port in wiring.ports.items()}
+        found.ports.update({key: project.port(port) for key, port in ports.items()})
+        keys = {key for port in ports.values() for key in port.groups}
+        # A large group is not encoded again.
+        for name, (group, its_digest) in project.groups(keys).items():
+            found.groups[name] = group
+            digest.update(name.encode() + its_digest)
+        # Of a moving server's two hosts, only one may answer for its floating address.
+        homed = [p for w in wirings if {*w.hosts[:1]} & {*self._hosts} for p in w.ports.values()]
+        for network in dict.fromkeys(filter(None, map(project.network_of, ports.values()))):
+            if (domain := project.domain(network)) in found.networks:
+                continue
+            joined = project.plan.networks_with(network.id)
+            peers = self._peers({host for each in joined for host in project.hosts_on[each.id]})
+            for each in joined:
+                ways = project.far_nics(each, self._hosts)
+                far = ways, project.far_sites(ways), unread, project.elsewhere(each)
+                found.networks[project.vni(each)] = Segment(domain, each.mtu, peers, *far)
+            if (router := project.plan.router_of(network.id)) and router.is_up:
+                found.routers.update(self._routers(project, router, domain, homed))
+                wanted.update([router.id] * (router.has_gateway and router.has_snat))
+        digest.update(msgspec.msgpack.encode((found.ports, found.networks, found.routers)))
+        return Part(basis, found, digest.digest(), wanted)
 
-    def finish(self, barred: list[str]) -> tuple[Filters, bytes]:
-        """With a digest of them and of the barred, for which a large group is not encoded again."""
-        found, digest = self._filters, hashlib.sha256()
-        for project, wirings in self._wirings.items():
-            ports = [port for wiring in wirings for port in wiring.ports.values()]
-            keys = {key for port in ports for key in port.groups}
-            for name, (group, its_digest) in project.groups(keys).items():
-                found.groups[name] = group
-                digest.update(name.encode() + its_digest)
-            # Of a moving server's two hosts, only one may answer for its floating address.
-            homed = [
-                p
-                for w in wirings
-                for p in w.ports.values()
-                if w.hosts[:1] and w.hosts[0] in self._hosts
-            ]
-            for network in dict.fromkeys(filter(None, map(project.network_of, ports))):
-                domain = project.domain(network)
-                if domain in found.networks:
-                    continue
-                joined = project.plan.networks_with(network.id)
-                peers = self._peers({host for each in joined for host in project.hosts_on(each)})
-                for each in joined:
-                    ways = project.far_nics(each, self._hosts)
-                    far = (
-                        ways,
-                        project.far_sites(ways),
-                        self._unread(project),
-                        project.elsewhere(each),
-                    )
-                    found.networks[project.vni(each)] = Segment(domain, each.mtu, peers, *far)
-                if (router := project.plan.router_of(network.id)) and router.is_up:
-                    mac, legs = (
-                        router_mac(router.id, self._hosts[0]),
-                        project.legs(router, self._hosts),
-                    )
-                    outside, is_sharing = self._outside(router, homed), self._shares_outlet(router)
-                    found.routers[domain] = filters.Router(mac, legs, outside, is_sharing)
-        if any(router.shares_outlet for router in found.routers.values()):
+    def wanted_outlets(self, parts: Iterable[Part]) -> set[str]:
+        host = self._reader.get(Host, self._hosts[0])
+        shared = {SHARED_OUTLET} if host and host.real_guests else set[str]()
+        return shared.union(*(part.wanted_outlets for part in parts))
+
+    def _routers(
+        self, project: ProjectFilters, router: Router, domain: int, homed: list[Port]
+    ) -> dict[int, filters.Router]:
+        """Its copy, and the router of the shared outlet if it needs that."""
+        host, legs = self._hosts[0], project.legs(router, self._hosts)
+        outside, is_sharing = self._outside(router, homed), self._shares_outlet(router)
+        found = {domain: filters.Router(router_mac(router.id, host), legs, outside, is_sharing)}
+        if is_sharing:
             outside = Outside(*self._site_network, {}, self.outlets[SHARED_OUTLET])
-            mac = router_mac(SHARED_OUTLET, self._hosts[0])
-            found.routers[SHARED_DOMAIN] = filters.Router(mac, (), outside)
-        digest.update(msgspec.msgpack.encode((found.ports, found.networks, found.routers, barred)))
-        return found, digest.digest()
+            found[SHARED_DOMAIN] = filters.Router(router_mac(SHARED_OUTLET, host), (), outside)
+        return found
 
     def _unread(self, project: ProjectFilters) -> tuple[str, ...]:
         """No host keeps a way to a peer that has been shut out."""
@@ -108,7 +122,7 @@ class MachineFilters:
         return tuple(unread)
 
     def _peers(self, names: set[str]) -> tuple[str, ...]:
-        ends = {tunnel_end(self._reader, self._site, name) for name in names - set(self._hosts)}
+        ends = {self._ends.get(name) for name in names - set(self._hosts)}
         return tuple(sorted(filter(None, ends)))
 
     def _shares_outlet(self, router: Router) -> bool:
@@ -123,8 +137,5 @@ class MachineFilters:
             for port in homed
             if port.floating and router.id in port.floating.needs
         }
-        outlet = None
-        if router.has_snat:
-            self.wanted_outlets.add(router.id)
-            outlet = self.outlets.get(router.id)
+        outlet = self.outlets.get(router.id) if router.has_snat else None
         return Outside(*self._site_network, floating, outlet) if floating or outlet else None

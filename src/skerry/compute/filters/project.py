@@ -4,7 +4,6 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import cached_property
-from ipaddress import IPv4Network
 from typing import NamedTuple
 
 import msgspec
@@ -116,12 +115,12 @@ class ProjectFilters:
             return closed
         subnet, lease = self.plan.find(Subnet, port.subnet_id), None
         if subnet and subnet.has_dhcp:
-            length = IPv4Network(subnet.cidr).prefixlen
+            length = int(subnet.cidr.partition("/")[2])
             lease = Lease(length, subnet.gateway, subnet.name_servers, subnet.routes)
         return replace(
             closed,
             groups=tuple(map(self._name, port.groups)),
-            pairs=collapsed(port.pairs),
+            pairs=port.pairs and collapsed(port.pairs),
             is_open=network is not None and not port.has_security,
             lease=lease,
         )
@@ -154,13 +153,14 @@ class ProjectFilters:
             self._elsewhere[network.id] = spans.without(every, here)
         return self._elsewhere[network.id]
 
-    def hosts_on(self, network: Network) -> set[str]:
-        return {
-            host
-            for wiring in self.servers.values()
-            if any(port.network_id == network.id for port in wiring.ports.values())
-            for host in filter(None, wiring.hosts)
-        }
+    @cached_property
+    def hosts_on(self) -> dict[str, set[str]]:
+        """By network."""
+        found = defaultdict[str, set[str]](set)
+        for wiring in self.servers.values():
+            for port in wiring.ports.values():
+                found[port.network_id].update(filter(None, wiring.hosts))
+        return found
 
     def legs(self, router: Router, hosts: list[str]) -> tuple[Leg, ...]:
         addresses, behind = defaultdict(list), self.plan.subnets_behind(router.id)
