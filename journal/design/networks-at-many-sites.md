@@ -1,5 +1,7 @@
 # A tenant's network at many sites
 
+Sites no longer copy every far port, nor ask the region about each peer. [They learn a port when a guest sends to it](far-ports-on-demand.md), and `pages-by-count.patch` applies only to 0.8.0.
+
 **Decision.** A project's region grants sites disjoint blocks of each subnet, in the row that already records a site's join. Sites that share a network or a router read each other's ports
 directly. Each host gets a second VXLAN link for such a network, with a fixed entry for every far port. This replaces the rule that [a network has one site](tenant-networks.md#one-site-for-a-network).
 

@@ -48,9 +48,9 @@ def work(monkeypatch):
     def count(owner, method, name, amount=lambda *_: 1):
         real = getattr(owner, method)
 
-        def counted(self, *arguments):
+        def counted(self, *arguments, **options):
             counts[name] += amount(*arguments)
-            return real(self, *arguments)
+            return real(self, *arguments, **options)
 
         monkeypatch.setattr(owner, method, counted)
 

@@ -74,11 +74,15 @@ def test_a_host_follows_a_groups_rules_and_a_restore_brings_no_old_one_back(site
 def test_a_launch_makes_no_other_host_work_out_its_other_projects(
     site, neutron, stranger, monkeypatch
 ):
-    networks = {each: each.network() for each in (neutron, stranger)}
+    networks = {each: each.network(site=FAR) for each in (neutron, stranger)}
+    for each in networks:
+        each.make("security_group", name="web")
 
     def launch(tenant, host):
         site.change(other := HOSTS[1 - host], disabled=True)
-        tenant.client.boot(1, site.name, imageRef=site.image, **on(networks[tenant]))
+        tenant.client.boot(
+            1, site.name, imageRef=site.image, **in_groups("web") | on(networks[tenant])
+        )
         site.change(other, disabled=False)
 
     for tenant, host in ((neutron, 0), (stranger, 0), (neutron, 1)):

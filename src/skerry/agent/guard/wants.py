@@ -143,7 +143,10 @@ def _in_use(filters: Filters) -> Iterator[tuple[int, str]]:
     if not any(segment.far for segment in filters.networks.values()):
         return
     entries = json.loads(links.run("bridge", "-json", "-statistics", "fdb", "show"))
-    lately = (each for each in entries if "dst" in each and each["used"] <= 2 * NAME_USED_EVERY_S)
+    # To set a way counts as using it, so only a later use is one.
+    lately = (
+        e for e in entries if "dst" in e and e["used"] < min(e["updated"], 2 * NAME_USED_EVERY_S)
+    )
     used = {(each["ifname"], each["mac"]) for each in lately}
     for vni, segment in filters.networks.items():
         ways = (way for way in segment.far if (names.far_tunnel_of(vni), way.nic.mac) in used)

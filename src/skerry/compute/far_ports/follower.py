@@ -29,6 +29,8 @@ READ_EVERY_S = 10.0
 # A site that has confirmed nothing for so long has no members of groups.
 MEMBERS_LAST_S = 30.0
 LONGEST_RETRY_S = 4.0
+# Of the projects in which one site can make this one ask a region, in that time.
+MAX_STRANGERS = 16
 # What is read from many sites within this time is stored together, and so shares a sync.
 STORE_EVERY_S = 0.2
 
@@ -82,11 +84,16 @@ class Follower:
             for project_id in hint.project_ids:
                 if homes.local.row(FarSite, project_id, site):
                     self._wake(site, project_id)
-                elif (project_id, site) not in self._strangers and site != homes.site:
+                elif site != homes.site and self._has_room_for((project_id, site)):
                     self._strangers.add((project_id, site))
                     homes.runtime.spawn(self._meet(project_id, site), "meet a far site")
         elif homes.leader and not is_passed_on:
             homes.rpc.send(homes.leader, protocol.CHANGED, Hint(site, hint.project_ids))
+
+    def _has_room_for(self, stranger: tuple[str, str]) -> bool:
+        """One that is passed over comes again, as its site goes on reading."""
+        from_there = sum(site == stranger[1] for _, site in self._strangers)
+        return stranger not in self._strangers and from_there < MAX_STRANGERS
 
     async def _meet(self, project_id: str, site: str) -> None:
         """If the region names it as a peer, it is read, which brings its ties."""
