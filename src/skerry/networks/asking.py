@@ -16,13 +16,15 @@ Asked = TypeVar("Asked")
 Answer = TypeVar("Answer")
 
 STEP_S = 3.0
+# For a site to give something up. After an election, it must first reach its hosts' archives.
+RECALL_S = 4.5
 PAUSE_S = 0.1
 # A site keeps what it has gained from other sites while the requests that waited for it come back.
 KEEP_S = 0.4
 
 
 async def ask_each(
-    homes: Homes, method: Method[Asked, Answer], asked: dict[str, Asked]
+    homes: Homes, method: Method[Asked, Answer], asked: dict[str, Asked], within_s: float = STEP_S
 ) -> tuple[dict[str, Answer], list[str]]:
     """The answers by their sites, and the sites that are silent."""
     answers: dict[str, Answer] = {}
@@ -30,7 +32,7 @@ async def ask_each(
     async def ask(site: str) -> None:
         with suppress(SkerryError):
             answers[site] = await homes.rpc.call_group(
-                site, method, asked[site], STEP_S, PATIENCE_S
+                site, method, asked[site], within_s, PATIENCE_S
             )
 
     await asyncio.gather(*map(ask, asked))

@@ -30,7 +30,7 @@ from skerry.models.plans import (
 from skerry.net.topology import Identity
 from skerry.networks import edits, protocol, shares
 from skerry.networks.allowances import has_room, idle_in, is_low, limit_of, with_more
-from skerry.networks.asking import KEEP_S, PAUSE_S, STEP_S, ask_each, serve_at_leader
+from skerry.networks.asking import KEEP_S, PAUSE_S, RECALL_S, STEP_S, ask_each, serve_at_leader
 from skerry.networks.blocks.holding import leaving, running_low
 from skerry.networks.blocks.seeking import Seeker
 from skerry.networks.departures import Departures, is_meant, must_stay
@@ -179,7 +179,7 @@ class Copier:
                 raise Unavailable(
                     f"Cannot check the quota, as {holders} may hold some. Nothing was done."
                 )
-            held, silent = await ask_each(homes, protocol.RECALL, rivals)
+            held, silent = await ask_each(homes, protocol.RECALL, rivals, RECALL_S)
             if not shares.is_confirmed(homes.local, shares.share_of(homes.local, project_id)):
                 return  # The site has left the project meanwhile, so the request asks again.
             held[homes.site] = _holding(homes.local, project_id, kind)
