@@ -95,6 +95,21 @@ def test_it_outlives_its_regions_disks(fleet, plain_sites):
     assert web.show(at=other)["server"]["user_data"] == SECRET
 
 
+def test_sending_it_again_mends_its_loss_and_rolls_nothing(fleet, plain_sites):
+    named, other = plain_sites
+    web, region = with_secret(fleet, named).whole(), fleet.leader(REGION)
+    before, (row,) = web.ids(named), local(fleet, REGION).query(SetUserData).all()
+
+    async def lose():
+        await region.program.homes.write_now(lambda tx: tx.delete(row))
+
+    region.run(lose())
+    fleet.tenant.at(other).get(web.url).expect(503)
+    web.change(server=template(user_data=SECRET), sites=[named, other])
+    assert web.whole().active(other) and web.ids(named) == before
+    assert web.show(at=other)["server"]["user_data"] == SECRET
+
+
 def test_the_upgrade_takes_it_out_of_the_directory_and_rolls_nothing(
     fleet, plain_sites, monkeypatch
 ):

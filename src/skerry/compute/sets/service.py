@@ -57,7 +57,8 @@ class ServerSets:
             if "template" in fields:
                 new = keys.settled(self._homes.local, caller.user_id, new, old)
             if new.template.meaning() == old.template.meaning():
-                return replace(new, template=old.template)  # Its servers know it by its digest.
+                # Its servers know it by its digest.
+                return replace(new, template=user_data.sent_again(old, new.template))
             if new.project_id == caller.project_id:
                 templates.launch_for(self._homes.local, new)
             return new

@@ -12,7 +12,7 @@ from skerry.directory import unconfirmed
 from skerry.directory.placement import project_region
 from skerry.identity import Tokens
 from skerry.mapper import Homes, Procedure, Reader, Transaction, replace
-from skerry.models.server_sets import ServerSet, SetUserData
+from skerry.models.server_sets import ServerSet, SetUserData, Template
 from skerry.net.rpc import any_node
 from skerry.recovery import Deposits, tenure
 from skerry.runtime.errors import Forbidden, Unavailable
@@ -44,7 +44,7 @@ def serve_user_data(homes: Homes, tokens: Tokens, deposits: Deposits) -> None:
             return row.text
         raise Unavailable(
             f"{homes.group} does not have this user data of the set. If that lasts, a restore "
-            "has lost it, so send the set's `server` again."
+            "has lost it, so send the set's `server` again with the same line breaks."
         )
 
     deposits.add(SetUserData)
@@ -57,6 +57,13 @@ def as_held(reader: Reader, wish: ServerSet) -> ServerSet:
     hidden = wish.template.hidden
     row = hidden and reader.get(SetUserData, wish.project_id, wish.id, hidden.name)
     return _with(wish, row.text) if row else wish
+
+
+def sent_again(wish: ServerSet, sent: Template) -> Template:
+    """Its own template, with its user data if that was sent, as its region may have lost it."""
+    held = wish.template
+    is_its_own = sent.user_data and sent.user_data_name(wish.id) == held.user_data_name(wish.id)
+    return replace(held, user_data=sent.user_data, hidden=None) if is_its_own else held
 
 
 async def shown(homes: Homes, token: str | None, wish: ServerSet) -> ServerSet:
