@@ -28,6 +28,10 @@ That is why the region's sums also answer for a silent site's earlier periods.
 A recount also drops the accounts of sites that hold nothing, and of retired ones. The ledger keeps their names, or a retired site
 that had launched only in its last cut would leave no trace.
 
+That still gave 200 without a server, when a site paid another that was cut at once, and both were then retired. Nobody was left to name
+the payee, and the same follows if the payer is restored. So a recount that has to ask everybody now keeps every retired site as a
+possible holder. The cost is that such a project shares the gaps of retired sites that it never used.
+
 ## What a region keeps
 
 Sending every line would cost a region about 35 rows a second at the stated peak, by count. So a site sends sums, in the periods that

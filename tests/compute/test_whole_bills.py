@@ -28,10 +28,10 @@ def reserve(fleet, tenant, cores=4):
     fleet.world.run_for(3)
 
 
-def retire(fleet):
-    fleet.cut(FAR)
+def retire(fleet, site=FAR):
+    fleet.cut(site)
     fleet.world.run_for(6)
-    retired = replace(fleet.groups[FAR], retired=True, retired_at_ms=now_ms(fleet))
+    retired = replace(fleet.groups[site], retired=True, retired_at_ms=now_ms(fleet))
     fleet.operator.run(Memberships(fleet.operator.program).put(None, retired))
     fleet.world.run_for(15)
     return retired.retired_at_ms
@@ -113,6 +113,23 @@ def test_a_retired_site_that_launched_only_in_its_cut_leaves_a_gap_after_the_rec
     retire(fleet)
     fleet.world.run_for(60)
     assert FAR.encode() in report(fleet.tenant).expect(503).body
+
+
+@pytest.mark.parametrize("is_payer_restored", [False, True])
+def test_so_does_one_whose_payer_can_no_longer_name_it(make_fleet, is_payer_restored):
+    fleet, payer = make_fleet(sites=5, hosts=1), "site-005"
+    backup, tenant = back_up(fleet, payer), fleet.new_tenant("small", cores=8)
+    live(tenant.at(payer), 10, cores=8, site=payer)
+    tenant.at(FAR).launch(site=FAR).expect(202)
+    fleet.cut(FAR)
+    restore(fleet, payer, backup) if is_payer_restored else retire(fleet, payer)
+    fleet.world.run_for(30)
+    since_ms = now_ms(fleet)
+    retire(fleet)
+    fleet.admin.set_limits(tenant.project_id, cores=1)
+    fleet.world.run_for(40)
+    tenant.boot(site="site-001")
+    assert FAR.encode() in report(tenant, between(since_ms, now_ms(fleet))).expect(503).body
 
 
 def test_a_restored_region_gets_the_sums_again(fleet):

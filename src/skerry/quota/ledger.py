@@ -473,6 +473,9 @@ class Books:
                 self._tx.delete(account)
                 if is_needed or not is_blank:
                     self._remember(account.site)
+        # They could not be asked, and whoever may have paid them has forgotten it or is gone too.
+        for site in era.retired if ledger.asks_everybody else ():
+            self._remember(site)
         self.ledger = replace(
             self.ledger,
             out=out,
