@@ -32,6 +32,9 @@ That still gave 200 without a server, when a site paid another that was cut at o
 the payee, and the same follows if the payer is restored. So a recount that has to ask everybody now keeps every retired site as a
 possible holder. The cost is that such a project shares the gaps of retired sites that it never used.
 
+A payer that is restored from before it knew the project tells the ledger nothing, so no recount begins, and its share named no payee.
+A share now gives its site's latest restore. A holder counts as silent until the ledger has heard of that restore.
+
 ## What a region keeps
 
 Sending every line would cost a region about 35 rows a second at the stated peak, by count. So a site sends sums, in the periods that

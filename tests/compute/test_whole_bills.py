@@ -116,14 +116,16 @@ def test_a_retired_site_that_launched_only_in_its_cut_leaves_a_gap_after_the_rec
 
 
 @pytest.mark.parametrize("is_payer_restored", [False, True])
-def test_so_does_one_whose_payer_can_no_longer_name_it(make_fleet, is_payer_restored):
+def test_nor_is_a_site_left_out_whose_payer_can_no_longer_name_it(make_fleet, is_payer_restored):
     fleet, payer = make_fleet(sites=5, hosts=1), "site-005"
     backup, tenant = back_up(fleet, payer), fleet.new_tenant("small", cores=8)
     live(tenant.at(payer), 10, cores=8, site=payer)
+    fleet.world.run_for(10)
     tenant.at(FAR).launch(site=FAR).expect(202)
     fleet.cut(FAR)
     restore(fleet, payer, backup) if is_payer_restored else retire(fleet, payer)
     fleet.world.run_for(30)
+    report(tenant).expect(503)
     since_ms = now_ms(fleet)
     retire(fleet)
     fleet.admin.set_limits(tenant.project_id, cores=1)

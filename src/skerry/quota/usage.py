@@ -99,6 +99,8 @@ class LedgerView(msgspec.Struct, frozen=True, array_like=True):
     """Every holder is one of these, or was paid by one."""
     asks_everybody: bool
     former_holders: tuple[str, ...] | None = None
+    restores: dict[str, int] = {}
+    """Each site's latest that it has heard of, and so asks everybody about."""
 
     def every_holder(self, payees: Mapping[str, list[str] | None]) -> set[str] | None:
         """Every site that has ever held rights, given whom the sites that answered have paid.
@@ -129,12 +131,12 @@ def ledger_view(reader: Reader, project_id: str) -> LedgerView:
     limits = Limits.of(reader, ledger)
     units = zip(astuple(ledger.limit.beyond(ledger.out)), astuple(ledger.limit), strict=True)
     unassigned = Size(*(-1 if limit >= UNLIMITED else left for left, limit in units))
-    sites = [account.site for account in reader.query(Account).where(project_id=project_id)]
-    sites += [ledger.centre.site, *ledger.reserves]
+    accounts = reader.query(Account).where(project_id=project_id).all()
+    sites = [*(account.site for account in accounts), ledger.centre.site, *ledger.reserves]
+    restores = {account.site: account.incarnation for account in accounts if account.incarnation}
     is_unsure = ledger.asks_everybody or ledger.incarnation < reader.restored_at
-    return LedgerView(
-        limits, ledger.out, unassigned, ledger.reserves, sites, is_unsure, ledger.former_holders
-    )
+    holders = sites, is_unsure, ledger.former_holders, restores
+    return LedgerView(limits, ledger.out, unassigned, ledger.reserves, *holders)
 
 
 def require(tokens: Tokens, reader: Reader, token: str | None, role: Role, *project: str) -> None:

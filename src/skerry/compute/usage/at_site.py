@@ -58,6 +58,8 @@ class Share(Struct, frozen=True, array_like=True):
     gaps: list[tuple[int, int]]
     # The sites that it has paid some of the project's quota rights. None if it does not say.
     payees: list[str] | None = None
+    # It may have paid others before this.
+    restored_at: int = 0
 
 
 SHARE = Method[Question, Share]("usage.share", Question, Share, may_shed=True)
@@ -138,7 +140,10 @@ class _Count:
         lines = [line for of_server in self._lines.values() for line in of_server]
         gaps = lapses.gaps(reader, question.start_ms, question.end_ms)
         payees = payees_of(reader, question.project_id) if question.project_id else None
-        return Share(totals.hours(), lines, self._left_out is not None, totals.split, gaps, payees)
+        has_more = self._left_out is not None
+        return Share(
+            totals.hours(), lines, has_more, totals.split, gaps, payees, reader.restored_at
+        )
 
     def _add_span(self, span: UsedSpan, state: str | None) -> None:
         question, server_id = self._question, span.server_id

@@ -111,11 +111,17 @@ class Gathering:
 
         async def ask_ledger() -> None:
             self._holders = None
-            payees = {site: share.payees for site, share in self._shares.items()}
+            shares = dict(self._shares)
             # A deleted project's ledger has forgotten its holders.
             if absent and self._inquirer and homes.local.row(Project, self._inquirer.project_id):
                 with suppress(SkerryError):
-                    self._holders = (await self._inquirer.ledger()).every_holder(payees)
+                    ledger = await self._inquirer.ledger()
+                    payees = {
+                        site: share.payees
+                        for site, share in shares.items()
+                        if share.restored_at <= ledger.restores.get(site, 0)
+                    }
+                    self._holders = ledger.every_holder(payees)
 
         await asyncio.gather(ask_ledger(), *(ask_region(*each) for each in by_region.items()))
 
