@@ -123,6 +123,7 @@ def test_nor_is_a_site_left_out_whose_payer_can_no_longer_name_it(make_fleet, is
     fleet.world.run_for(10)
     tenant.at(FAR).launch(site=FAR).expect(202)
     fleet.cut(FAR)
+    assert FAR.encode() in report(tenant).expect(503).body
     restore(fleet, payer, backup) if is_payer_restored else retire(fleet, payer)
     fleet.world.run_for(30)
     report(tenant).expect(503)
