@@ -1,3 +1,69 @@
 # Parties
 
-The launches and deletes that leave a node together are one write, with one call, request id and log entry.
+The launches and deletes that leave a node together are one write, with one call, request id and log entry. Each member still runs its
+usual transaction. By itself that took 13% off the median of a burst of 24 and 25% off one of 64, and added 2% to a lone launch, in one
+run on a crowded machine. The targets of 2.5 and 3.5 times the floor are **not met**.
+[The manual](../../docs/internals/store.md#parties) says how it works.
+
+## The problem
+
+A burst of 24 kept the leader four-fifths busy, but its transactions were only a quarter of that time. The rest was each request's own
+call, id, entry, outcome and answer. [Batches](batches.md) shared only the call, and began only past 250 writes a second.
+
+## The options
+
+| Option | Result |
+|---|---|
+| One call for each turn's writes, each with its own id and entry | A prototype gained 0 to 5% at 24. |
+| A second launch transaction for many plain launches, formed at the gateway | A prototype gained 35% at 24, and 39 to 46% at 64. It shared the token's check, the rights and the parsing too. But it stated the key's rule twice, and left out deletes, groups, ports and launches with no site. |
+| **The store runs each member's usual transaction, in a part that can be taken back** | Chosen. No rule is stated twice, every launch that ends at the node's own site is covered, and it replaces batches. It gains less than the prototype, as each member is parsed and checked by itself. |
+
+A lone write is a party of one, which is sent as it is. So the wire is that of 0.8.0 until the group's format says that no such leader can come.
+
+**A member that lacks rights** was the hard case. Parking the whole party would make it ask for one launch's rights, and the others would then
+miss again, one round trip later. Sending the member back to go alone would put a commit before its ask. So the leader parks it at once, under
+an id that follows from the party's. It does that only once the party has its place in the log. So if the member ever commits, the party has too, and
+its stored answer tells any repeat to look for the member under that id. The simulator catches a planted bug that parks it under another.
+
+**Members share a revision.** Two edits of one server would return two different rows under it, so a write must ask to share. Only launches and deletes do.
+
+**Writes from other sites do not join.** Each has an id of its own, which a hedged copy repeats at another node.
+
+## Measured
+
+Three nodes had a core each, and the agent and the client shared a fourth. Versions took turns at each burst. The machine's load was over 100
+on 32 cores, so trust only the ratios. Medians are in ms, from 100 lone launches, 25 bursts of 24 and 12 of 64.
+
+| | Alone | 24 | 64 |
+|---|---|---|---|
+| Before parties | 3.62 | 12.4 | 29.9 |
+| A write waits one turn of the loop for company | 3.74 | 11.1 | 24.3 |
+| **Two turns** | 3.69 | 10.8 | 22.5 |
+| The floor: the same hops and syncs, with no logic | 1.30 | 1.9 | 3.1 |
+
+Without batches and [prepared writes](prepared-writes.md), `benchmarks.lives --per-s 800` gives 783 and 812 µs of the leader a life, where 0.8.0 gives
+612 and 637. That includes the hosts' archives, which came in the same hour. It is the price of having less at twenty times the hottest site's rate.
+
+## What stands in the way
+
+This is the leader in typical bursts of 24, with timers around each step, which add to them.
+
+| Step | ms |
+|---|---|
+| Reading and checking its own eight requests | 2.2 |
+| The 24 transactions, of which choosing hosts is 1.3 | 4.2 |
+| Running the parties, and their calls | 1.7 |
+| Replicating, applying and telling agents | about 3.5 |
+| Its own eight replies | 1.1 |
+
+The floor's whole burst takes less than the transactions alone, and those have no hot spot. To go further:
+
+- Let a party's members share one check of the token, the settings and the rights. The prototype's transactions took a third less for that.
+- Parse a request that differs from the last only in its name once.
+- Form parties for another site, for bursts that enter elsewhere.
+
+## Wrong guesses
+
+- We expected the shared entry and id to give most of the prototype's gain. They gave under half of it.
+- The counted burst formed no party at first, as the simulator ran each request to its end before reading the next. It now reads the requests of one
+  instant in one turn, as a real loop does. So its counts before and after that change cannot be compared.
